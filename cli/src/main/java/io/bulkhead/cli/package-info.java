@@ -1,0 +1,2 @@
+/** The bulkhead command. */
+package io.bulkhead.cli;

@@ -1,0 +1,2 @@
+/** A Java client of the northbound API. */
+package io.bulkhead.client;

@@ -1,0 +1,22 @@
+package io.bulkhead.controller;
+
+import java.util.function.ObjDoubleConsumer;
+
+/**
+ * The state machine of a group's leader. It is built from the committed store when a replica is elected, and
+ * discarded when the term ends. One thread calls every method.
+ */
+public interface Controller {
+    /** The longest time between two calls of {@link #step}. */
+    long MAX_STEP_INTERVAL_NS = 10_000_000;
+
+    /**
+     * Acts on the inputs since the last step and on elapsed time, then writes and sends the results in batches.
+     *
+     * @return whether work remains, so that the next step should follow without waiting
+     */
+    boolean step();
+
+    /** Reports each metric by its Prometheus name. Names that end in {@code _total} are counters. */
+    void collectMetrics(ObjDoubleConsumer<String> collector);
+}

@@ -1,0 +1,24 @@
+package io.bulkhead.controller;
+
+import io.bulkhead.replication.LeaderLog;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that a controller takes from outside, apart from messages. A process implements it with clocks, threads and
+ * Raft, and the simulator with virtual time. Every callback runs on the controller's thread, in a later event.
+ */
+public interface Environment {
+    /** Returns monotonic time. */
+    long getTimeNs();
+
+    /** Returns Unix time, for display only. */
+    long getWallTimeMs();
+
+    /** Returns a generator whose output peers cannot predict. */
+    RandomGenerator getRandom();
+
+    LeaderLog getLog();
+
+    /** Runs {@code task} on a worker thread, and then {@code onDone} on the controller's thread. */
+    void runOnWorker(Runnable task, Runnable onDone);
+}

@@ -1,0 +1,2 @@
+/** The parent and domain state machines. */
+package io.bulkhead.controller;

@@ -1,0 +1,2 @@
+/** Process configuration and deployment directories. */
+package io.bulkhead.deployment;

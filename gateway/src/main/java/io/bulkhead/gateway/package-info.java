@@ -1,0 +1,2 @@
+/** The northbound API and the console. */
+package io.bulkhead.gateway;

@@ -1,0 +1,2 @@
+/** Cluster launcher, faults, workloads and evidence. */
+package io.bulkhead.lab;

@@ -1,0 +1,2 @@
+/** Networks, inventories, flow specifications and their file formats. */
+package io.bulkhead.model;

@@ -1,0 +1,95 @@
+package io.bulkhead.openflow;
+
+import io.bulkhead.model.IpProtocol;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The desired forwarding state of one domain's switches, which are named by their inventory numbers.
+ *
+ * <p>Changes accumulate until {@link #flush}. The driver remembers the desired state, and brings a switch that
+ * connects to it by reading its tables and sending the difference. One thread calls every method and callback.
+ */
+public interface DataPlane {
+    /** Stands for no label. */
+    int NO_LABEL = 0;
+
+    /** The lowest label that a segment or a route may use; MPLS reserves those below it. */
+    int MIN_LABEL = 16;
+
+    int MAX_LABEL = (1 << 20) - 1;
+
+    /**
+     * How a packet starts a leg.
+     *
+     * @param routeLabel the bottom label of a packet that leaves the domain; NO_LABEL if it goes to {@code endpoint}
+     * @param endpoint the number of the destination endpoint, if {@code routeLabel} is NO_LABEL
+     * @param segmentLabel the label of the rest of the leg at the next switch, or NO_LABEL if {@code outPort} is the
+     *     leg's last port or leads to the endpoint's switch
+     * @param outPort an interior port, a boundary port, or the endpoint's access port
+     */
+    record LegStart(int routeLabel, int endpoint, int segmentLabel, int outPort) {}
+
+    record FlowMatch(int sourceEndpoint, int destinationIp, IpProtocol protocol, int port) {}
+
+    /** {@code version} becomes the entry's cookie. */
+    record IngressEntry(long version, LegStart start) {}
+
+    /** Starts to control the switches. Until then nothing is sent, so that the logged state can be restored. */
+    void start(long term, Listener listener);
+
+    /** Swaps {@code label} for {@code nextLabel}, or pops it if that is NO_LABEL, and outputs to {@code outPort}. */
+    void putSegment(int switchNumber, int label, int nextLabel, int outPort);
+
+    void removeSegment(int switchNumber, int label);
+
+    /**
+     * Admits a route at a boundary port. A repeated call changes only the rate, and keeps the packet counter.
+     *
+     * @param meterId at least {@link #MIN_LABEL}, unique on the switch, and stable across leaders
+     */
+    void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start);
+
+    void removeHop(int boundaryPort, int routeLabel);
+
+    /** Sets a flow's entries. Traffic moves in one step, and only after the meter exists. */
+    void putIngress(FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby);
+
+    void removeIngress(FlowMatch match);
+
+    /**
+     * Sends the changes. {@code onConfirmed} runs, in the order of the flushes, when each switch with changes in this
+     * or an earlier flush has answered a barrier or has been reported to {@link Listener#onSwitchUnavailable}.
+     */
+    void flush(Runnable onConfirmed);
+
+    /** Sends {@code payload}, of at most 1,400 bytes, to the controller at the other end of a boundary link. */
+    void sendToNeighbour(int boundaryPort, byte[] payload);
+
+    /** Sends a probe out of a boundary port. It follows the route, and goes to the last domain's controller. */
+    void sendProbe(int boundaryPort, int routeLabel, long nonce);
+
+    /** Asks for the packet counters of all hops; each switch's answer goes to {@link Listener#onHopCounters}. */
+    void requestHopCounters();
+
+    record HopCounter(int boundaryPort, int routeLabel, long packetCount) {}
+
+    interface Listener {
+        /** Runs {@code onConfirmed} once a quorum has confirmed that this replica still leads. */
+        void confirmLeadership(Runnable onConfirmed);
+
+        /** The switch has the desired state, and its ports have been reported. */
+        void onSwitchReady(int switchNumber);
+
+        /** The switch is disconnected, silent or has rejected a change. Its forwarding is unknown, not down. */
+        void onSwitchUnavailable(int switchNumber, String reason);
+
+        void onPortStatus(int switchNumber, int switchPort, boolean isUp);
+
+        void onNeighbourMessage(int boundaryPort, byte[] payload);
+
+        void onProbe(long nonce);
+
+        void onHopCounters(List<HopCounter> counters);
+    }
+}

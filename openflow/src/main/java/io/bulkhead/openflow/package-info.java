@@ -1,0 +1,2 @@
+/** The southbound driver. */
+package io.bulkhead.openflow;

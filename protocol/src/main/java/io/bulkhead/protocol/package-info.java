@@ -1,0 +1,2 @@
+/** Messages between the tiers. */
+package io.bulkhead.protocol;

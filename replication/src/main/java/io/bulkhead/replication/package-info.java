@@ -1,0 +1,2 @@
+/** The replicated store. */
+package io.bulkhead.replication;

@@ -1,0 +1,2 @@
+/** Path search and capacity accounting. */
+package io.bulkhead.routing;

@@ -1,0 +1,2 @@
+/** The software switch and its links. */
+package io.bulkhead.softswitch;

@@ -1,0 +1,2 @@
+/** Identities, mutual TLS and message channels. */
+package io.bulkhead.transport;
