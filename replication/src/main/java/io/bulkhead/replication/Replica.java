@@ -1,0 +1,23 @@
+package io.bulkhead.replication;
+
+import java.io.IOException;
+import java.util.concurrent.Executor;
+
+/** One running member of a group that replicates a key-value store. All methods are thread-safe. */
+public interface Replica extends AutoCloseable {
+    /**
+     * Starts a replica, without waiting for its peers.
+     *
+     * @param executor runs the calls to {@code listener} and all commit callbacks, one at a time and in order
+     */
+    static Replica start(ReplicaConfig config, ReplicaListener listener, Executor executor) throws IOException {
+        throw new IOException("the Ratis replica lands in the next commit");
+    }
+
+    /** Returns the current state, without blocking. */
+    ReplicaStatus getStatus();
+
+    /** Stops the replica. If it leads, the listener is told that it is deposed. */
+    @Override
+    void close();
+}

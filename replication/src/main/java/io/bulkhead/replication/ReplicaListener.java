@@ -1,0 +1,13 @@
+package io.bulkhead.replication;
+
+/** Receives a replica's changes of role, on the executor given to {@link Replica#start}. */
+public interface ReplicaListener {
+    /** Starts a term as leader. {@code contents} includes every write that any earlier leader committed. */
+    void onElected(LeaderLog log, StoreContents contents);
+
+    /** Ends the term that the last {@link #onElected} started. No commit callback of that term runs after this. */
+    void onDeposed();
+
+    /** Reports that the replica has stopped for good, for example on a full disk. The process should exit. */
+    void onFailed(Exception cause);
+}

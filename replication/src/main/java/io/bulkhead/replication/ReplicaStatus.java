@@ -1,0 +1,34 @@
+package io.bulkhead.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's state at one moment, for readiness checks and metrics.
+ *
+ * @param leaderId the leader that this replica knows of, if any
+ * @param appliedIndex the index of the last log entry applied to the store
+ * @param uncommittedWriteCount the number of writes that this leader has accepted and not yet committed
+ * @param backlogged whether so many writes are uncommitted that the leader should refuse new requests
+ */
+public record ReplicaStatus(
+        Role role,
+        long term,
+        @Nullable String leaderId,
+        long appliedIndex,
+        long uncommittedWriteCount,
+        boolean backlogged) {
+    /** What a replica does in its group. */
+    public enum Role {
+        /** Has not proven since its start that its disk is current, and so neither votes nor stands for election. */
+        RECOVERING,
+        FOLLOWER,
+        CANDIDATE,
+        LEADER,
+        STOPPED
+    }
+
+    /** Returns whether the replica votes, in a group that has a leader. */
+    public boolean isReady() {
+        return role == Role.LEADER || (role == Role.FOLLOWER && leaderId != null);
+    }
+}
