@@ -1,0 +1,40 @@
+package io.bulkhead.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The root command. Subcommands inherit {@code --help}, and report errors by throwing: see {@link ErrorReporter}. */
+@Command(
+        name = "bulkhead",
+        description = "A hierarchical routing control plane that contains failed and lying controllers.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.ManifestVersion.class,
+        scope = ScopeType.INHERIT,
+        usageHelpAutoWidth = true,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    static CommandLine createCommandLine() {
+        ErrorReporter errorReporter = new ErrorReporter();
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler(errorReporter)
+                .setExecutionExceptionHandler(errorReporter);
+    }
+
+    static final class ManifestVersion implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"bulkhead " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}
