@@ -1,0 +1,4 @@
+package io.bulkhead.model.network;
+
+/** Geographic coordinates in degrees. */
+public record Location(double latitude, double longitude) {}

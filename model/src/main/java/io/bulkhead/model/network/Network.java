@@ -1,0 +1,208 @@
+package io.bulkhead.model.network;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A validated, immutable network. Every switch has a datapath ID, every link end a port, and every endpoint a port and
+ * a MAC address: those that the caller left {@link #UNASSIGNED} are assigned deterministically, in list order. Methods
+ * that take an ID throw an {@link IllegalArgumentException} if there is no such element.
+ */
+public final class Network {
+    /** The value of a datapath ID, port or MAC address that the network is to assign. */
+    public static final int UNASSIGNED = 0;
+
+    /** The name of the top controller group, which no domain or region may have. */
+    public static final String PARENT_GROUP = "parent";
+
+    /** A locally administered unicast prefix. The IPv4 address fills the other 32 bits. */
+    private static final long MAC_PREFIX = 0x0200L << 32;
+
+    private final List<Domain> domains;
+    private final List<Switch> switches;
+    private final List<Link> links;
+    private final List<Endpoint> endpoints;
+    private final IdIndex domainIndex;
+    private final IdIndex switchIndex;
+    private final IdIndex linkIndex;
+    private final IdIndex endpointIndex;
+    private final Map<String, List<Link>> srlgLinks = new LinkedHashMap<>();
+
+    /** Throws an {@link IllegalArgumentException} that names the first invalid element, field and value. */
+    public Network(List<Domain> domains, List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
+        domainIndex = new IdIndex("domain", domains, Domain::id);
+        switchIndex = new IdIndex("switch", switches, Switch::id);
+        linkIndex = new IdIndex("link", links, Link::id);
+        endpointIndex = new IdIndex("endpoint", endpoints, Endpoint::id);
+        checkDomains(domains, domainIndex);
+        checkReferences(switches, links, endpoints);
+
+        List<NumberPool> ports = reservePorts(switches, links, endpoints);
+        this.domains = List.copyOf(domains);
+        this.switches = assignDatapathIds(switches);
+        this.links = links.stream().map(link -> assignPorts(link, ports)).toList();
+        this.endpoints = endpoints.stream()
+                .map(endpoint -> assignPortAndMac(endpoint, ports))
+                .toList();
+        for (Link link : this.links) {
+            for (String srlg : link.srlgs()) {
+                srlgLinks.computeIfAbsent(srlg, id -> new ArrayList<>()).add(link);
+            }
+        }
+    }
+
+    public List<Domain> domains() {
+        return domains;
+    }
+
+    public List<Switch> switches() {
+        return switches;
+    }
+
+    public List<Link> links() {
+        return links;
+    }
+
+    public List<Endpoint> endpoints() {
+        return endpoints;
+    }
+
+    /** Returns the SRLG IDs in order of first use. */
+    public Set<String> srlgs() {
+        return Collections.unmodifiableSet(srlgLinks.keySet());
+    }
+
+    public boolean hasDomain(String id) {
+        return domainIndex.contains(id);
+    }
+
+    public int getDomainIndex(String id) {
+        return domainIndex.getIndex(id);
+    }
+
+    public int getSwitchIndex(String id) {
+        return switchIndex.getIndex(id);
+    }
+
+    public int getLinkIndex(String id) {
+        return linkIndex.getIndex(id);
+    }
+
+    public int getEndpointIndex(String id) {
+        return endpointIndex.getIndex(id);
+    }
+
+    public Switch getSwitch(String id) {
+        return switches.get(getSwitchIndex(id));
+    }
+
+    public Link getLink(String id) {
+        return links.get(getLinkIndex(id));
+    }
+
+    public Endpoint getEndpoint(String id) {
+        return endpoints.get(getEndpointIndex(id));
+    }
+
+    public List<Link> getSrlgLinks(String srlg) {
+        List<Link> members = srlgLinks.get(srlg);
+        if (members == null) {
+            throw new IllegalArgumentException("the network has no SRLG \"" + srlg + "\"");
+        }
+        return Collections.unmodifiableList(members);
+    }
+
+    public boolean isBoundary(Link link) {
+        return !getSwitch(link.a()).domain().equals(getSwitch(link.b()).domain());
+    }
+
+    private static void checkDomains(List<Domain> domains, IdIndex domainIndex) {
+        if (domains.isEmpty()) {
+            throw new IllegalArgumentException("domains is empty; expected at least one domain");
+        }
+        if (domainIndex.contains(PARENT_GROUP)) {
+            throw new IllegalArgumentException("domain id=\"" + PARENT_GROUP + "\" is reserved for the top group");
+        }
+        for (Domain domain : domains) {
+            String region = domain.region();
+            String owner = "domain " + domain.id();
+            if ((region == null) != (domains.get(0).region() == null)) {
+                throw new IllegalArgumentException(
+                        owner + ": region=" + region + "; expected a region on every domain or on none");
+            }
+            if (region != null) {
+                IdIndex.checkSyntax(owner + ": region", region);
+                if (region.equals(PARENT_GROUP) || domainIndex.contains(region)) {
+                    throw new IllegalArgumentException(
+                            owner + ": region=\"" + region + "\" is the name of another controller group");
+                }
+            }
+        }
+    }
+
+    private void checkReferences(List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
+        for (Switch element : switches) {
+            domainIndex.checkReference("switch " + element.id(), "domain", element.domain());
+        }
+        for (Link link : links) {
+            String owner = "link " + link.id();
+            switchIndex.checkReference(owner, "a", link.a());
+            switchIndex.checkReference(owner, "b", link.b());
+            if (link.a().equals(link.b())) {
+                throw new IllegalArgumentException(owner + ": b=\"" + link.b() + "\"; expected another switch than a");
+            }
+            link.srlgs().forEach(srlg -> IdIndex.checkSyntax(owner + ": srlgs", srlg));
+        }
+        Map<Integer, String> endpointsByIp = new HashMap<>();
+        for (Endpoint endpoint : endpoints) {
+            String owner = "endpoint " + endpoint.id();
+            switchIndex.checkReference(owner, "switch", endpoint.switchId());
+            String other = endpointsByIp.putIfAbsent(endpoint.ip(), endpoint.id());
+            if (other != null) {
+                throw new IllegalArgumentException(
+                        owner + ": ip=\"" + Addresses.formatIp(endpoint.ip()) + "\" belongs to endpoint " + other);
+            }
+        }
+    }
+
+    private List<NumberPool> reservePorts(List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
+        List<NumberPool> ports =
+                switches.stream().map(element -> new NumberPool(1)).toList();
+        for (Link link : links) {
+            ports.get(getSwitchIndex(link.a())).reserve("link " + link.id(), "a_port", link.portA());
+            ports.get(getSwitchIndex(link.b())).reserve("link " + link.id(), "b_port", link.portB());
+        }
+        for (Endpoint endpoint : endpoints) {
+            ports.get(getSwitchIndex(endpoint.switchId()))
+                    .reserve("endpoint " + endpoint.id(), "port", endpoint.port());
+        }
+        return ports;
+    }
+
+    private static List<Switch> assignDatapathIds(List<Switch> switches) {
+        NumberPool pool = new NumberPool(1);
+        switches.forEach(element -> pool.reserve("switch " + element.id(), "datapath_id", element.datapathId()));
+        return switches.stream()
+                .map(element -> new Switch(
+                        element.id(), element.domain(), pool.assign(element.datapathId()), element.location()))
+                .toList();
+    }
+
+    private Link assignPorts(Link link, List<NumberPool> ports) {
+        int portA = (int) ports.get(getSwitchIndex(link.a())).assign(link.portA());
+        int portB = (int) ports.get(getSwitchIndex(link.b())).assign(link.portB());
+        return new Link(
+                link.id(), link.a(), link.b(), link.latencyUs(), link.capacityKbps(), link.srlgs(), portA, portB);
+    }
+
+    private Endpoint assignPortAndMac(Endpoint endpoint, List<NumberPool> ports) {
+        int port = (int) ports.get(getSwitchIndex(endpoint.switchId())).assign(endpoint.port());
+        long mac = endpoint.mac() == UNASSIGNED ? MAC_PREFIX | Integer.toUnsignedLong(endpoint.ip()) : endpoint.mac();
+        return new Endpoint(endpoint.id(), endpoint.switchId(), endpoint.ip(), port, mac);
+    }
+}

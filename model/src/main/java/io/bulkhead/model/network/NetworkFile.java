@@ -1,0 +1,138 @@
+package io.bulkhead.model.network;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.bulkhead.model.io.JsonFields;
+import io.bulkhead.model.io.JsonFiles;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+
+/** The {@code network.json} format. */
+public final class NetworkFile {
+    /** One minute. A path of 35 such links still fits in an int. */
+    private static final int MAX_LATENCY_US = 60_000_000;
+
+    private static final double MIN_CAPACITY_MBPS = 0.001;
+    private static final double MAX_CAPACITY_MBPS = 1e9;
+    private static final List<String> DOMAIN_KINDS = List.of("substation", "carrier");
+
+    private NetworkFile() {}
+
+    /**
+     * Reads {@code file}, or its gzip-compressed form with {@code .gz} appended.
+     *
+     * @throws IllegalArgumentException if the content is invalid; the message names the field and value
+     */
+    public static Network read(Path file) throws IOException {
+        return JsonFiles.readObject(
+                file,
+                fields -> new Network(
+                        fields.getObjects("domains", NetworkFile::parseDomain),
+                        fields.getObjects("switches", NetworkFile::parseSwitch),
+                        fields.getObjects("links", NetworkFile::parseLink),
+                        fields.getObjects("endpoints", NetworkFile::parseEndpoint)));
+    }
+
+    /** Writes {@code network} with its assigned numbers, compressed if the name of {@code file} ends in .gz. */
+    public static void write(Network network, Path file) throws IOException {
+        ObjectNode root = JsonNodeFactory.instance.objectNode();
+        addAll(root.putArray("domains"), network.domains(), NetworkFile::formatDomain);
+        addAll(root.putArray("switches"), network.switches(), NetworkFile::formatSwitch);
+        addAll(root.putArray("links"), network.links(), NetworkFile::formatLink);
+        addAll(root.putArray("endpoints"), network.endpoints(), NetworkFile::formatEndpoint);
+        JsonFiles.writeObject(file, root);
+    }
+
+    private static Domain parseDomain(JsonFields fields) {
+        String kind = fields.has("kind") ? fields.getString("kind").toLowerCase(Locale.ROOT) : null;
+        if (kind != null && !DOMAIN_KINDS.contains(kind)) {
+            throw fields.reject("kind", "one of " + DOMAIN_KINDS);
+        }
+        return new Domain(fields.getString("id"), fields.findString("region"), kind);
+    }
+
+    private static Switch parseSwitch(JsonFields fields) {
+        Location location = fields.has("latitude") || fields.has("longitude")
+                ? new Location(fields.getDouble("latitude", -90, 90), fields.getDouble("longitude", -180, 180))
+                : null;
+        return new Switch(fields.getString("id"), fields.getString("domain"), parseDatapathId(fields), location);
+    }
+
+    /** Accepts a JSON integer, or hexadecimal text as switches print it. */
+    private static long parseDatapathId(JsonFields fields) {
+        if (!fields.has("datapath_id")) {
+            return Network.UNASSIGNED;
+        }
+        if (!fields.getNode("datapath_id").isTextual()) {
+            return fields.getLong("datapath_id", 1, Long.MAX_VALUE);
+        }
+        String digits = fields.getString("datapath_id").replaceAll("^0[xX]|:", "");
+        if (!digits.matches("\\p{XDigit}{1,16}") || digits.matches("0+")) {
+            throw fields.reject("datapath_id", "a positive integer, or a string of up to 16 hexadecimal digits");
+        }
+        return HexFormat.fromHexDigitsToLong(digits);
+    }
+
+    private static Link parseLink(JsonFields fields) {
+        return new Link(
+                fields.getString("id"),
+                fields.getString("a"),
+                fields.getString("b"),
+                fields.getInt("latency_us", 0, MAX_LATENCY_US),
+                Math.round(fields.getDouble("capacity_mbps", MIN_CAPACITY_MBPS, MAX_CAPACITY_MBPS) * 1000),
+                fields.getStrings("srlgs"),
+                parsePort(fields, "a_port"),
+                parsePort(fields, "b_port"));
+    }
+
+    private static Endpoint parseEndpoint(JsonFields fields) {
+        return new Endpoint(
+                fields.getString("id"),
+                fields.getString("switch"),
+                Addresses.parseIp(fields.getString("ip")),
+                parsePort(fields, "port"),
+                fields.has("mac") ? Addresses.parseMac(fields.getString("mac")) : Network.UNASSIGNED);
+    }
+
+    private static int parsePort(JsonFields fields, String name) {
+        return fields.has(name) ? fields.getInt(name, 1, Integer.MAX_VALUE) : Network.UNASSIGNED;
+    }
+
+    private static <T> void addAll(ArrayNode array, List<T> elements, BiConsumer<T, ObjectNode> formatter) {
+        elements.forEach(element -> formatter.accept(element, array.addObject()));
+    }
+
+    private static void formatDomain(Domain domain, ObjectNode json) {
+        json.put("id", domain.id()).put("region", domain.region()).put("kind", domain.kind());
+        json.removeNulls();
+    }
+
+    private static void formatSwitch(Switch element, ObjectNode json) {
+        json.put("id", element.id()).put("domain", element.domain());
+        json.put("datapath_id", HexFormat.of().toHexDigits(element.datapathId()));
+        Location location = element.location();
+        if (location != null) {
+            json.put("latitude", location.latitude()).put("longitude", location.longitude());
+        }
+    }
+
+    private static void formatLink(Link link, ObjectNode json) {
+        json.put("id", link.id()).put("a", link.a()).put("b", link.b()).put("latency_us", link.latencyUs());
+        json.put("capacity_mbps", BigDecimal.valueOf(link.capacityKbps()).divide(BigDecimal.valueOf(1000)));
+        json.put("a_port", link.portA()).put("b_port", link.portB());
+        if (!link.srlgs().isEmpty()) {
+            link.srlgs().forEach(json.putArray("srlgs")::add);
+        }
+    }
+
+    private static void formatEndpoint(Endpoint endpoint, ObjectNode json) {
+        json.put("id", endpoint.id()).put("switch", endpoint.switchId()).put("ip", Addresses.formatIp(endpoint.ip()));
+        json.put("port", endpoint.port()).put("mac", Addresses.formatMac(endpoint.mac()));
+    }
+}
