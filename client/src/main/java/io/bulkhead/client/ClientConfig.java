@@ -1,0 +1,55 @@
+package io.bulkhead.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * How to reach the API.
+ *
+ * @param urls the gateways, such as {@code https://127.0.0.1:8443}, in the order in which to try them
+ * @param caFile the PEM certificate of the deployment's certificate authority
+ */
+public record ClientConfig(List<String> urls, String token, Path caFile) {
+    public ClientConfig {
+        urls = List.copyOf(urls);
+        if (urls.isEmpty() || !urls.stream().allMatch(url -> url.startsWith("https://"))) {
+            throw new IllegalArgumentException("url " + urls + ": must be one or more https:// URLs");
+        }
+    }
+
+    /** Reads {@code url}, {@code token}, {@code ca_file} (relative to the file) and the optional {@code urls}. */
+    public static ClientConfig readFile(Path file) throws IOException {
+        JsonNode root;
+        try {
+            root = ApiJson.MAPPER.readTree(Files.readAllBytes(file));
+        } catch (JsonProcessingException e) {
+            throw new IOException(file + ": invalid JSON on line " + e.getLocation().getLineNr(), e);
+        }
+        Set<String> urls = new LinkedHashSet<>();
+        urls.add(getText(file, root, "url"));
+        root.path("urls").forEach(url -> urls.add(url.asText()));
+        return new ClientConfig(
+                List.copyOf(urls),
+                getText(file, root, "token"),
+                file.toAbsolutePath().resolveSibling(getText(file, root, "ca_file")));
+    }
+
+    private static String getText(Path file, JsonNode root, String field) throws IOException {
+        if (!root.path(field).isTextual()) {
+            throw new IOException(file + ": " + field + " is required and must be a string");
+        }
+        return root.path(field).asText();
+    }
+
+    /** Omits the token. */
+    @Override
+    public String toString() {
+        return "ClientConfig" + urls;
+    }
+}

@@ -1,0 +1,115 @@
+package io.bulkhead.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectReader;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Map;
+import okhttp3.Call;
+import okhttp3.OkHttpClient;
+import okhttp3.Response;
+import okhttp3.sse.EventSource;
+import okhttp3.sse.EventSourceListener;
+import okhttp3.sse.EventSources;
+import org.jspecify.annotations.Nullable;
+
+/** A subscription to flow events that resumes on any gateway after a failure, until it is closed. */
+public final class EventStream implements AutoCloseable {
+    /** A gateway sends a comment every second, so this much silence means that it is paused or cut off. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final long RECONNECT_DELAY_MS = 50;
+    private static final ObjectReader EVENT_READER = ApiJson.MAPPER.readerFor(FlowEvent.class);
+
+    private final Gateways gateways;
+    private final FlowEventListener listener;
+    private final Thread thread = new Thread(this::followEvents, "bulkhead-events");
+    private volatile @Nullable Call currentCall;
+    private volatile boolean closed;
+    private long lastSequence;
+
+    EventStream(Gateways gateways, long afterSequence, FlowEventListener listener) {
+        this.gateways = gateways;
+        this.lastSequence = afterSequence;
+        this.listener = listener;
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private void followEvents() {
+        OkHttpClient client = gateways.createHttpClient(READ_TIMEOUT);
+        try {
+            while (!closed) {
+                int index = gateways.getCurrentIndex();
+                try {
+                    readEvents(client, index);
+                } catch (IOException e) {
+                    if (!Gateways.isTransient(e)) {
+                        throw e;
+                    }
+                }
+                if (!closed) {
+                    gateways.reportFailure(index);
+                    Gateways.sleepBeforeRetry(RECONNECT_DELAY_MS);
+                }
+            }
+        } catch (IOException e) {
+            listener.onFailure(e);
+        }
+    }
+
+    private void readEvents(OkHttpClient client, int index) throws IOException {
+        Call call = client.newCall(gateways.createRequest(index, "/v1/events", Map.of())
+                .header("Accept", "text/event-stream")
+                .header("Last-Event-ID", Long.toString(lastSequence))
+                .build());
+        currentCall = call;
+        if (closed) {
+            return;
+        }
+        try (Response response = call.execute()) {
+            if (!response.isSuccessful()) {
+                throw Gateways.readProblem(response);
+            }
+            EventSources.processResponse(response, new EventSourceListener() {
+                @Override
+                public void onEvent(EventSource source, @Nullable String id, @Nullable String type, String data) {
+                    dispatchEvent(type, data);
+                }
+            });
+        }
+    }
+
+    private void dispatchEvent(@Nullable String type, String data) {
+        if ("reset".equals(type)) {
+            lastSequence = 0;
+            listener.onReset();
+        } else if ("flow".equals(type)) {
+            try {
+                FlowEvent event = EVENT_READER.readValue(data);
+                lastSequence = event.sequence();
+                listener.onEvent(event);
+            } catch (JsonProcessingException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    /** Returns once the listener has had its last call. The listener itself must not call this. */
+    @Override
+    public void close() throws InterruptedIOException {
+        closed = true;
+        Call call = currentCall;
+        if (call != null) {
+            call.cancel();
+        }
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while closing the event stream");
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.bulkhead.client;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored flow.
+ *
+ * @param detail explains {@code reason} with numbers
+ * @param forwarding whether the ingress switch has a path; a refused flow may still have one
+ * @param paths the active path, then the standby
+ */
+public record Flow(
+        String id,
+        long revision,
+        FlowSpec spec,
+        FlowState state,
+        @Nullable RefusalReason reason,
+        @Nullable String detail,
+        boolean forwarding,
+        List<Path> paths,
+        long changedAtMs) {
+
+    /** An end-to-end path, as the parent sees it. {@code role} is {@code active} or {@code standby}. */
+    public record Path(String role, long version, List<String> domains, List<String> boundaryLinks, int latencyUs) {}
+}

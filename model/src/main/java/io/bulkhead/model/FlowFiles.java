@@ -1,0 +1,124 @@
+package io.bulkhead.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** Reads and writes files of flows. The name selects the format; a {@code .gz} suffix adds gzip. */
+public final class FlowFiles {
+    public enum Format {
+        CSV,
+        JSONL;
+
+        public static Format forFile(Path file) {
+            return getLowerCaseName(file).matches(".*\\.(jsonl|ndjson|json)(\\.gz)?") ? JSONL : CSV;
+        }
+    }
+
+    /** After decompression. A million flows take 80 MB as CSV and 200 MB as JSON Lines. */
+    private static final int MAX_FILE_BYTES = 512 << 20;
+
+    private static final ObjectMapper MAPPER = JsonMapper.builder()
+            .addModule(FlowSpecJson.createModule())
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    private FlowFiles() {}
+
+    /** Returns all flows of {@code file}, or throws an error that names the first invalid line. */
+    public static List<FlowSpec> readFlows(Path file) throws IOException {
+        FlowSheet sheet = readSheet(file);
+        if (!sheet.getErrors().isEmpty()) {
+            throw new IOException(file + ": " + sheet.getErrors().get(0));
+        }
+        return sheet.getRows().stream().map(FlowSheet.Row::spec).toList();
+    }
+
+    /** Reads {@code file} and collects the errors of its rows. Throws only if no row can be read. */
+    public static FlowSheet readSheet(Path file) throws IOException {
+        try (InputStream stored = Files.newInputStream(file)) {
+            try {
+                return readSheet(isCompressed(file) ? new GZIPInputStream(stored) : stored, Format.forFile(file));
+            } catch (IOException e) {
+                throw new IOException(file + ": " + e.getMessage(), e);
+            }
+        }
+    }
+
+    public static FlowSheet readSheet(InputStream input, Format format) throws IOException {
+        byte[] bytes = BOMInputStream.builder().setInputStream(input).get().readNBytes(MAX_FILE_BYTES + 1);
+        if (bytes.length > MAX_FILE_BYTES) {
+            throw new IOException("the content exceeds " + (MAX_FILE_BYTES >> 20) + " MiB");
+        }
+        String text = new String(bytes, UTF_8);
+        if (text.indexOf('\0') >= 0) {
+            throw new IOException("the content is not UTF-8 text; save it as \"CSV UTF-8\"");
+        }
+        List<String> lines = text.lines().toList();
+        return format == Format.CSV ? FlowCsv.parseSheet(lines) : parseJsonLines(lines);
+    }
+
+    public static void writeFlows(Path file, Iterable<FlowSpec> specs) throws IOException {
+        try (OutputStream stored = Files.newOutputStream(file);
+                OutputStream output = isCompressed(file) ? new GZIPOutputStream(stored) : stored;
+                Writer writer = new BufferedWriter(new OutputStreamWriter(output, UTF_8))) {
+            writeFlows(writer, Format.forFile(file), specs);
+        }
+    }
+
+    public static void writeFlows(Writer writer, Format format, Iterable<FlowSpec> specs) throws IOException {
+        if (format == Format.CSV) {
+            FlowCsv.writeFlows(writer, specs);
+            return;
+        }
+        for (FlowSpec spec : specs) {
+            writer.write(MAPPER.writeValueAsString(spec));
+            writer.write('\n');
+        }
+        writer.flush();
+    }
+
+    private static FlowSheet parseJsonLines(List<String> lines) {
+        FlowSheet sheet = new FlowSheet();
+        long lineNumber = 0;
+        for (String line : lines) {
+            lineNumber++;
+            try {
+                if (!line.isBlank()) {
+                    sheet.addRow(lineNumber, FlowSpecJson.parseSpec(MAPPER.readTree(line)));
+                }
+            } catch (InvalidFieldException e) {
+                sheet.addError(lineNumber, e.getMessage());
+            } catch (JsonProcessingException e) {
+                sheet.addError(lineNumber, "expected one JSON object per line: " + e.getOriginalMessage());
+            }
+        }
+        return sheet;
+    }
+
+    private static boolean isCompressed(Path file) {
+        return getLowerCaseName(file).endsWith(".gz");
+    }
+
+    private static String getLowerCaseName(Path file) {
+        return String.valueOf(file.getFileName()).toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,70 @@
+package io.bulkhead.model;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The valid rows of a flow file, and an error for each of the others. */
+public final class FlowSheet {
+    /** A valid flow and the 1-based line on which it starts. */
+    public record Row(long lineNumber, FlowSpec spec) {}
+
+    public record RowError(long lineNumber, String message) {
+        @Override
+        public String toString() {
+            return "line " + lineNumber + ": " + message;
+        }
+    }
+
+    private record Match(String source, String destination, IpProtocol protocol, int port) {}
+
+    private final List<Row> rows = new ArrayList<>();
+    private final List<RowError> errors = new ArrayList<>();
+    private final List<String> ignoredColumns = new ArrayList<>();
+    private final Map<String, Row> rowsById = new HashMap<>();
+    private final Map<Match, Row> rowsByMatch = new HashMap<>();
+
+    FlowSheet() {}
+
+    public List<Row> getRows() {
+        return List.copyOf(rows);
+    }
+
+    public List<RowError> getErrors() {
+        return List.copyOf(errors);
+    }
+
+    /** Returns the header cells that name no field, such as a column of comments. */
+    public List<String> getIgnoredColumns() {
+        return List.copyOf(ignoredColumns);
+    }
+
+    /** Adds a flow, or throws if its ID or its match is that of an earlier row. */
+    void addRow(long lineNumber, FlowSpec spec) {
+        Row sameId = rowsById.get(spec.getId());
+        if (sameId != null) {
+            throw new InvalidFieldException("id", spec.getId(), "is also on line " + sameId.lineNumber());
+        }
+        Row row = new Row(lineNumber, spec);
+        Row sameMatch = rowsByMatch.putIfAbsent(
+                new Match(spec.getSource(), spec.getDestination(), spec.getProtocol(), spec.getPort()), row);
+        if (sameMatch != null) {
+            throw new InvalidFieldException(
+                    "port",
+                    String.valueOf(spec.getPort()),
+                    "flow " + sameMatch.spec().getId() + " on line " + sameMatch.lineNumber()
+                            + " has the same source, destination, protocol and port");
+        }
+        rowsById.put(spec.getId(), row);
+        rows.add(row);
+    }
+
+    void addError(long lineNumber, String message) {
+        errors.add(new RowError(lineNumber, message));
+    }
+
+    void addIgnoredColumn(String name) {
+        ignoredColumns.add(name);
+    }
+}

@@ -1,0 +1,88 @@
+package io.bulkhead.model;
+
+import java.util.List;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/** The rules for a flow specification that hold in every network. */
+public final class FlowSpecs {
+    /** 1 Tbit/s. The sum of two bandwidths fits in an {@code int}; longer sums need a {@code long}. */
+    public static final int MAX_BANDWIDTH_KBPS = 1_000_000_000;
+
+    /** 1,000 s. The sum of two latency bounds fits in an {@code int}. */
+    public static final int MAX_LATENCY_US = 1_000_000_000;
+
+    public static final int MAX_PRIORITY = 7;
+    public static final int MAX_PORT = 65_535;
+    public static final int MAX_EXCLUDED_DOMAIN_COUNT = 256;
+
+    private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+    private FlowSpecs() {}
+
+    /**
+     * Returns {@code spec} with its lists sorted and distinct, so that equal requests compare equal.
+     *
+     * @throws InvalidFieldException for the first invalid field
+     */
+    public static FlowSpec validate(FlowSpec spec) {
+        validateId("id", spec.getId());
+        validateId("source", spec.getSource());
+        validateId("destination", spec.getDestination());
+        if (spec.getSource().equals(spec.getDestination())) {
+            throw new InvalidFieldException("destination", spec.getDestination(), "must differ from source");
+        }
+        if (spec.getProtocol() == IpProtocol.UNRECOGNIZED) {
+            throw new InvalidFieldException("protocol", String.valueOf(spec.getProtocolValue()), "must be udp or tcp");
+        }
+        validateRange("port", spec.getPort(), 1, MAX_PORT);
+        validateRange("bandwidth_kbps", spec.getBandwidthKbps(), 1, MAX_BANDWIDTH_KBPS);
+        validateRange("max_latency_us", spec.getMaxLatencyUs(), 1, MAX_LATENCY_US);
+        validateRange("priority", spec.getPriority(), 0, MAX_PRIORITY);
+        if (spec.getDiversityList().contains(Diversity.UNRECOGNIZED)) {
+            throw new InvalidFieldException(
+                    "diversity", spec.getDiversityValueList().toString(), "contains an unknown rule");
+        }
+        if (spec.getExcludeDomainsCount() > MAX_EXCLUDED_DOMAIN_COUNT) {
+            throw new InvalidFieldException(
+                    "exclude_domains",
+                    String.join("|", spec.getExcludeDomainsList()),
+                    "must have at most " + MAX_EXCLUDED_DOMAIN_COUNT + " entries");
+        }
+        spec.getExcludeDomainsList().forEach(domain -> validateId("exclude_domains", domain));
+
+        if (isStrictlyIncreasing(spec.getDiversityList()) && isStrictlyIncreasing(spec.getExcludeDomainsList())) {
+            return spec;
+        }
+        return spec.toBuilder()
+                .clearDiversity()
+                .addAllDiversity(new TreeSet<>(spec.getDiversityList()))
+                .clearExcludeDomains()
+                .addAllExcludeDomains(new TreeSet<>(spec.getExcludeDomainsList()))
+                .build();
+    }
+
+    /** Returns {@code value} if it is a valid ID, or throws an error about {@code field}. */
+    public static String validateId(String field, String value) {
+        if (!ID_PATTERN.matcher(value).matches()) {
+            throw new InvalidFieldException(field, value, value.isEmpty() ? "is required" : "must match " + ID_PATTERN);
+        }
+        return value;
+    }
+
+    private static void validateRange(String field, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new InvalidFieldException(
+                    field, String.valueOf(value), "must be between " + minimum + " and " + maximum);
+        }
+    }
+
+    private static <T extends Comparable<T>> boolean isStrictlyIncreasing(List<T> values) {
+        for (int index = 1; index < values.size(); index++) {
+            if (values.get(index - 1).compareTo(values.get(index)) >= 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
