@@ -1,0 +1,27 @@
+package io.bulkhead.routing;
+
+import java.util.Arrays;
+
+/** The unreserved capacity of each directed interior link. It admits nothing itself: a residual may be negative. */
+public final class CapacityLedger {
+    final long[] residualsKbps;
+
+    CapacityLedger(InteriorGraph graph) {
+        residualsKbps = new long[2 * graph.getLinkCount()];
+        Arrays.setAll(residualsKbps, directedLink -> graph.capacitiesKbps[directedLink >> 1]);
+    }
+
+    public void reserve(Leg leg, long bandwidthKbps) {
+        for (int link : leg.links) {
+            residualsKbps[link] -= bandwidthKbps;
+        }
+    }
+
+    public void release(Leg leg, long bandwidthKbps) {
+        reserve(leg, -bandwidthKbps);
+    }
+
+    public long getResidualKbps(int directedLink) {
+        return residualsKbps[directedLink];
+    }
+}

@@ -1,0 +1,113 @@
+package io.bulkhead.routing;
+
+import static io.bulkhead.routing.InvalidClaimException.MALFORMED;
+import static io.bulkhead.routing.InvalidClaimException.PHANTOM_ENDPOINT;
+
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.protocol.AccessCosts;
+import io.bulkhead.protocol.CostAdvertisement;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** A validated advertisement. Immutable. A port or an endpoint that it omits is unreachable. */
+public final class DomainCosts {
+    /** A square matrix over the domain's port indexes. */
+    final int[] portLatenciesUs;
+
+    /** Rows over the port indexes. Row 0 is for the omitted endpoints. */
+    final int[][] accessLatenciesUs;
+
+    /** By the endpoint's index in the domain. */
+    final int[] accessRows;
+
+    private DomainCosts(int[] portLatenciesUs, int[][] accessLatenciesUs, int[] accessRows) {
+        this.portLatenciesUs = portLatenciesUs;
+        this.accessLatenciesUs = accessLatenciesUs;
+        this.accessRows = accessRows;
+    }
+
+    public static DomainCosts parse(BoundaryTopology topology, int domain, CostAdvertisement advertisement)
+            throws InvalidClaimException {
+        int[] portIndexes = parsePorts(topology, domain, advertisement);
+        int[] portLatenciesUs = parsePortLatencies(topology, domain, advertisement, portIndexes);
+        int[] accessRows = new int[topology.getEndpointCount(domain)];
+        if (advertisement.getAccessCostsCount() > accessRows.length) {
+            throw new InvalidClaimException(
+                    MALFORMED,
+                    "access_costs has " + advertisement.getAccessCostsCount() + " rows for " + accessRows.length
+                            + " endpoints");
+        }
+        int[][] accessLatenciesUs = new int[advertisement.getAccessCostsCount() + 1][];
+        Arrays.setAll(accessLatenciesUs, row -> createUnreachable(topology.exits[domain].length));
+        for (int row = 1; row < accessLatenciesUs.length; row++) {
+            AccessCosts costs = advertisement.getAccessCosts(row - 1);
+            checkSize("access_costs.latencies_us", costs.getLatenciesUsCount(), portIndexes.length);
+            for (int column = 0; column < portIndexes.length; column++) {
+                accessLatenciesUs[row][portIndexes[column]] = Latency.clampLatency(costs.getLatenciesUs(column));
+            }
+            for (int index = 0; index < costs.getEndpointsCount(); index++) {
+                int endpointIndex = parseEndpoint(topology, domain, costs.getEndpoints(index));
+                if (accessRows[endpointIndex] != 0) {
+                    throw new InvalidClaimException(MALFORMED, "duplicate endpoint " + costs.getEndpoints(index));
+                }
+                accessRows[endpointIndex] = row;
+            }
+        }
+        return new DomainCosts(portLatenciesUs, accessLatenciesUs, accessRows);
+    }
+
+    private static int[] parsePorts(BoundaryTopology topology, int domain, CostAdvertisement advertisement)
+            throws InvalidClaimException {
+        int[] portIndexes = new int[advertisement.getPortsCount()];
+        BitSet seenIndexes = new BitSet();
+        for (int index = 0; index < portIndexes.length; index++) {
+            portIndexes[index] = topology.getPortIndex(domain, advertisement.getPorts(index));
+            if (seenIndexes.get(portIndexes[index])) {
+                throw new InvalidClaimException(MALFORMED, "duplicate port " + advertisement.getPorts(index));
+            }
+            seenIndexes.set(portIndexes[index]);
+        }
+        return portIndexes;
+    }
+
+    private static int[] parsePortLatencies(
+            BoundaryTopology topology, int domain, CostAdvertisement advertisement, int[] portIndexes)
+            throws InvalidClaimException {
+        checkSize(
+                "port_latencies_us", advertisement.getPortLatenciesUsCount(), portIndexes.length * portIndexes.length);
+        int portCount = topology.exits[domain].length;
+        int[] matrix = createUnreachable(portCount * portCount);
+        int position = 0;
+        for (int entryIndex : portIndexes) {
+            for (int exitIndex : portIndexes) {
+                int latencyUs = Latency.clampLatency(advertisement.getPortLatenciesUs(position++));
+                topology.checkLatency(domain, entryIndex, exitIndex, latencyUs);
+                matrix[entryIndex * portCount + exitIndex] = latencyUs;
+            }
+        }
+        return matrix;
+    }
+
+    private static int parseEndpoint(BoundaryTopology topology, int domain, int number) throws InvalidClaimException {
+        EndpointEntry endpoint = topology.findEndpoint(number);
+        if (endpoint == null || endpoint.getDomain() != domain) {
+            throw new InvalidClaimException(
+                    PHANTOM_ENDPOINT,
+                    "endpoint " + Integer.toUnsignedString(number) + " is not in "
+                            + topology.getDomain(domain).getId());
+        }
+        return topology.getEndpointIndex(number);
+    }
+
+    static void checkSize(String field, int size, int expectedSize) throws InvalidClaimException {
+        if (size != expectedSize) {
+            throw new InvalidClaimException(MALFORMED, field + " has " + size + " values, expected " + expectedSize);
+        }
+    }
+
+    private static int[] createUnreachable(int size) {
+        int[] latenciesUs = new int[size];
+        Arrays.fill(latenciesUs, Latency.UNREACHABLE);
+        return latenciesUs;
+    }
+}

@@ -1,0 +1,166 @@
+package io.bulkhead.routing;
+
+import static io.bulkhead.routing.BoundaryTopology.getArraySize;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.SwitchEntry;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/**
+ * One domain's switches and links on primitive arrays. Immutable. Each count is one more than the highest number, so
+ * it sizes an array. An interior link {@code n} has the directed links {@code 2n} and {@code 2n + 1}.
+ */
+public final class InteriorGraph {
+    private final HashFunction legHash;
+    private final Int2IntMap terminalSwitches = new Int2IntOpenHashMap();
+    private final Int2IntMap sharedSrlgIndexes = new Int2IntOpenHashMap();
+
+    /** Boundary port numbers, ascending. */
+    final int[] ports;
+
+    /** By switch: the numbers of its endpoints. */
+    final int[][] switchEndpoints;
+
+    /** By switch: the directed links that leave it. */
+    final int[][] outgoingLinks;
+
+    /** By directed link. */
+    final int[] toSwitches;
+
+    /** By link. */
+    final int[] latenciesUs;
+
+    /** By link. */
+    final long[] capacitiesKbps;
+
+    /** By link: SRLG indexes, which number the private SRLGs and then the shared ones. */
+    final int[][] linkSrlgs;
+
+    /** By link: shared SRLG numbers. */
+    final int[][] linkSharedSrlgs;
+
+    /** By SRLG index: its links. */
+    final int[][] srlgLinks;
+
+    public InteriorGraph(DomainInventory inventory) {
+        legHash = Hashing.sipHash24(inventory.getLegIdKey(), ~inventory.getLegIdKey());
+        terminalSwitches.defaultReturnValue(-1);
+        sharedSrlgIndexes.defaultReturnValue(-1);
+        int switchCount = getArraySize(inventory.getSwitchesList(), SwitchEntry::getNumber);
+        ports = inventory.getPortsList().stream()
+                .mapToInt(BoundaryPort::getNumber)
+                .sorted()
+                .toArray();
+        for (BoundaryPort port : inventory.getPortsList()) {
+            terminalSwitches.put(Terminal.ofPort(port.getNumber()), port.getSwitchNumber());
+        }
+        IntArrayList[] endpointLists = IntLists.createLists(switchCount);
+        for (AccessPort endpoint : inventory.getEndpointsList()) {
+            terminalSwitches.put(Terminal.ofEndpoint(endpoint.getNumber()), endpoint.getSwitchNumber());
+            endpointLists[endpoint.getSwitchNumber()].add(endpoint.getNumber());
+        }
+        switchEndpoints = IntLists.toArrays(endpointLists);
+
+        int linkCount = getArraySize(inventory.getLinksList(), InteriorLink::getNumber);
+        toSwitches = new int[2 * linkCount];
+        latenciesUs = new int[linkCount];
+        capacitiesKbps = new long[linkCount];
+        linkSrlgs = new int[linkCount][0];
+        linkSharedSrlgs = new int[linkCount][0];
+        IntArrayList[] outgoingLists = IntLists.createLists(switchCount);
+        for (InteriorLink link : inventory.getLinksList()) {
+            int number = link.getNumber();
+            toSwitches[2 * number] = link.getSwitchB();
+            toSwitches[2 * number + 1] = link.getSwitchA();
+            outgoingLists[link.getSwitchA()].add(2 * number);
+            outgoingLists[link.getSwitchB()].add(2 * number + 1);
+            latenciesUs[number] = Latency.clampLatency(link.getLatencyUs());
+            capacitiesKbps[number] = link.getCapacityKbps();
+            linkSharedSrlgs[number] = new IntArrayList(link.getSharedSrlgsList()).toIntArray();
+            IntArrayList srlgs = new IntArrayList(link.getPrivateSrlgsList());
+            for (int srlg : linkSharedSrlgs[number]) {
+                sharedSrlgIndexes.putIfAbsent(srlg, inventory.getPrivateSrlgsCount() + sharedSrlgIndexes.size());
+                srlgs.add(sharedSrlgIndexes.get(srlg));
+            }
+            linkSrlgs[number] = srlgs.toIntArray();
+        }
+        outgoingLinks = IntLists.toArrays(outgoingLists);
+        IntArrayList[] srlgLists = IntLists.createLists(inventory.getPrivateSrlgsCount() + sharedSrlgIndexes.size());
+        for (int link = 0; link < linkCount; link++) {
+            for (int srlg : linkSrlgs[link]) {
+                srlgLists[srlg].add(link);
+            }
+        }
+        srlgLinks = IntLists.toArrays(srlgLists);
+    }
+
+    public int getSwitchCount() {
+        return outgoingLinks.length;
+    }
+
+    public int getLinkCount() {
+        return latenciesUs.length;
+    }
+
+    public int getFromSwitch(int directedLink) {
+        return toSwitches[directedLink ^ 1];
+    }
+
+    public int getToSwitch(int directedLink) {
+        return toSwitches[directedLink];
+    }
+
+    /** Returns the switch of a boundary port, or -1 if the domain has no such port. */
+    public int findPortSwitch(int port) {
+        return findTerminalSwitch(Terminal.ofPort(port));
+    }
+
+    /** Returns the switch of an endpoint, or -1 if the domain has no such endpoint. */
+    public int findEndpointSwitch(int endpoint) {
+        return findTerminalSwitch(Terminal.ofEndpoint(endpoint));
+    }
+
+    int findTerminalSwitch(int terminal) {
+        return terminalSwitches.get(terminal);
+    }
+
+    /** Returns the index of a shared SRLG, or -1 if it has no interior link here. */
+    int findSrlgIndex(int sharedSrlg) {
+        return sharedSrlgIndexes.get(sharedSrlg);
+    }
+
+    /**
+     * Creates the leg with this content, for example from a stored record.
+     *
+     * @param exitPort a boundary port, or {@link Leg#NO_EXIT_PORT}
+     * @throws IllegalArgumentException if the links are not a walk from {@code startSwitch} to the exit port
+     */
+    public Leg createLeg(int startSwitch, int[] directedLinks, int exitPort) {
+        Hasher hasher = legHash.newHasher().putInt(startSwitch).putInt(exitPort);
+        int endSwitch = startSwitch;
+        int latencyUs = 0;
+        for (int link : directedLinks) {
+            if (link < 0 || link >= toSwitches.length || getFromSwitch(link) != endSwitch) {
+                throw new IllegalArgumentException(
+                        "links " + Arrays.toString(directedLinks) + " are not a walk from switch " + startSwitch);
+            }
+            endSwitch = toSwitches[link];
+            latencyUs = Latency.add(latencyUs, latenciesUs[link >> 1]);
+            hasher.putInt(link);
+        }
+        if (exitPort != Leg.NO_EXIT_PORT && findPortSwitch(exitPort) != endSwitch) {
+            throw new IllegalArgumentException("exitPort " + exitPort + " is not on switch " + endSwitch);
+        }
+        long hash = hasher.hash().asLong();
+        return new Leg(hash == 0 ? 1 : hash, startSwitch, endSwitch, directedLinks.clone(), exitPort, latencyUs);
+    }
+}

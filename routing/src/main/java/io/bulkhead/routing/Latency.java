@@ -1,0 +1,31 @@
+package io.bulkhead.routing;
+
+import java.math.BigDecimal;
+
+/** Latencies in microseconds, limited so that the sum of three fits in an {@code int}. */
+public final class Latency {
+    /** The latency of a connection that does not exist. */
+    public static final int UNREACHABLE = 1 << 29;
+
+    /** The largest bound; any connection that exists satisfies it. */
+    static final int UNBOUNDED = UNREACHABLE - 1;
+
+    private Latency() {}
+
+    /** Converts a {@code uint32} latency, mapping every larger value to {@link #UNREACHABLE}. */
+    static int clampLatency(int unsignedUs) {
+        return unsignedUs < 0 ? UNREACHABLE : Math.min(unsignedUs, UNREACHABLE);
+    }
+
+    static int clampBound(int unsignedUs) {
+        return Math.min(clampLatency(unsignedUs), UNBOUNDED);
+    }
+
+    static int add(int firstUs, int secondUs) {
+        return Math.min(firstUs + secondUs, UNREACHABLE);
+    }
+
+    static String formatMillis(int latencyUs) {
+        return BigDecimal.valueOf(latencyUs, 3).stripTrailingZeros().toPlainString() + " ms";
+    }
+}

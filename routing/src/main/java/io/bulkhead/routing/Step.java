@@ -1,0 +1,38 @@
+package io.bulkhead.routing;
+
+import io.bulkhead.model.Refusal;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.PathRecord;
+import java.util.BitSet;
+import java.util.List;
+
+/** What the caller of {@link Negotiation#advance} must do next. Every step but {@link Ask} is final. */
+public sealed interface Step {
+    /**
+     * Hold {@code directedLinks} in place of those of the previous Ask, release the holds in domains outside
+     * {@code domains}, send the requests, and advance again once all are answered. If the links no longer fit,
+     * advance again without answers.
+     *
+     * @param directedLinks the boundary links of the candidate's new paths
+     * @param requests never empty; at most one for each domain
+     * @param domains the numbers of the domains on the candidate's new paths
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Steps are consumed, never compared.
+    record Ask(int[] directedLinks, List<DomainRequest> requests, BitSet domains) implements Step {}
+
+    record DomainRequest(int domain, LegRequest request) {}
+
+    /**
+     * The links and domains of the last Ask hold exactly {@code newPaths}.
+     *
+     * @param newPaths in order of latency, with version and route label 0
+     * @param keepsSurvivor the one new path is the partner of the survivor
+     */
+    record Agreed(List<PathRecord> newPaths, boolean keepsSurvivor) implements Step {}
+
+    /** The flow has no compliant paths. If {@code capacityLimited}, more capacity might change that. */
+    record Refused(Refusal refusal, boolean capacityLimited) implements Step {}
+
+    /** The domain's answer was invalid; {@code kind} is a constant of {@link InvalidClaimException}. */
+    record Invalid(int domain, String kind, String detail) implements Step {}
+}
