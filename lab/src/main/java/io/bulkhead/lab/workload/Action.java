@@ -1,0 +1,70 @@
+package io.bulkhead.lab.workload;
+
+import org.jspecify.annotations.Nullable;
+
+/** A fault, or the end of one. */
+public sealed interface Action {
+    /** An action on the replicas of one controller group. */
+    sealed interface GroupAction extends Action {
+        /** Returns {@code parent}, a region ID or a domain ID. */
+        String controller();
+    }
+
+    /** With {@code isSilent}, no port reports loss of signal. */
+    record Cut(Target target, boolean isSilent) implements Action {}
+
+    record Repair(Target target) implements Action {}
+
+    /** The actions {@code kill}, {@code pause} and {@code isolate}. */
+    record Fail(String controller, Failure failure, ReplicaSelector replica) implements GroupAction {}
+
+    /**
+     * The actions {@code restart}, {@code resume} and {@code reconnect}, which undo {@code failure} for the replicas
+     * that it hit.
+     *
+     * @param disk {@link Disk#KEPT} unless {@code failure} is {@link Failure#KILL}
+     */
+    record Restore(String controller, Failure failure, Disk disk) implements GroupAction {}
+
+    /** A null {@code replica} means all replicas together. */
+    record Compromise(String controller, Behavior behavior, @Nullable ReplicaSelector replica, boolean hasHonestCosts)
+            implements GroupAction {}
+
+    record Recover(String controller) implements GroupAction {}
+
+    enum Failure {
+        /** SIGKILL. */
+        KILL,
+        /** SIGSTOP. */
+        PAUSE,
+        /** Silent loss of all the process's control traffic. */
+        ISOLATE
+    }
+
+    enum ReplicaSelector {
+        LEADER,
+        FOLLOWER,
+        ALL
+    }
+
+    enum Disk {
+        KEPT,
+        EMPTY,
+        /** The replica's copy from time 0. */
+        OLD
+    }
+
+    enum Behavior {
+        PHANTOM_PORTS,
+        FALSE_COSTS,
+        BLACKHOLE,
+        SELECTIVE_BLACKHOLE,
+        CHURN,
+        FALSE_WITNESS,
+        FALSE_ACK,
+        STALL,
+        LABEL_FLOOD,
+        FORGE,
+        CENSOR
+    }
+}
