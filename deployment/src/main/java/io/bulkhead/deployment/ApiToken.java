@@ -1,0 +1,35 @@
+package io.bulkhead.deployment;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+
+/**
+ * What a gateway knows of a bearer token.
+ *
+ * @param sha256 the result of {@link #hashSecret}
+ */
+public record ApiToken(String name, String role, String sha256) {
+    public static final String ADMIN_ROLE = "admin";
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    public static String generateSecret() {
+        byte[] bytes = new byte[32];
+        RANDOM.nextBytes(bytes);
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+
+    /** Returns lower-case hexadecimal. A secret has 256 random bits, so it needs no salt and no slow hash. */
+    public static String hashSecret(String secret) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            return HexFormat.of().formatHex(digest.digest(secret.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK does not support SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.bulkhead.deployment;
+
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.Identity;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The configuration of one replica.
+ *
+ * @param listen where it listens, for each {@link Service} of its tier
+ * @param replicas the Raft address that it dials for each replica of its group, itself included, by process name
+ * @param parents the {@link Service#CHILDREN} address that it dials for each parent replica; empty in the parent
+ */
+public record ControllerConfig(
+        String name, String group, Map<Service, Address> listen, Map<String, Address> replicas, List<Address> parents) {
+    public ControllerConfig {
+        if (!replicas.containsKey(name)) {
+            throw new IllegalArgumentException("replicas " + replicas.keySet() + " does not contain name " + name);
+        }
+        if (group.equals(Identity.PARENT_GROUP) != parents.isEmpty()) {
+            throw new IllegalArgumentException("parents is " + parents + ", but must be empty only in group parent");
+        }
+    }
+
+    static List<Service> getServices(String group) {
+        return group.equals(Identity.PARENT_GROUP)
+                ? List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.CHILDREN, Service.GATEWAYS)
+                : List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.OPENFLOW);
+    }
+
+    public boolean isParent() {
+        return group.equals(Identity.PARENT_GROUP);
+    }
+
+    public Address getListenAddress(Service service) {
+        Address address = listen.get(service);
+        if (address == null) {
+            throw new IllegalArgumentException("listen of " + name + " has no address for " + service);
+        }
+        return address;
+    }
+}

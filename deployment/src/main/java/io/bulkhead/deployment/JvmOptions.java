@@ -1,0 +1,38 @@
+package io.bulkhead.deployment;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JVM options of each kind of process. The lab and the systemd units both use them. */
+public enum JvmOptions {
+    /** G1, because a full collection of the flow table would pause for longer than an election timeout. */
+    PARENT(
+            "-Xms256m",
+            "-Xmx1536m",
+            "-XX:+UseG1GC",
+            "-XX:MaxGCPauseMillis=30",
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:G1NewSizePercent=20"),
+    /** A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. */
+    DOMAIN("-Xms128m", "-Xmx384m", "-Xmn64m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2"),
+    GATEWAY("-Xms128m", "-Xmx1g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:ActiveProcessorCount=4"),
+    SWITCH_HOST("-Xms256m", "-Xmx4g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+
+    private static final List<String> COMMON = List.of(
+            "-XX:+ExitOnOutOfMemoryError",
+            // The counters are a memory-mapped file, whose writeback can stall a safepoint.
+            "-XX:+PerfDisableSharedMem",
+            "-Dio.netty.leakDetection.level=disabled");
+
+    private final String options;
+
+    JvmOptions(String... options) {
+        this.options = String.join(" ", options);
+    }
+
+    public List<String> getOptions() {
+        List<String> all = new ArrayList<>(COMMON);
+        all.addAll(List.of(options.split(" ")));
+        return all;
+    }
+}

@@ -1,0 +1,73 @@
+package io.bulkhead.deployment;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.bulkhead.transport.Address;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.exporter.httpserver.MetricsHandler;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Serves {@code /metrics}, {@code /healthz}, {@code /readyz} and {@code /status} over HTTP. All are read-only. */
+public final class MonitoringServer implements AutoCloseable {
+    /** The state of a process. It is read on the server's threads. */
+    public interface Probes {
+        /** Returns false if the process should be restarted. */
+        boolean isHealthy();
+
+        boolean isReady();
+
+        /** Returns a record or a map, which is served as JSON. */
+        Object getStatus();
+    }
+
+    private final HttpServer server;
+    private final ExecutorService executor = Executors.newFixedThreadPool(2, new DefaultThreadFactory("http", true));
+
+    /** Adds the JVM's metrics to {@code registry}, and starts to serve. */
+    public MonitoringServer(Address address, PrometheusRegistry registry, Probes probes) throws IOException {
+        JvmMemoryMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+        ProcessMetrics.builder().register(registry);
+        try {
+            server = HttpServer.create(address.toSocketAddress(), 0);
+        } catch (IOException e) {
+            throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+        }
+        server.createContext("/metrics", new MetricsHandler(registry));
+        server.createContext("/healthz", exchange -> sendProbe(exchange, "healthy", probes.isHealthy()));
+        server.createContext("/readyz", exchange -> sendProbe(exchange, "ready", probes.isReady()));
+        server.createContext("/status", exchange -> sendJson(exchange, 200, probes.getStatus()));
+        server.setExecutor(executor);
+        server.start();
+    }
+
+    public int getPort() {
+        return server.getAddress().getPort();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        executor.shutdownNow();
+    }
+
+    private static void sendProbe(HttpExchange exchange, String name, boolean isPassing) throws IOException {
+        sendJson(exchange, isPassing ? 200 : 503, Map.of(name, isPassing));
+    }
+
+    private static void sendJson(HttpExchange exchange, int statusCode, Object value) throws IOException {
+        try (exchange) {
+            byte[] body = JsonFiles.MAPPER.writeValueAsBytes(value);
+            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.sendResponseHeaders(statusCode, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}

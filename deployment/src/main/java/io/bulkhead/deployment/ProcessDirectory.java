@@ -1,0 +1,55 @@
+package io.bulkhead.deployment;
+
+import com.google.protobuf.MessageLite;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** All the files of one process. No file in it holds a path, so it can be moved to another host. */
+public record ProcessDirectory(Path path) {
+    public Path getConfigFile() {
+        return path.resolve("config.json");
+    }
+
+    /** Holds the {@link io.bulkhead.transport.PemFiles}. */
+    public Path getCredentialsDirectory() {
+        return path.resolve("tls");
+    }
+
+    /** Holds a replica's log and snapshots, and nothing that the process needs in order to start. */
+    public Path getDataDirectory() {
+        return path.resolve("data");
+    }
+
+    public Path getInventoryFile() {
+        return path.resolve("inventory.pb");
+    }
+
+    public <T> T readConfig(Class<T> type) throws IOException {
+        return JsonFiles.read(getConfigFile(), type);
+    }
+
+    public void writeConfig(Object config) throws IOException {
+        JsonFiles.write(getConfigFile(), config);
+    }
+
+    public Credentials loadCredentials() throws IOException {
+        return Credentials.load(getCredentialsDirectory());
+    }
+
+    public ParentInventory readParentInventory() throws IOException {
+        return ParentInventory.parseFrom(Files.readAllBytes(getInventoryFile()));
+    }
+
+    public DomainInventory readDomainInventory() throws IOException {
+        return DomainInventory.parseFrom(Files.readAllBytes(getInventoryFile()));
+    }
+
+    public void writeInventory(MessageLite inventory) throws IOException {
+        PrivateFiles.write(getInventoryFile(), inventory.toByteArray());
+    }
+}

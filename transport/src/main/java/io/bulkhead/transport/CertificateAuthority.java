@@ -1,0 +1,175 @@
+package io.bulkhead.transport;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.CRLException;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.function.Predicate;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v2CRLBuilder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509CRLHolder;
+import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+
+/**
+ * The one authority of a network. Its directory holds its key, its revocation list and a copy of every certificate
+ * that it has issued.
+ */
+public final class CertificateAuthority {
+    private static final X500Principal SUBJECT = new X500Principal("CN=Bulkhead authority");
+    private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
+    private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(2 * 365);
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+    private static final String ISSUED_DIRECTORY = "issued";
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Path directory;
+    private final X509Certificate certificate;
+    private final PrivateKey key;
+
+    private CertificateAuthority(Path directory) throws IOException {
+        this.directory = directory;
+        this.certificate = PemFiles.readCertificate(directory.resolve(PemFiles.AUTHORITY));
+        this.key = PemFiles.readKey(directory.resolve(PemFiles.KEY));
+    }
+
+    public static CertificateAuthority open(Path directory) throws IOException {
+        return new CertificateAuthority(directory);
+    }
+
+    public static CertificateAuthority create(Path directory) throws IOException {
+        KeyPair keyPair = SigningRequests.generateKeyPair();
+        byte[] encoded = startCertificate(SUBJECT, keyPair.getPublic(), keyPair.getPublic(), AUTHORITY_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
+                .build(SigningRequests.createSigner(keyPair.getPrivate()))
+                .getEncoded();
+        PemFiles.write(directory.resolve(PemFiles.KEY), "PRIVATE KEY", keyPair.getPrivate().getEncoded());
+        PemFiles.write(directory.resolve(PemFiles.AUTHORITY), "CERTIFICATE", encoded);
+        PrivateFiles.createDirectories(directory.resolve(ISSUED_DIRECTORY));
+        CertificateAuthority authority = new CertificateAuthority(directory);
+        authority.writeRevocations(new JcaX509v2CRLBuilder(SUBJECT, Date.from(Instant.now())));
+        return authority;
+    }
+
+    /**
+     * Writes a new key and all that {@link Credentials#load} needs to {@code outputDirectory}.
+     *
+     * @param hosts the names and IP addresses under which the holder serves HTTPS; empty for all but gateways
+     */
+    public void issueCredentials(Identity identity, List<String> hosts, Path outputDirectory) throws IOException {
+        KeyPair keyPair = SigningRequests.generateKeyPair();
+        PemFiles.write(outputDirectory.resolve(PemFiles.KEY), "PRIVATE KEY", keyPair.getPrivate().getEncoded());
+        issueCertificate(identity, keyPair.getPublic(), hosts, outputDirectory);
+    }
+
+    /** As {@link #issueCredentials}, for a key that stays with its owner. */
+    public void issueCertificate(Identity identity, PublicKey publicKey, List<String> hosts, Path outputDirectory)
+            throws IOException {
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        X509v3CertificateBuilder builder = startCertificate(
+                        identity.toSubject(), publicKey, certificate.getPublicKey(), CERTIFICATE_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+        if (!hosts.isEmpty()) {
+            GeneralName[] names = hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
+            builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+        }
+        var issued = builder.build(SigningRequests.createSigner(key));
+        String copyName = identity.name() + "." + issued.getSerialNumber().toString(16) + ".pem";
+        PemFiles.write(directory.resolve(ISSUED_DIRECTORY).resolve(copyName), "CERTIFICATE", issued.getEncoded());
+        copyFile(PemFiles.AUTHORITY, outputDirectory);
+        copyRevocations(outputDirectory);
+        PemFiles.write(outputDirectory.resolve(PemFiles.CERTIFICATE), "CERTIFICATE", issued.getEncoded());
+    }
+
+    /** Adds the issued certificates that match {@code selector} to the revocation list, and returns the new ones. */
+    public List<X509Certificate> revokeCertificates(Predicate<X509Certificate> selector) throws IOException {
+        X509CRL previous = PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS));
+        Date now = Date.from(Instant.now());
+        X509v2CRLBuilder builder = new JcaX509v2CRLBuilder(SUBJECT, now);
+        try {
+            builder.addCRL(new JcaX509CRLHolder(previous));
+        } catch (CRLException e) {
+            throw new IOException("cannot encode the revocation list of " + directory, e);
+        }
+        List<X509Certificate> revoked = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve(ISSUED_DIRECTORY), "*.pem")) {
+            for (Path file : files) {
+                X509Certificate issued = PemFiles.readCertificate(file);
+                if (selector.test(issued) && !previous.isRevoked(issued)) {
+                    builder.addCRLEntry(issued.getSerialNumber(), now, CRLReason.unspecified);
+                    revoked.add(issued);
+                }
+            }
+        }
+        writeRevocations(builder);
+        return revoked;
+    }
+
+    public void copyRevocations(Path outputDirectory) throws IOException {
+        copyFile(PemFiles.REVOCATIONS, outputDirectory);
+    }
+
+    private void copyFile(String name, Path outputDirectory) throws IOException {
+        PrivateFiles.write(outputDirectory.resolve(name), Files.readAllBytes(directory.resolve(name)));
+    }
+
+    private void writeRevocations(X509v2CRLBuilder builder) throws IOException {
+        byte[] encoded = builder.build(SigningRequests.createSigner(key)).getEncoded();
+        PemFiles.write(directory.resolve(PemFiles.REVOCATIONS), "X509 CRL", encoded);
+    }
+
+    private static X509v3CertificateBuilder startCertificate(
+            X500Principal subject, PublicKey subjectKey, PublicKey issuerKey, Duration validity) throws IOException {
+        Instant now = Instant.now();
+        BcX509ExtensionUtils extensions = new BcX509ExtensionUtils();
+        return new JcaX509v3CertificateBuilder(
+                        SUBJECT,
+                        new BigInteger(127, RANDOM),
+                        Date.from(now.minus(MAX_CLOCK_SKEW)),
+                        Date.from(now.plus(validity)),
+                        subject,
+                        subjectKey)
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        extensions.createSubjectKeyIdentifier(SubjectPublicKeyInfo.getInstance(subjectKey.getEncoded())))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        extensions.createAuthorityKeyIdentifier(
+                                SubjectPublicKeyInfo.getInstance(issuerKey.getEncoded())));
+    }
+
+    private static GeneralName toGeneralName(String host) {
+        boolean isIpAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+        return new GeneralName(isIpAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    }
+}

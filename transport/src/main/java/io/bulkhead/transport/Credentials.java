@@ -1,0 +1,173 @@
+package io.bulkhead.transport;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The key, certificate, authority and revocation list of one process, reloaded when their files change. Every
+ * context and manager made here follows a rotation, and a revocation also ends the sessions that are already open.
+ * Thread-safe.
+ */
+public final class Credentials implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+    private static final long RELOAD_INTERVAL_MS = 1_000;
+    private static final String[] PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
+    private static final ScheduledExecutorService RELOADER =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("credentials", true));
+
+    private final Path directory;
+    private final X509ExtendedKeyManager keyManager;
+    private final Map<SSLEngine, X509Certificate> peerCertificates = new WeakHashMap<>();
+    private final Future<?> reloadTask;
+    private volatile KeyMaterial material;
+    private List<FileTime> modificationTimes;
+
+    private Credentials(Path directory) throws IOException {
+        this.directory = directory;
+        this.modificationTimes = readModificationTimes(directory);
+        this.material = KeyMaterial.read(directory);
+        this.keyManager = new CurrentKeyManager(this::getMaterial);
+        this.reloadTask = RELOADER.scheduleWithFixedDelay(
+                this::reloadIfModified, RELOAD_INTERVAL_MS, RELOAD_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Reads the {@link PemFiles} of {@code directory}, and watches them until {@link #close}. */
+    public static Credentials load(Path directory) throws IOException {
+        return new Credentials(directory);
+    }
+
+    public Identity getIdentity() {
+        return material.getIdentity();
+    }
+
+    public Instant getExpiryTime() {
+        return material.certificate().getNotAfter().toInstant();
+    }
+
+    public X509ExtendedKeyManager getKeyManager() {
+        return keyManager;
+    }
+
+    /** Returns a manager that accepts only valid certificates whose identity passes {@code isAllowed}. */
+    public X509ExtendedTrustManager createTrustManager(Predicate<Identity> isAllowed) {
+        return new IdentityTrustManager(this, isAllowed);
+    }
+
+    /** Returns a BoringSSL context for mutual TLS with the clients that pass {@code isAllowed}. */
+    public SslContext createServerContext(Predicate<Identity> isAllowed) throws SSLException {
+        return buildContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), isAllowed);
+    }
+
+    /** Returns a BoringSSL context for mutual TLS with the servers that pass {@code isAllowed}. */
+    public SslContext createClientContext(Predicate<Identity> isAllowed) throws SSLException {
+        return buildContext(
+                SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null), isAllowed);
+    }
+
+    /** Returns a JDK context for an HTTPS server whose clients present no certificate. */
+    public SSLContext createHttpsContext() throws SSLException {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(new KeyManager[] {keyManager}, null, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new SSLException("cannot create a TLS context from " + directory, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        reloadTask.cancel(false);
+    }
+
+    KeyMaterial getMaterial() {
+        return material;
+    }
+
+    void trackSession(SSLEngine engine, X509Certificate peerCertificate) {
+        synchronized (peerCertificates) {
+            peerCertificates.put(engine, peerCertificate);
+        }
+    }
+
+    private SslContext buildContext(SslContextBuilder builder, Predicate<Identity> isAllowed) throws SSLException {
+        return builder.sslProvider(SslProvider.OPENSSL)
+                .protocols(PROTOCOLS)
+                .trustManager(createTrustManager(isAllowed))
+                .build();
+    }
+
+    private void reloadIfModified() {
+        try {
+            List<FileTime> times = readModificationTimes(directory);
+            if (times.equals(modificationTimes)) {
+                return;
+            }
+            modificationTimes = times;
+            KeyMaterial reloaded = KeyMaterial.read(directory);
+            if (!reloaded.getIdentity().equals(getIdentity())) {
+                throw new IOException("the certificate names " + reloaded.getIdentity() + ", not " + getIdentity());
+            }
+            material = reloaded;
+            LOG.info("Reloaded the credentials in {}", directory);
+            closeRevokedSessions();
+        } catch (IOException | IllegalArgumentException e) {
+            LOG.warn("Keeping the previous credentials: {}", e.toString());
+        }
+    }
+
+    /** Works on the engines, which are thread-safe, so that it covers every protocol and library alike. */
+    private void closeRevokedSessions() {
+        Map<SSLEngine, X509Certificate> sessions;
+        synchronized (peerCertificates) {
+            sessions = new HashMap<>(peerCertificates);
+        }
+        sessions.forEach((engine, certificate) -> {
+            if (material.revocations().isRevoked(certificate) && !engine.isInboundDone()) {
+                engine.closeOutbound();
+                try {
+                    engine.closeInbound();
+                } catch (SSLException e) {
+                    // Expected: the engine is closed, and reports that the peer sent no close_notify.
+                    LOG.warn("Ended a session with {}, which is revoked", certificate.getSubjectX500Principal());
+                }
+            }
+        });
+    }
+
+    private static List<FileTime> readModificationTimes(Path directory) throws IOException {
+        List<FileTime> times = new ArrayList<>();
+        for (String name : List.of(PemFiles.AUTHORITY, PemFiles.REVOCATIONS, PemFiles.CERTIFICATE, PemFiles.KEY)) {
+            times.add(Files.getLastModifiedTime(directory.resolve(name)));
+        }
+        return times;
+    }
+}

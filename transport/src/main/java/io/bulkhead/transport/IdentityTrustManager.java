@@ -1,0 +1,71 @@
+package io.bulkhead.transport;
+
+import java.net.Socket;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/** Accepts a peer by its identity. Its address proves nothing, so host names are not compared. */
+final class IdentityTrustManager extends X509ExtendedTrustManager {
+    private final Credentials credentials;
+    private final Predicate<Identity> isAllowed;
+
+    IdentityTrustManager(Credentials credentials, Predicate<Identity> isAllowed) {
+        this.credentials = credentials;
+        this.isAllowed = isAllowed;
+    }
+
+    private void checkPeer(X509Certificate[] chain) throws CertificateException {
+        Identity peer = credentials.getMaterial().authenticate(chain[0]);
+        if (!isAllowed.test(peer)) {
+            throw new CertificateException("peer " + peer + " is not allowed on this connection");
+        }
+    }
+
+    private void checkPeer(X509Certificate[] chain, SSLEngine engine) throws CertificateException {
+        // Tracked first, so that a concurrent revocation either finds the engine or fails the check.
+        credentials.trackSession(engine, chain[0]);
+        checkPeer(chain);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        checkPeer(chain);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType, Socket socket)
+            throws CertificateException {
+        checkPeer(chain);
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
+            throws CertificateException {
+        checkPeer(chain, engine);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        checkPeer(chain);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType, Socket socket)
+            throws CertificateException {
+        checkPeer(chain);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
+            throws CertificateException {
+        checkPeer(chain, engine);
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+        return new X509Certificate[] {credentials.getMaterial().authority()};
+    }
+}

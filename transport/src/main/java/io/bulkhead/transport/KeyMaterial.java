@@ -1,0 +1,68 @@
+package io.bulkhead.transport;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Set;
+
+/** One consistent reading of a credentials directory. */
+record KeyMaterial(X509Certificate authority, X509CRL revocations, X509Certificate certificate, PrivateKey key) {
+    static KeyMaterial read(Path directory) throws IOException {
+        KeyMaterial material = new KeyMaterial(
+                PemFiles.readCertificate(directory.resolve(PemFiles.AUTHORITY)),
+                PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS)),
+                PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE)),
+                PemFiles.readKey(directory.resolve(PemFiles.KEY)));
+        try {
+            material.revocations.verify(material.authority.getPublicKey());
+            material.certificate.verify(material.authority.getPublicKey());
+            material.checkKey();
+        } catch (GeneralSecurityException e) {
+            throw new IOException("the files in " + directory + " do not belong together: " + e.getMessage(), e);
+        }
+        return material;
+    }
+
+    Identity getIdentity() {
+        return Identity.fromSubject(certificate.getSubjectX500Principal());
+    }
+
+    /** Returns the identity of {@code peer} if the authority issued it, and it is neither expired nor revoked. */
+    Identity authenticate(X509Certificate peer) throws CertificateException {
+        if (revocations.isRevoked(peer)) {
+            throw new CertificateException("certificate " + peer.getSubjectX500Principal() + " is revoked");
+        }
+        try {
+            PKIXParameters parameters = new PKIXParameters(Set.of(new TrustAnchor(authority, null)));
+            // The JDK's own check rejects every peer once the list is old, and this list changes only on a revocation.
+            parameters.setRevocationEnabled(false);
+            CertPathValidator.getInstance("PKIX")
+                    .validate(CertificateFactory.getInstance("X.509").generateCertPath(List.of(peer)), parameters);
+            return Identity.fromSubject(peer.getSubjectX500Principal());
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new CertificateException(
+                    "certificate " + peer.getSubjectX500Principal() + " is invalid: " + e.getMessage(), e);
+        }
+    }
+
+    /** Detects a rotation that has replaced only one of the key and the certificate so far. */
+    private void checkKey() throws GeneralSecurityException {
+        Signature signature = Signature.getInstance("SHA256withECDSA");
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        if (!signature.verify(signed)) {
+            throw new CertificateException(PemFiles.KEY + " is not the key of " + PemFiles.CERTIFICATE);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package io.bulkhead.transport;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.bulkhead.protocol.Connection;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.LengthFieldPrepender;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection: length-prefixed protobuf messages over mutual TLS, with bounded queues in both directions. */
+final class MessageChannel<I extends MessageLite, O extends MessageLite> extends SimpleChannelInboundHandler<ByteBuf>
+        implements Connection<O> {
+    private static final Logger LOG = LoggerFactory.getLogger(MessageChannel.class);
+    private static final int LENGTH_BYTES = 4;
+    private static final long HANDSHAKE_TIMEOUT_MS = 20_000;
+    /** A handshake, and the session that follows it, cost about as much as this many messages. */
+    private static final int CONNECTION_CHARGE = 200;
+
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
+    private static final long MAX_UNSENT_BYTES = 64 << 20;
+    private static final int MAX_WRITABLE_UNENCODED_COUNT = 64;
+
+    private final Channel channel;
+    private final SslHandler tls;
+    private final MessageProtocol<I, O> protocol;
+    private final BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission;
+    private final DeliveryQueue deliveries;
+    private final Queue<O> unencoded = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger unencodedCount = new AtomicInteger();
+    private volatile @Nullable Identity peer;
+    private volatile boolean isClosed;
+    private @Nullable RateLimiter rateLimiter;
+    private boolean isThrottled;
+
+    private MessageChannel(
+            Channel channel,
+            SslHandler tls,
+            MessageProtocol<I, O> protocol,
+            BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission) {
+        this.channel = channel;
+        this.tls = tls;
+        this.protocol = protocol;
+        this.admission = admission;
+        this.deliveries = new DeliveryQueue(protocol.executor(), () -> runOnIoThread(this::updateAutoRead));
+    }
+
+    /** @param admission runs after the handshake, and returns the allowance of the peer */
+    static <I extends MessageLite, O extends MessageLite> void install(
+            Channel channel,
+            SslContext context,
+            MessageProtocol<I, O> protocol,
+            BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission) {
+        SslHandler tls = context.newHandler(channel.alloc());
+        tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
+        tls.setCloseNotifyFlushTimeoutMillis(100);
+        channel.config().setWriteBufferWaterMark(WATER_MARK);
+        int maxFrameBytes = protocol.limits().maxMessageBytes() + LENGTH_BYTES;
+        channel.pipeline()
+                .addLast(
+                        tls,
+                        new HeartbeatHandler(),
+                        new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
+                        new LengthFieldPrepender(LENGTH_BYTES),
+                        new FlowControlHandler(),
+                        new MessageChannel<>(channel, tls, protocol, admission));
+    }
+
+    @Override
+    public void send(O message) {
+        if (!isClosed) {
+            unencoded.add(message);
+            if (unencodedCount.getAndIncrement() == 0) {
+                runOnIoThread(this::writeMessages);
+            }
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return channel.isWritable() && unencodedCount.get() < MAX_WRITABLE_UNENCODED_COUNT;
+    }
+
+    @Override
+    public void close(String reason) {
+        if (!isClosed) {
+            isClosed = true;
+            LOG.info("Closing the connection with {}: {}", this, reason);
+            runOnIoThread(channel::close);
+        }
+    }
+
+    Channel getChannel() {
+        return channel;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLPeerUnverifiedException {
+        if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+            Identity identity = Identity.fromPeer(tls.engine().getSession());
+            peer = identity;
+            rateLimiter = admission.apply(identity, this);
+            throttle(rateLimiter.charge(CONNECTION_CHARGE, 1));
+            deliveries.add(0, () -> protocol.listener().onConnected(this, identity));
+            updateAutoRead();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws InvalidProtocolBufferException {
+        if (isClosed || rateLimiter == null) {
+            return;
+        }
+        int byteCount = frame.readableBytes();
+        throttle(rateLimiter.charge(1, LENGTH_BYTES + byteCount));
+        if (byteCount > 0) {
+            I message = protocol.parser().parseFrom(ByteBufUtil.getBytes(frame));
+            deliveries.add(byteCount, () -> {
+                if (!isClosed) {
+                    protocol.listener().onMessage(this, message);
+                }
+            });
+        }
+        updateAutoRead();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (peer != null) {
+            deliveries.add(0, () -> {
+                isClosed = true;
+                protocol.listener().onDisconnected(this);
+            });
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        close(cause.toString());
+    }
+
+    @Override
+    public String toString() {
+        Identity identity = peer;
+        return identity == null ? String.valueOf(channel.remoteAddress()) : identity.name();
+    }
+
+    private void writeMessages() {
+        do {
+            channel.write(Unpooled.wrappedBuffer(unencoded.remove().toByteArray()), channel.voidPromise());
+        } while (unencodedCount.decrementAndGet() > 0);
+        channel.flush();
+        if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+            close("more than " + MAX_UNSENT_BYTES + " bytes are unsent");
+        }
+    }
+
+    private void throttle(long delayNs) {
+        if (delayNs > 0 && !isThrottled) {
+            isThrottled = true;
+            Future<?> unused = channel.eventLoop().schedule(this::endThrottling, delayNs, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void endThrottling() {
+        isThrottled = false;
+        updateAutoRead();
+    }
+
+    private void updateAutoRead() {
+        channel.config().setAutoRead(!isThrottled && !deliveries.isFull());
+    }
+
+    private void runOnIoThread(Runnable task) {
+        try {
+            channel.eventLoop().execute(task);
+        } catch (RejectedExecutionException e) {
+            // The event loop has shut down, and has closed its channels.
+            isClosed = true;
+        }
+    }
+}

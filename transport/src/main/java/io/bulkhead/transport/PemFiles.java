@@ -1,0 +1,57 @@
+package io.bulkhead.transport;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+
+/** The files of a credentials directory. Reading uses only the JDK, so that servers never load Bouncy Castle. */
+public final class PemFiles {
+    public static final String AUTHORITY = "ca.pem";
+    public static final String CERTIFICATE = "cert.pem";
+    public static final String KEY = "key.pem";
+    public static final String REVOCATIONS = "crl.pem";
+
+    private PemFiles() {}
+
+    public static X509Certificate readCertificate(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+        } catch (GeneralSecurityException e) {
+            throw new IOException(file + " is not a certificate: " + e.getMessage(), e);
+        }
+    }
+
+    public static X509CRL readRevocations(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(input);
+        } catch (GeneralSecurityException e) {
+            throw new IOException(file + " is not a revocation list: " + e.getMessage(), e);
+        }
+    }
+
+    static PrivateKey readKey(Path file) throws IOException {
+        String body = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
+        try {
+            return KeyFactory.getInstance("EC")
+                    .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body)));
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw new IOException(file + " is not a PKCS #8 EC key: " + e.getMessage(), e);
+        }
+    }
+
+    static void write(Path file, String type, byte[] der) throws IOException {
+        String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+        String pem = "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n";
+        PrivateFiles.write(file, pem.getBytes(StandardCharsets.US_ASCII));
+    }
+}

@@ -1,0 +1,30 @@
+package io.bulkhead.transport;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Writes files that only their owner can read. */
+public final class PrivateFiles {
+    private PrivateFiles() {}
+
+    public static void createDirectories(Path directory) throws IOException {
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+
+    /** Replaces {@code file} atomically, since a running process may read it. */
+    public static void write(Path file, byte[] content) throws IOException {
+        Path directory = file.toAbsolutePath().getParent();
+        if (directory == null) {
+            throw new IOException(file + " is not a file name");
+        }
+        createDirectories(directory);
+        // A temporary file has mode 0600 from the start.
+        Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+        Files.write(temporaryFile, content);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

@@ -1,0 +1,44 @@
+package io.bulkhead.transport;
+
+import com.google.protobuf.MessageLite;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+
+/** The I/O threads of a process, and the message servers and clients that run on them. */
+public final class Transport implements AutoCloseable {
+    private final Credentials credentials;
+    private final EventLoopGroup group;
+
+    public Transport(Credentials credentials, int ioThreadCount) {
+        this.credentials = credentials;
+        this.group = new MultiThreadIoEventLoopGroup(
+                ioThreadCount, new DefaultThreadFactory("io", true), NioIoHandler.newFactory());
+    }
+
+    /** Returns the I/O threads, for other protocols to share. They serve NIO channels. */
+    public EventLoopGroup getEventLoopGroup() {
+        return group;
+    }
+
+    public <I extends MessageLite, O extends MessageLite> MessageServer listen(
+            Address address, MessageProtocol<I, O> protocol) throws IOException {
+        return new MessageServer(group, credentials.createServerContext(protocol.isAllowed()), address, protocol);
+    }
+
+    /** Returns at once, and connects again whenever the connection fails. */
+    public <I extends MessageLite, O extends MessageLite> MessageClient connect(
+            Address address, MessageProtocol<I, O> protocol) throws IOException {
+        return new MessageClient(
+                group.next(), credentials.createClientContext(protocol.isAllowed()), address, protocol);
+    }
+
+    /** Closes every server, client and connection. */
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}
