@@ -48,14 +48,18 @@ final class DeploymentWriter {
         for (int number = 1; number <= gatewayCount; number++) {
             String name = ProcessNames.getGatewayName(number);
             Address address = getDialAddress(ProcessNames.getAdministratorName(PARENT_GROUP), name, Service.API);
-            List<Address> parents = List.copyOf(getReplicaAddresses(name, PARENT_GROUP, Service.GATEWAYS).values());
+            List<Address> parents = List.copyOf(
+                    getReplicaAddresses(name, PARENT_GROUP, Service.GATEWAYS).values());
             writeProcess(
                     new Identity(Role.GATEWAY, PARENT_GROUP, name),
-                    Stream.of(address.host(), Address.LOOPBACK, "localhost").distinct().toList(),
+                    Stream.of(address.host(), Address.LOOPBACK, "localhost")
+                            .distinct()
+                            .toList(),
                     new GatewayConfig(name, getListenAddress(name, Service.API), parents, tokens));
             urls.add("https://" + address);
         }
-        String caFile = deployment.getAuthorityDirectory().resolve(PemFiles.AUTHORITY).toString();
+        String caFile =
+                deployment.getAuthorityDirectory().resolve(PemFiles.AUTHORITY).toString();
         JsonFiles.write(deployment.getClientFile(), new ClientConfig(urls.get(0), urls, secret, caFile));
     }
 
@@ -64,19 +68,22 @@ final class DeploymentWriter {
         String domain = inventory.getId();
         writeGroup(domain, inventory, parentAddresses);
         String name = ProcessNames.getSwitchesName(domain);
-        List<Address> controllers = List.copyOf(getReplicaAddresses(name, domain, Service.OPENFLOW).values());
+        List<Address> controllers =
+                List.copyOf(getReplicaAddresses(name, domain, Service.OPENFLOW).values());
         writeProcess(new Identity(Role.SWITCH, domain, name), List.of(), new SwitchesConfig(domain, controllers));
     }
 
     List<Address> getParentAddresses(String caller) {
-        return List.copyOf(getReplicaAddresses(caller, PARENT_GROUP, Service.CHILDREN).values());
+        return List.copyOf(
+                getReplicaAddresses(caller, PARENT_GROUP, Service.CHILDREN).values());
     }
 
     private void writeGroup(String group, MessageLite inventory, Function<String, List<Address>> parentAddresses)
             throws IOException {
         for (String name : ProcessNames.getReplicaNames(group)) {
             Map<Service, Address> listen = new EnumMap<>(Service.class);
-            ControllerConfig.getServices(group).forEach(service -> listen.put(service, getListenAddress(name, service)));
+            ControllerConfig.getServices(group)
+                    .forEach(service -> listen.put(service, getListenAddress(name, service)));
             Map<String, Address> replicas = getReplicaAddresses(name, group, Service.RAFT);
             writeProcess(
                     new Identity(Role.CONTROLLER, group, name),

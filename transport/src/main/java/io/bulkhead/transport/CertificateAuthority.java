@@ -28,13 +28,13 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509CRLHolder;
 import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 
 /**
  * The one authority of a network. Its directory holds its key, its revocation list and a copy of every certificate
@@ -69,7 +69,10 @@ public final class CertificateAuthority {
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
                 .build(SigningRequests.createSigner(keyPair.getPrivate()))
                 .getEncoded();
-        PemFiles.write(directory.resolve(PemFiles.KEY), "PRIVATE KEY", keyPair.getPrivate().getEncoded());
+        PemFiles.write(
+                directory.resolve(PemFiles.KEY),
+                "PRIVATE KEY",
+                keyPair.getPrivate().getEncoded());
         PemFiles.write(directory.resolve(PemFiles.AUTHORITY), "CERTIFICATE", encoded);
         PrivateFiles.createDirectories(directory.resolve(ISSUED_DIRECTORY));
         CertificateAuthority authority = new CertificateAuthority(directory);
@@ -84,7 +87,10 @@ public final class CertificateAuthority {
      */
     public void issueCredentials(Identity identity, List<String> hosts, Path outputDirectory) throws IOException {
         KeyPair keyPair = SigningRequests.generateKeyPair();
-        PemFiles.write(outputDirectory.resolve(PemFiles.KEY), "PRIVATE KEY", keyPair.getPrivate().getEncoded());
+        PemFiles.write(
+                outputDirectory.resolve(PemFiles.KEY),
+                "PRIVATE KEY",
+                keyPair.getPrivate().getEncoded());
         issueCertificate(identity, keyPair.getPublic(), hosts, outputDirectory);
     }
 
@@ -98,7 +104,8 @@ public final class CertificateAuthority {
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
         if (!hosts.isEmpty()) {
-            GeneralName[] names = hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
+            GeneralName[] names =
+                    hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
             builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
         }
         var issued = builder.build(SigningRequests.createSigner(key));
@@ -160,7 +167,8 @@ public final class CertificateAuthority {
                 .addExtension(
                         Extension.subjectKeyIdentifier,
                         false,
-                        extensions.createSubjectKeyIdentifier(SubjectPublicKeyInfo.getInstance(subjectKey.getEncoded())))
+                        extensions.createSubjectKeyIdentifier(
+                                SubjectPublicKeyInfo.getInstance(subjectKey.getEncoded())))
                 .addExtension(
                         Extension.authorityKeyIdentifier,
                         false,

@@ -43,7 +43,8 @@ public final class PemFiles {
         String body = Files.readString(file).replaceAll("-----[A-Z ]+-----", "");
         try {
             return KeyFactory.getInstance("EC")
-                    .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body)));
+                    .generatePrivate(
+                            new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body)));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(file + " is not a PKCS #8 EC key: " + e.getMessage(), e);
         }
