@@ -127,7 +127,8 @@ public final class BulkheadClient implements AutoCloseable {
     }
 
     private byte[] sendChange(String method, String path, @Nullable Object body) throws IOException {
-        RequestBody content = RequestBody.create(body == null ? new byte[0] : ApiJson.MAPPER.writeValueAsBytes(body), JSON);
+        RequestBody content =
+                RequestBody.create(body == null ? new byte[0] : ApiJson.MAPPER.writeValueAsBytes(body), JSON);
         String idempotencyKey = UUID.randomUUID().toString();
         return gateways.sendRequest(
                 path,

@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param op {@code put} or {@code delete}
  * @param ifRevision apply only if this is the flow's revision; 0 means only if there is no such flow
  */
-public record Change(String op, String id, @Nullable FlowSpec flow, @Nullable Long ifRevision) {
+public record Change(
+        String op,
+        String id,
+        @Nullable FlowSpec flow,
+        @Nullable Long ifRevision) {
     public static Change createPut(FlowSpec spec) {
         return new Change("put", spec.getId(), spec, null);
     }

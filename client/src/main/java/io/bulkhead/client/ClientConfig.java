@@ -29,7 +29,8 @@ public record ClientConfig(List<String> urls, String token, Path caFile) {
         try {
             root = ApiJson.MAPPER.readTree(Files.readAllBytes(file));
         } catch (JsonProcessingException e) {
-            throw new IOException(file + ": invalid JSON on line " + e.getLocation().getLineNr(), e);
+            throw new IOException(
+                    file + ": invalid JSON on line " + e.getLocation().getLineNr(), e);
         }
         Set<String> urls = new LinkedHashSet<>();
         urls.add(getText(file, root, "url"));

@@ -6,4 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A flow's state after a change. {@code sequence} is the event ID, the same on every gateway. */
 public record FlowEvent(
-        long sequence, String id, long revision, FlowState state, @Nullable RefusalReason reason, boolean forwarding) {}
+        long sequence,
+        String id,
+        long revision,
+        FlowState state,
+        @Nullable RefusalReason reason,
+        boolean forwarding) {}

@@ -77,7 +77,10 @@ final class Gateways implements AutoCloseable {
      * @throws ApiException at once for a permanent error, or for a transient one after the retry timeout
      */
     byte[] sendRequest(
-            String path, Map<String, String> parameters, Duration readTimeout, UnaryOperator<Request.Builder> customizer)
+            String path,
+            Map<String, String> parameters,
+            Duration readTimeout,
+            UnaryOperator<Request.Builder> customizer)
             throws IOException {
         OkHttpClient client = createHttpClient(readTimeout);
         long startNs = System.nanoTime();

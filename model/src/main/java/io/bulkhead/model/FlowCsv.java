@@ -22,8 +22,8 @@ final class FlowCsv {
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[|,;\\s]+");
     private static final Pattern SURROUNDING_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+$");
     private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^a-z0-9]");
-    private static final Map<String, FlowField> FIELDS_BY_HEADING =
-            FlowField.ALL.stream().collect(Collectors.toMap(field -> normalizeHeading(field.getName()), field -> field));
+    private static final Map<String, FlowField> FIELDS_BY_HEADING = FlowField.ALL.stream()
+            .collect(Collectors.toMap(field -> normalizeHeading(field.getName()), field -> field));
 
     private record Header(int lineIndex, String delimiter) {}
 
@@ -120,7 +120,8 @@ final class FlowCsv {
         }
         try {
             FlowSpec.Builder builder = FlowSpec.newBuilder();
-            columnIndexes.forEach((field, index) -> readCell(builder, field, index < cells.size() ? cells.get(index) : ""));
+            columnIndexes.forEach(
+                    (field, index) -> readCell(builder, field, index < cells.size() ? cells.get(index) : ""));
             sheet.addRow(lineNumber, FlowSpecs.validate(builder.build()));
         } catch (InvalidFieldException e) {
             sheet.addError(lineNumber, e.getMessage());

@@ -28,9 +28,7 @@ public final class FlowSpecJson {
                 })
                 .addDeserializer(FlowSpec.class, new JsonDeserializer<>() {
                     @Override
-                    public FlowSpec deserialize(
-                            JsonParser parser, DeserializationContext context)
-                            throws IOException {
+                    public FlowSpec deserialize(JsonParser parser, DeserializationContext context) throws IOException {
                         return parseSpec(context.readTree(parser));
                     }
                 });

@@ -1,0 +1,195 @@
+package io.bulkhead.controller.parent.access;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.AuditItem;
+import io.bulkhead.protocol.AuditRecord;
+import io.bulkhead.protocol.Caller;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.TokenSet;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Makes each gateway request take effect once and be audited, and answers those that are not about routing. */
+public final class AccessServices {
+    private static final long ALARM_INTERVAL_NS = 1_000_000_000;
+
+    /** Conditions are soft state. A new leader needs this long to learn them again, and clears no alarm before. */
+    private static final long ALARM_CLEAR_DELAY_NS = 10_000_000_000L;
+
+    private static final LeaderMessage TOKEN_REVOKED = createReply(Outcome.newBuilder()
+            .setCode(Outcome.Code.TOKEN_REVOKED)
+            .setField("Authorization")
+            .setDetail("the token is revoked")
+            .build());
+
+    private final Environment environment;
+    private final Supplier<List<Alarm>> conditionSupplier;
+    private final Consumer<LeaderMessage> broadcaster;
+    private final TokenTable tokens;
+    private final ReplyCache replies;
+    private final AuditLog auditLog;
+    private final AlarmLog alarms;
+    private final FlowHistories histories;
+    private final long firstClearTimeNs;
+    private long nextAlarmTimeNs;
+
+    /**
+     * @param writer adds a write to the append of the current step, so that it is atomic with the step's others
+     * @param broadcaster sends a message to every gateway once that append has committed
+     * @param conditionSupplier returns the conditions that should have an alarm now
+     */
+    public AccessServices(
+            StoreContents contents,
+            Environment environment,
+            Consumer<Write> writer,
+            Consumer<LeaderMessage> broadcaster,
+            Supplier<List<Alarm>> conditionSupplier) {
+        this.environment = environment;
+        this.conditionSupplier = conditionSupplier;
+        this.broadcaster = broadcaster;
+        tokens = new TokenTable(contents, writer);
+        replies = new ReplyCache(contents, writer);
+        auditLog = new AuditLog(contents, writer);
+        alarms = new AlarmLog(contents, writer);
+        histories = new FlowHistories(contents, writer);
+        nextAlarmTimeNs = environment.getTimeNs() + ALARM_INTERVAL_NS;
+        firstClearTimeNs = environment.getTimeNs() + (alarms.hasActiveAlarms() ? ALARM_CLEAR_DELAY_NS : 0);
+    }
+
+    /**
+     * Returns the reply to {@code request}, without its request ID. The caller sends it once the current step's append
+     * has committed.
+     *
+     * @param routingHandler executes the requests that this class does not, unless they are retries
+     */
+    public LeaderMessage executeRequest(
+            GatewayMessage request, Function<GatewayMessage, LeaderMessage> routingHandler) {
+        if (!request.hasCaller()) {
+            return dispatchRequest(request, routingHandler);
+        }
+        Caller caller = request.getCaller();
+        LeaderMessage earlierReply = replies.findReply(caller);
+        if (earlierReply != null) {
+            return earlierReply;
+        }
+        if (tokens.isRevoked(caller.getName())) {
+            return TOKEN_REVOKED;
+        }
+        LeaderMessage reply = dispatchRequest(request, routingHandler);
+        List<Outcome> outcomes =
+                reply.hasSubmitReply() ? reply.getSubmitReply().getOutcomesList() : List.of(reply.getOutcome());
+        if (!outcomes.stream().allMatch(outcome -> outcome.getCode() == Outcome.Code.OVERLOADED)) {
+            replies.addReply(caller, reply);
+            auditLog.appendChange(createAuditRecord(request, outcomes));
+        }
+        return reply;
+    }
+
+    public TokenSet getTokenSet() {
+        return tokens.getTokenSet();
+    }
+
+    /** Adds a record that the change feed publishes to its flow's history. */
+    public void recordFlowChange(FlowRecord flow) {
+        histories.addChange(flow);
+    }
+
+    /** Removes the history of a deleted flow that the parent no longer remembers. */
+    public void removeFlowHistory(FlowRecord flow) {
+        histories.removeHistory(flow);
+    }
+
+    /** Does the background work of one step. {@code isBusy} postpones what can wait. */
+    public void step(boolean isBusy) {
+        histories.writeQueuedChanges(isBusy);
+        if (environment.getTimeNs() - nextAlarmTimeNs >= 0) {
+            updateAlarms();
+        }
+    }
+
+    private LeaderMessage dispatchRequest(
+            GatewayMessage request, Function<GatewayMessage, LeaderMessage> routingHandler) {
+        LeaderMessage.Builder reply = LeaderMessage.newBuilder();
+        switch (request.getBodyCase()) {
+            case PUT_TOKEN -> {
+                reply.setOutcome(tokens.putToken(request.getPutToken()));
+                broadcaster.accept(
+                        LeaderMessage.newBuilder().setTokenSet(getTokenSet()).build());
+            }
+            case ACCESS_FAILURE -> {
+                auditLog.appendFailure(request.getAccessFailure());
+                reply.setOutcome(Outcome.getDefaultInstance());
+            }
+            case READ_AUDIT ->
+                reply.setAuditPage(auditLog.readPage(request.getReadAudit().getBeforeSequence()));
+            case GET_ALARMS -> {
+                updateAlarms();
+                reply.setAlarmList(alarms.getAlarms());
+            }
+            case ACKNOWLEDGE_ALARM ->
+                reply.setOutcome(alarms.acknowledgeAlarm(
+                        request.getAcknowledgeAlarm().getId(),
+                        request.getCaller().getName(),
+                        environment.getWallTimeMs()));
+            case GET_HISTORY ->
+                reply.setFlowHistory(
+                        histories.getHistory(request.getGetHistory().getFlowId()));
+            default -> {
+                return routingHandler.apply(request);
+            }
+        }
+        return reply.build();
+    }
+
+    private void updateAlarms() {
+        long timeNs = environment.getTimeNs();
+        nextAlarmTimeNs = timeNs + ALARM_INTERVAL_NS;
+        List<Alarm> conditions = conditionSupplier.get();
+        alarms.raiseAlarms(conditions);
+        if (timeNs - firstClearTimeNs >= 0) {
+            alarms.clearAlarms(conditions, environment.getWallTimeMs());
+        }
+    }
+
+    /** Describes the accepted parts of {@code request}. */
+    private AuditRecord createAuditRecord(GatewayMessage request, List<Outcome> outcomes) {
+        Caller caller = request.getCaller();
+        AuditRecord.Builder record = AuditRecord.newBuilder()
+                .setTimeMs(environment.getWallTimeMs())
+                .setActor(caller.getName())
+                .setAddress(caller.getAddress());
+        for (int index = 0; index < outcomes.size(); index++) {
+            Outcome outcome = outcomes.get(index);
+            if (outcome.getCode() == Outcome.Code.ACCEPTED) {
+                record.addItems(
+                        request.hasSubmit()
+                                ? describeChange(request.getSubmit().getChanges(index), outcome.getRevision())
+                                : caller.getAuditItem());
+            }
+        }
+        return record.build();
+    }
+
+    private static AuditItem describeChange(FlowChange change, long revision) {
+        AuditItem.Builder item = AuditItem.newBuilder().setRevision(revision);
+        if (change.hasPut()) {
+            item.setAction("flow.put").setSubject(change.getPut().getId()).setSpec(change.getPut());
+        } else {
+            item.setAction("flow.delete").setSubject(change.getDelete());
+        }
+        return item.build();
+    }
+
+    private static LeaderMessage createReply(Outcome outcome) {
+        return LeaderMessage.newBuilder().setOutcome(outcome).build();
+    }
+}

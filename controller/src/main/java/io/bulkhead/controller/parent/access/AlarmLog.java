@@ -1,0 +1,122 @@
+package io.bulkhead.controller.parent.access;
+
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.AlarmList;
+import io.bulkhead.protocol.AlarmRecord;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Turns the controller's present conditions into alarms that are raised, acknowledged and cleared. */
+final class AlarmLog {
+    static final int MAX_CLEARED_COUNT = 1_000;
+
+    private record Condition(String kind, String subject) {}
+
+    private final Consumer<Write> writer;
+    private final NavigableMap<Long, AlarmRecord> alarmsById = new TreeMap<>();
+    private final Map<Condition, AlarmRecord> activeAlarms = new LinkedHashMap<>();
+
+    AlarmLog(StoreContents contents, Consumer<Write> writer) {
+        this.writer = writer;
+        AccessTable.ALARMS.getEntries(contents).values().stream()
+                .map(bytes -> AccessTable.ALARMS.parseValue(AlarmRecord.parser(), bytes))
+                .sorted(Comparator.comparingLong(AlarmRecord::getId))
+                .forEachOrdered(this::indexAlarm);
+    }
+
+    /** Raises an alarm for each of {@code conditions} that has none. A changed detail alone is not logged. */
+    void raiseAlarms(List<Alarm> conditions) {
+        for (Alarm condition : conditions) {
+            AlarmRecord active = activeAlarms.get(new Condition(condition.getKind(), condition.getSubject()));
+            if (active != null) {
+                indexAlarm(active.toBuilder().setDetail(condition.getDetail()).build());
+                continue;
+            }
+            storeAlarm(AlarmRecord.newBuilder()
+                    .setId(alarmsById.isEmpty() ? 1 : alarmsById.lastKey() + 1)
+                    .setKind(condition.getKind())
+                    .setSubject(condition.getSubject())
+                    .setDetail(condition.getDetail())
+                    .setRaisedAtMs(condition.getRaisedAtMs())
+                    .build());
+        }
+    }
+
+    /** Clears each alarm that is not among {@code conditions}. */
+    void clearAlarms(List<Alarm> conditions, long timeMs) {
+        Set<Condition> present = new HashSet<>();
+        conditions.forEach(condition -> present.add(new Condition(condition.getKind(), condition.getSubject())));
+        for (AlarmRecord alarm : List.copyOf(activeAlarms.values())) {
+            if (!present.contains(getCondition(alarm))) {
+                activeAlarms.remove(getCondition(alarm));
+                storeAlarm(alarm.toBuilder().setClearedAtMs(Math.max(1, timeMs)).build());
+            }
+        }
+        int excessCount = alarmsById.size() - activeAlarms.size() - MAX_CLEARED_COUNT;
+        for (var iterator = alarmsById.values().iterator(); excessCount > 0; ) {
+            AlarmRecord alarm = iterator.next();
+            if (alarm.getClearedAtMs() != 0) {
+                iterator.remove();
+                writer.accept(AccessTable.ALARMS.createWrite(alarm.getId(), null));
+                excessCount--;
+            }
+        }
+    }
+
+    /** The first acknowledgement stands. */
+    Outcome acknowledgeAlarm(long id, String actor, long timeMs) {
+        AlarmRecord alarm = alarmsById.get(id);
+        if (alarm == null) {
+            return Outcome.newBuilder()
+                    .setCode(Outcome.Code.NOT_FOUND)
+                    .setField("id")
+                    .setValue(Long.toString(id))
+                    .setDetail("no such alarm")
+                    .build();
+        }
+        if (alarm.getAcknowledgedBy().isEmpty()) {
+            storeAlarm(alarm.toBuilder()
+                    .setAcknowledgedBy(actor)
+                    .setAcknowledgedAtMs(timeMs)
+                    .build());
+        }
+        return Outcome.getDefaultInstance();
+    }
+
+    boolean hasActiveAlarms() {
+        return !activeAlarms.isEmpty();
+    }
+
+    /** Returns the alarms, newest first. */
+    AlarmList getAlarms() {
+        return AlarmList.newBuilder()
+                .addAllAlarms(alarmsById.descendingMap().values())
+                .build();
+    }
+
+    private void storeAlarm(AlarmRecord alarm) {
+        indexAlarm(alarm);
+        writer.accept(AccessTable.ALARMS.createWrite(alarm.getId(), alarm));
+    }
+
+    private void indexAlarm(AlarmRecord alarm) {
+        alarmsById.put(alarm.getId(), alarm);
+        if (alarm.getClearedAtMs() == 0) {
+            activeAlarms.put(getCondition(alarm), alarm);
+        }
+    }
+
+    private static Condition getCondition(AlarmRecord alarm) {
+        return new Condition(alarm.getKind(), alarm.getSubject());
+    }
+}
