@@ -1,0 +1,341 @@
+package io.bulkhead.softswitch.core;
+
+import static io.bulkhead.softswitch.pipeline.Messages.FACTORY;
+
+import io.bulkhead.softswitch.pipeline.DropReason;
+import io.bulkhead.softswitch.pipeline.FlowEntry;
+import io.bulkhead.softswitch.pipeline.Frame;
+import io.bulkhead.softswitch.pipeline.Messages;
+import io.bulkhead.softswitch.pipeline.OpenFlowException;
+import io.bulkhead.softswitch.pipeline.Pipeline;
+import io.bulkhead.softswitch.pipeline.SwitchTables;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.projectfloodlight.openflow.protocol.OFAsyncSet;
+import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
+import org.projectfloodlight.openflow.protocol.OFCapabilities;
+import org.projectfloodlight.openflow.protocol.OFControllerRole;
+import org.projectfloodlight.openflow.protocol.OFEchoRequest;
+import org.projectfloodlight.openflow.protocol.OFFlowRemovedReason;
+import org.projectfloodlight.openflow.protocol.OFHelloFailedCode;
+import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFPacketOut;
+import org.projectfloodlight.openflow.protocol.OFRoleRequest;
+import org.projectfloodlight.openflow.protocol.OFSetConfig;
+import org.projectfloodlight.openflow.protocol.OFStatsRequest;
+import org.projectfloodlight.openflow.protocol.OFType;
+import org.projectfloodlight.openflow.protocol.OFVersion;
+import org.projectfloodlight.openflow.types.DatapathId;
+import org.projectfloodlight.openflow.types.OFBufferId;
+import org.projectfloodlight.openflow.types.OFPort;
+
+/**
+ * An OpenFlow 1.3 switch as a deterministic state machine. One thread calls every method, with a {@code nowNs} that
+ * never decreases. The switch is fail-secure: losing its controllers changes no table.
+ */
+public final class OpenFlowSwitch {
+    /** The result of {@link #getNextDeadlineNs} while no message waits. */
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private static final int XID_OFFSET = 4;
+    private static final int DEFAULT_MISS_SEND_LENGTH = 128;
+    private static final int ALL_PORTS = OFPort.ALL.getPortNumber();
+
+    private record Request(ControllerSession session, OFMessage message, byte[] encoded) {}
+
+    private final long datapathId;
+    private final SwitchLimits limits;
+    private final SwitchOutput output;
+    private final List<Port> ports = new ArrayList<>();
+    private final Int2ObjectOpenHashMap<Port> portsByNumber = new Int2ObjectOpenHashMap<>();
+    private final Controllers controllers = new Controllers();
+    private final Queue<Request> delayedRequests = new ArrayDeque<>(0);
+    private SwitchTables tables;
+    private Pipeline pipeline;
+    private long nextChangeNs = Long.MIN_VALUE;
+    private int missSendLength = DEFAULT_MISS_SEND_LENGTH;
+
+    public OpenFlowSwitch(long datapathId, SwitchLimits limits, SwitchOutput output) {
+        this.datapathId = datapathId;
+        this.limits = limits;
+        this.output = output;
+        tables = new SwitchTables(limits.maxEntryCount(), limits.maxMeterCount(), this::reportRemoval);
+        pipeline = new Pipeline(tables, new Datapath());
+    }
+
+    /** Adds a port that is up. Call it before any controller connects. */
+    public Port addPort(int number, long speedKbps) {
+        Port port = new Port(ports.size(), number, speedKbps);
+        if (portsByNumber.putIfAbsent(number, port) != null) {
+            throw new IllegalArgumentException("datapath " + datapathId + " already has port " + number);
+        }
+        ports.add(port);
+        return port;
+    }
+
+    public Port getPort(int number) {
+        Port port = portsByNumber.get(number);
+        if (port == null) {
+            throw new IllegalArgumentException("datapath " + datapathId + " has no port " + number);
+        }
+        return port;
+    }
+
+    public SwitchTables getTables() {
+        return tables;
+    }
+
+    /** Reports a change of the port's state to the controllers. */
+    public void setPortUp(Port port, boolean isUp) {
+        if (port.isUp != isUp) {
+            port.isUp = isUp;
+            controllers.sendPortStatus(port.getDescription(datapathId));
+        }
+    }
+
+    /** Takes ownership of {@code frame}. */
+    public void receiveFrame(Port port, Frame frame, long nowNs) {
+        port.receivedPacketCount++;
+        port.receivedByteCount += frame.getLength();
+        pipeline.forwardFrame(frame, port.getNumber(), nowNs);
+    }
+
+    /** Opens a session in the equal role, and sends HELLO. {@code sender} must not call back into the switch. */
+    public ControllerSession connect(Consumer<OFMessage> sender) {
+        ControllerSession session = new ControllerSession(sender);
+        controllers.addSession(session);
+        session.send(FACTORY.buildHello().setXid(0).build());
+        return session;
+    }
+
+    /** Discards the session's delayed messages, and ignores its later ones. */
+    public void disconnect(ControllerSession session) {
+        controllers.removeSession(session);
+        delayedRequests.removeIf(request -> request.session == session);
+    }
+
+    /** Disconnects every session, and forgets the tables, the counters and the generation ID. */
+    public void reboot() {
+        controllers.reset();
+        delayedRequests.clear();
+        ports.forEach(Port::resetCounters);
+        missSendLength = DEFAULT_MISS_SEND_LENGTH;
+        tables = new SwitchTables(limits.maxEntryCount(), limits.maxMeterCount(), this::reportRemoval);
+        pipeline = new Pipeline(tables, new Datapath());
+    }
+
+    public void receiveMessage(ControllerSession session, OFMessage message, long nowNs) {
+        receiveRequest(new Request(session, message, Messages.encode(message)), nowNs);
+    }
+
+    /** Takes ownership of {@code encoded}, one message in wire format with at least its 8-byte header. */
+    public void receiveMessage(ControllerSession session, byte[] encoded, long nowNs) {
+        if (!session.isOpen) {
+            return;
+        }
+        int version = Byte.toUnsignedInt(encoded[0]);
+        boolean isHello = encoded[1] == 0;
+        if (isHello && version >= OFVersion.OF_13.getWireVersion()) {
+            // Negotiation selects the lower version, so the body of a newer HELLO does not matter.
+            session.hasReceivedHello = true;
+        } else if (version != OFVersion.OF_13.getWireVersion()) {
+            rejectMessage(session, encoded, isHello ? OFHelloFailedCode.INCOMPATIBLE : OFBadRequestCode.BAD_VERSION);
+        } else {
+            OFMessage message;
+            try {
+                message = Messages.decode(encoded);
+            } catch (IllegalArgumentException e) {
+                rejectMessage(session, encoded, OFBadRequestCode.BAD_TYPE);
+                return;
+            }
+            receiveRequest(new Request(session, message, encoded), nowNs);
+        }
+    }
+
+    /** Returns when {@link #advanceTime} will next have work, which happens only under a rate limit. */
+    public long getNextDeadlineNs() {
+        return delayedRequests.isEmpty() ? NO_DEADLINE : nextChangeNs;
+    }
+
+    public int getDelayedMessageCount() {
+        return delayedRequests.size();
+    }
+
+    /** Executes the messages that the rate limit has delayed until {@code nowNs} at most. */
+    public void advanceTime(long nowNs) {
+        while (!delayedRequests.isEmpty()) {
+            if (isTableChange(delayedRequests.element().message)) {
+                if (nextChangeNs > nowNs) {
+                    return;
+                }
+                nextChangeNs += limits.getChangeIntervalNs();
+            }
+            executeRequest(delayedRequests.remove(), nowNs);
+        }
+    }
+
+    private static void rejectMessage(ControllerSession session, byte[] encoded, Enum<?> code) {
+        long xid = Integer.toUnsignedLong(ByteBuffer.wrap(encoded).getInt(XID_OFFSET));
+        session.send(new OpenFlowException(code).toErrorMessage(xid, encoded));
+    }
+
+    private static boolean isTableChange(OFMessage message) {
+        OFType type = message.getType();
+        return type == OFType.FLOW_MOD || type == OFType.GROUP_MOD || type == OFType.METER_MOD;
+    }
+
+    private void receiveRequest(Request request, long nowNs) {
+        if (!request.session.isOpen) {
+            return;
+        }
+        // An echo overtakes delayed changes, so that a busy switch does not look dead.
+        if (limits.getChangeIntervalNs() == 0 || request.message.getType() == OFType.ECHO_REQUEST) {
+            executeRequest(request, nowNs);
+            return;
+        }
+        if (delayedRequests.isEmpty()) {
+            nextChangeNs = Math.max(nextChangeNs, nowNs);
+        }
+        delayedRequests.add(request);
+        advanceTime(nowNs);
+    }
+
+    private void executeRequest(Request request, long nowNs) {
+        try {
+            dispatchRequest(request, nowNs);
+        } catch (OpenFlowException e) {
+            request.session.send(e.toErrorMessage(request.message.getXid(), request.encoded));
+        }
+    }
+
+    private void dispatchRequest(Request request, long nowNs) throws OpenFlowException {
+        ControllerSession session = request.session;
+        OFMessage message = request.message;
+        long xid = message.getXid();
+        switch (message.getType()) {
+            case FLOW_MOD, GROUP_MOD, METER_MOD -> {
+                checkWriteAccess(session);
+                tables.applyChange(message, request.encoded, nowNs);
+                output.onTableChange(request.encoded, nowNs);
+            }
+            case PACKET_OUT -> {
+                checkWriteAccess(session);
+                executePacketOut((OFPacketOut) message, nowNs);
+            }
+            case SET_CONFIG -> {
+                checkWriteAccess(session);
+                missSendLength = ((OFSetConfig) message).getMissSendLen();
+            }
+            // Messages execute in order, so everything before a barrier is complete.
+            case BARRIER_REQUEST ->
+                session.send(FACTORY.buildBarrierReply().setXid(xid).build());
+            case STATS_REQUEST ->
+                new MultipartReplies(datapathId, ports, tables, nowNs)
+                        .sendReplies((OFStatsRequest<?>) message, session);
+            case ECHO_REQUEST ->
+                session.send(FACTORY.buildEchoReply()
+                        .setXid(xid)
+                        .setData(((OFEchoRequest) message).getData())
+                        .build());
+            case FEATURES_REQUEST -> session.send(describeFeatures(xid));
+            case ROLE_REQUEST -> controllers.changeRole(session, (OFRoleRequest) message);
+            case GET_CONFIG_REQUEST ->
+                session.send(FACTORY.buildGetConfigReply()
+                        .setXid(xid)
+                        .setMissSendLen(missSendLength)
+                        .build());
+            case SET_ASYNC -> session.asyncConfig = (OFAsyncSet) message;
+            case GET_ASYNC_REQUEST -> session.send(session.describeAsyncConfig(xid));
+            case HELLO -> session.hasReceivedHello = true;
+            case ECHO_REPLY, ERROR -> {}
+            case EXPERIMENTER -> throw new OpenFlowException(OFBadRequestCode.BAD_EXPERIMENTER);
+            default -> throw new OpenFlowException(OFBadRequestCode.BAD_TYPE);
+        }
+    }
+
+    private static void checkWriteAccess(ControllerSession session) throws OpenFlowException {
+        if (session.role == OFControllerRole.ROLE_SLAVE) {
+            throw new OpenFlowException(OFBadRequestCode.IS_SLAVE);
+        }
+    }
+
+    private OFMessage describeFeatures(long xid) {
+        return FACTORY.buildFeaturesReply()
+                .setXid(xid)
+                .setDatapathId(DatapathId.of(datapathId))
+                .setNTables((short) SwitchTables.TABLE_COUNT)
+                .setCapabilities(Set.of(
+                        OFCapabilities.FLOW_STATS,
+                        OFCapabilities.TABLE_STATS,
+                        OFCapabilities.PORT_STATS,
+                        OFCapabilities.GROUP_STATS))
+                .build();
+    }
+
+    private void executePacketOut(OFPacketOut packetOut, long nowNs) throws OpenFlowException {
+        if (!packetOut.getBufferId().equals(OFBufferId.NO_BUFFER)) {
+            throw new OpenFlowException(OFBadRequestCode.BUFFER_UNKNOWN);
+        }
+        OFPort inPort = packetOut.getInPort();
+        if (!inPort.equals(OFPort.CONTROLLER) && !portsByNumber.containsKey(inPort.getPortNumber())) {
+            throw new OpenFlowException(OFBadRequestCode.BAD_PORT);
+        }
+        byte[] data = packetOut.getData();
+        if (data.length < Frame.ETHERNET_HEADER_LENGTH || data.length > Frame.MAX_LENGTH) {
+            throw new OpenFlowException(OFBadRequestCode.BAD_PACKET);
+        }
+        pipeline.injectFrame(new Frame(data), inPort.getPortNumber(), packetOut.getActions(), nowNs);
+    }
+
+    private void reportRemoval(FlowEntry entry, OFFlowRemovedReason reason, long nowNs) {
+        if (entry.reportsRemoval()) {
+            controllers.sendFlowRemoved(entry, reason, nowNs);
+        }
+    }
+
+    /** Connects the pipeline to the ports and the controllers. */
+    private final class Datapath implements Pipeline.Context {
+        @Override
+        public void output(Frame frame, int portNumber, long nowNs) {
+            Port port = portsByNumber.get(portNumber);
+            if (port != null) {
+                transmit(port, frame, nowNs);
+            } else if (portNumber == ALL_PORTS) {
+                ports.stream()
+                        .filter(other -> other.getNumber() != frame.getInPort())
+                        .forEach(other -> transmit(other, frame.copy(), nowNs));
+            } else {
+                drop(frame, DropReason.NO_OUTPUT);
+            }
+        }
+
+        private void transmit(Port port, Frame frame, long nowNs) {
+            port.transmittedPacketCount++;
+            port.transmittedByteCount += frame.getLength();
+            output.transmit(port, frame, nowNs);
+        }
+
+        @Override
+        public void sendToController(Frame frame, @Nullable FlowEntry entry) {
+            controllers.sendPacketIn(frame, entry);
+        }
+
+        @Override
+        public void drop(Frame frame, DropReason reason) {
+            output.onDrop(frame, reason);
+        }
+
+        @Override
+        public boolean isPortUp(int portNumber) {
+            Port port = portsByNumber.get(portNumber);
+            return port != null && port.isUp;
+        }
+    }
+}

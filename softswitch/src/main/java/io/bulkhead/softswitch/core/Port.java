@@ -1,0 +1,74 @@
+package io.bulkhead.softswitch.core;
+
+import io.bulkhead.softswitch.pipeline.Messages;
+import java.util.Set;
+import org.projectfloodlight.openflow.protocol.OFPortDesc;
+import org.projectfloodlight.openflow.protocol.OFPortState;
+import org.projectfloodlight.openflow.protocol.OFPortStatsEntry;
+import org.projectfloodlight.openflow.types.MacAddress;
+import org.projectfloodlight.openflow.types.OFPort;
+import org.projectfloodlight.openflow.types.U64;
+
+/** A physical port of a switch. */
+public final class Port {
+    private static final long LOCALLY_ADMINISTERED = 0x02_0000_0000_00L;
+    private static final long MAX_SPEED_KBPS = 0xFFFF_FFFFL;
+
+    private final int index;
+    private final int number;
+    private final long speedKbps;
+    boolean isUp = true;
+    long receivedPacketCount;
+    long receivedByteCount;
+    long transmittedPacketCount;
+    long transmittedByteCount;
+
+    Port(int index, int number, long speedKbps) {
+        this.index = index;
+        this.number = number;
+        this.speedKbps = Math.min(speedKbps, MAX_SPEED_KBPS);
+    }
+
+    /** Returns the number of ports that were added to the switch before this one. */
+    public int getIndex() {
+        return index;
+    }
+
+    public int getNumber() {
+        return number;
+    }
+
+    public boolean isUp() {
+        return isUp;
+    }
+
+    void resetCounters() {
+        receivedPacketCount = 0;
+        receivedByteCount = 0;
+        transmittedPacketCount = 0;
+        transmittedByteCount = 0;
+    }
+
+    OFPortDesc getDescription(long datapathId) {
+        return Messages.FACTORY
+                .buildPortDesc()
+                .setPortNo(OFPort.of(number))
+                .setName("eth" + Integer.toUnsignedString(number))
+                .setHwAddr(MacAddress.of(LOCALLY_ADMINISTERED | (datapathId & 0xFF_FFFF) << 16 | (number & 0xFFFF)))
+                .setState(Set.of(isUp ? OFPortState.LIVE : OFPortState.LINK_DOWN))
+                .setCurrSpeed(speedKbps)
+                .setMaxSpeed(speedKbps)
+                .build();
+    }
+
+    OFPortStatsEntry getStatistics() {
+        return Messages.FACTORY
+                .buildPortStatsEntry()
+                .setPortNo(OFPort.of(number))
+                .setRxPackets(U64.of(receivedPacketCount))
+                .setRxBytes(U64.of(receivedByteCount))
+                .setTxPackets(U64.of(transmittedPacketCount))
+                .setTxBytes(U64.of(transmittedByteCount))
+                .build();
+    }
+}

@@ -1,0 +1,24 @@
+package io.bulkhead.softswitch.core;
+
+/**
+ * The limits of a hardware switch that a software switch imitates.
+ *
+ * @param maxEntryCount the capacity of all flow tables together; an entry beyond it gets TABLE_FULL
+ * @param maxMeterCount a meter beyond it gets OUT_OF_METERS
+ * @param maxChangesPerSecond the rate of flow, group and meter changes; later messages wait behind a delayed change
+ */
+public record SwitchLimits(int maxEntryCount, int maxMeterCount, int maxChangesPerSecond) {
+    public static final int UNLIMITED = Integer.MAX_VALUE;
+    public static final SwitchLimits NONE = new SwitchLimits(UNLIMITED, UNLIMITED, UNLIMITED);
+
+    public SwitchLimits {
+        if (maxEntryCount < 1 || maxMeterCount < 1 || maxChangesPerSecond < 1) {
+            throw new IllegalArgumentException("maxEntryCount=" + maxEntryCount + ", maxMeterCount=" + maxMeterCount
+                    + ", maxChangesPerSecond=" + maxChangesPerSecond + "; expected each to be at least 1");
+        }
+    }
+
+    long getChangeIntervalNs() {
+        return maxChangesPerSecond == UNLIMITED ? 0 : 1_000_000_000L / maxChangesPerSecond;
+    }
+}

@@ -1,0 +1,251 @@
+package io.bulkhead.softswitch.pipeline;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable Ethernet frame with one owner at a time. Headroom makes a label push move only the Ethernet header. */
+public final class Frame {
+    public static final int ETHERNET_HEADER_LENGTH = 14;
+    public static final int MAX_LENGTH = 9216;
+    public static final int ETH_TYPE_IPV4 = 0x0800;
+    public static final int ETH_TYPE_MPLS = 0x8847;
+    static final int ETH_TYPE_MPLS_MULTICAST = 0x8848;
+    static final int ETH_TYPE_ARP = 0x0806;
+
+    private static final int ETH_TYPE_OFFSET = 12;
+    private static final int LABEL_LENGTH = 4;
+    private static final int HEADROOM = 3 * LABEL_LENGTH;
+    private static final int BOTTOM_OF_STACK = 0x100;
+    private static final int IPV4_HEADER_LENGTH = 20;
+    private static final int ARP_LENGTH = 28;
+    private static final int PROTOCOL_TCP = 6;
+    private static final int PROTOCOL_UDP = 17;
+    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+    private final long[] key = new long[Field.KEY_WORD_COUNT];
+    private byte[] buffer;
+    private int start = HEADROOM;
+    private boolean isKeyStale = true;
+    private int inPort;
+    private long metadata;
+    private long cookie;
+    private @Nullable IntArrayList annotations;
+
+    /** Copies {@code bytes}, which start at the destination address and have no frame check sequence. */
+    public Frame(byte[] bytes) {
+        if (bytes.length < ETHERNET_HEADER_LENGTH) {
+            throw new IllegalArgumentException("frame length is " + bytes.length + "; expected at least 14");
+        }
+        buffer = new byte[HEADROOM + bytes.length];
+        System.arraycopy(bytes, 0, buffer, HEADROOM, bytes.length);
+    }
+
+    public int getLength() {
+        return buffer.length - start;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOfRange(buffer, start, buffer.length);
+    }
+
+    /** Returns the port on which the frame entered its current switch. */
+    public int getInPort() {
+        return inPort;
+    }
+
+    /** Returns the last non-zero cookie among the entries that the frame matched in its current switch, or 0. */
+    public long getCookie() {
+        return cookie;
+    }
+
+    /** Returns an observer's out-of-band data. Links carry it, but no table sees it and it takes no capacity. */
+    public @Nullable IntArrayList getAnnotations() {
+        return annotations;
+    }
+
+    public void setAnnotations(@Nullable IntArrayList annotations) {
+        this.annotations = annotations;
+    }
+
+    public int getEthType() {
+        return getShort(ETH_TYPE_OFFSET);
+    }
+
+    /** Resets the state that belongs to one pass through one switch. */
+    void enterSwitch(int port) {
+        inPort = port;
+        metadata = 0;
+        cookie = 0;
+        isKeyStale = true;
+    }
+
+    public Frame copy() {
+        Frame copy = new Frame(toByteArray());
+        copy.inPort = inPort;
+        copy.metadata = metadata;
+        copy.cookie = cookie;
+        copy.annotations = annotations == null ? null : annotations.clone();
+        return copy;
+    }
+
+    void setCookie(long cookie) {
+        this.cookie = cookie;
+    }
+
+    public long getMetadata() {
+        return metadata;
+    }
+
+    void writeMetadata(long value, long mask) {
+        metadata = (metadata & ~mask) | (value & mask);
+        isKeyStale = true;
+    }
+
+    /** Returns the match fields in the layout of {@link Field}. The array is reused. */
+    long[] getKey() {
+        if (isKeyStale) {
+            extractKey();
+            isKeyStale = false;
+        }
+        return key;
+    }
+
+    private void extractKey() {
+        long ethType = getEthType();
+        key[0] = (long) inPort << 32;
+        key[1] = ethType << 48 | getAddress(0);
+        key[2] = 0;
+        key[3] = getAddress(6);
+        key[4] = metadata;
+        key[5] = 0;
+        if (hasLabel()) {
+            key[0] |= getInt(ETHERNET_HEADER_LENGTH) & 0xFFFF_FF00L;
+        } else if (hasIpv4Header()) {
+            extractIpv4Fields();
+        } else if (hasArpPacket()) {
+            key[2] = readField(HeaderField.ARP_SPA) << 32 | readField(HeaderField.ARP_TPA);
+            key[5] = readField(HeaderField.ARP_OP) << 32;
+        }
+    }
+
+    private void extractIpv4Fields() {
+        int header = ETHERNET_HEADER_LENGTH;
+        int protocol = getByte(header + 9);
+        key[0] |= protocol;
+        key[2] = (long) getInt(header + 12) << 32 | Integer.toUnsignedLong(getInt(header + 16));
+        int transport = header + 4 * (getByte(header) & 0xF);
+        boolean isFirstFragment = (getShort(header + 6) & 0x1FFF) == 0;
+        if ((protocol == PROTOCOL_TCP || protocol == PROTOCOL_UDP) && isFirstFragment && transport + 4 <= getLength()) {
+            key[5] = Integer.toUnsignedLong(getInt(transport));
+        }
+    }
+
+    /** As OpenFlow requires, the new label starts as a copy of the one below it, or with the TTL of the IP header. */
+    void pushLabel(int ethType) {
+        int label;
+        if (hasLabel()) {
+            label = getInt(ETHERNET_HEADER_LENGTH) & ~BOTTOM_OF_STACK;
+        } else {
+            label = BOTTOM_OF_STACK | (hasIpv4Header() ? getByte(ETHERNET_HEADER_LENGTH + 8) : 0);
+        }
+        if (start < LABEL_LENGTH) {
+            byte[] grown = new byte[HEADROOM + buffer.length];
+            System.arraycopy(buffer, 0, grown, HEADROOM, buffer.length);
+            buffer = grown;
+            start += HEADROOM;
+        }
+        moveEthernetHeader(-LABEL_LENGTH, ethType);
+        setInt(ETHERNET_HEADER_LENGTH, label);
+    }
+
+    void popLabel(int ethType) {
+        if (hasLabel()) {
+            moveEthernetHeader(LABEL_LENGTH, ethType);
+        }
+    }
+
+    /** Replaces the bits of the top label stack entry that {@code mask} selects. */
+    void setLabelBits(int bits, int mask) {
+        if (hasLabel()) {
+            setInt(ETHERNET_HEADER_LENGTH, (getInt(ETHERNET_HEADER_LENGTH) & ~mask) | (bits & mask));
+        }
+    }
+
+    /** Returns false if the TTL has expired. */
+    boolean decrementLabelTtl() {
+        if (!hasLabel()) {
+            return true;
+        }
+        int ttl = getByte(ETHERNET_HEADER_LENGTH + 3);
+        if (ttl <= 1) {
+            return false;
+        }
+        buffer[start + ETHERNET_HEADER_LENGTH + 3] = (byte) (ttl - 1);
+        return true;
+    }
+
+    /** Writes the low bytes of {@code value}, if the frame has the field. */
+    void writeField(HeaderField field, long value) {
+        if (field.offset < ETHERNET_HEADER_LENGTH || hasArpPacket()) {
+            for (int index = 0; index < field.length; index++) {
+                buffer[start + field.offset + index] = (byte) (value >>> Byte.SIZE * (field.length - 1 - index));
+            }
+            isKeyStale = true;
+        }
+    }
+
+    private long readField(HeaderField field) {
+        long value = 0;
+        for (int index = 0; index < field.length; index++) {
+            value = value << Byte.SIZE | getByte(field.offset + index);
+        }
+        return value;
+    }
+
+    private void moveEthernetHeader(int distance, int ethType) {
+        System.arraycopy(buffer, start, buffer, start + distance, ETH_TYPE_OFFSET);
+        start += distance;
+        SHORTS.set(buffer, start + ETH_TYPE_OFFSET, (short) ethType);
+        isKeyStale = true;
+    }
+
+    private boolean hasLabel() {
+        int ethType = getEthType();
+        return (ethType == ETH_TYPE_MPLS || ethType == ETH_TYPE_MPLS_MULTICAST)
+                && getLength() >= ETHERNET_HEADER_LENGTH + LABEL_LENGTH;
+    }
+
+    private boolean hasIpv4Header() {
+        return getEthType() == ETH_TYPE_IPV4 && getLength() >= ETHERNET_HEADER_LENGTH + IPV4_HEADER_LENGTH;
+    }
+
+    private boolean hasArpPacket() {
+        return getEthType() == ETH_TYPE_ARP && getLength() >= ETHERNET_HEADER_LENGTH + ARP_LENGTH;
+    }
+
+    private long getAddress(int offset) {
+        return (long) getShort(offset) << 32 | Integer.toUnsignedLong(getInt(offset + 2));
+    }
+
+    private int getByte(int offset) {
+        return Byte.toUnsignedInt(buffer[start + offset]);
+    }
+
+    private int getShort(int offset) {
+        return Short.toUnsignedInt((short) SHORTS.get(buffer, start + offset));
+    }
+
+    private int getInt(int offset) {
+        return (int) INTS.get(buffer, start + offset);
+    }
+
+    private void setInt(int offset, int value) {
+        INTS.set(buffer, start + offset, value);
+        isKeyStale = true;
+    }
+}

@@ -1,0 +1,55 @@
+package io.bulkhead.softswitch.pipeline;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import org.projectfloodlight.openflow.protocol.OFMeterMod;
+import org.projectfloodlight.openflow.protocol.OFMeterModFailedCode;
+
+/** The meters of one switch. */
+public final class MeterTable {
+    public static final long MAX_METER_ID = 0xFFFF_0000L;
+    private static final long ALL_METERS = 0xFFFF_FFFFL;
+
+    private final Long2ObjectOpenHashMap<Meter> meters = new Long2ObjectOpenHashMap<>();
+
+    private final int maxMeterCount;
+
+    MeterTable(int maxMeterCount) {
+        this.maxMeterCount = maxMeterCount;
+    }
+
+    /** Returns the meter {@code meterId} if it exists, or every meter for OFPM_ALL. */
+    public List<Meter> selectMeters(long meterId) {
+        if (meterId == ALL_METERS) {
+            return List.copyOf(meters.values());
+        }
+        Meter meter = meters.get(meterId);
+        return meter == null ? List.of() : List.of(meter);
+    }
+
+    Meter getMeter(long meterId) throws OpenFlowException {
+        Meter meter = meters.get(meterId);
+        if (meter == null) {
+            throw new OpenFlowException(OFMeterModFailedCode.UNKNOWN_METER);
+        }
+        return meter;
+    }
+
+    void add(OFMeterMod meterMod, long nowNs) throws OpenFlowException {
+        long meterId = meterMod.getMeterId();
+        if (meterId == 0 || meterId > MAX_METER_ID) {
+            throw new OpenFlowException(OFMeterModFailedCode.INVALID_METER);
+        }
+        if (meters.containsKey(meterId)) {
+            throw new OpenFlowException(OFMeterModFailedCode.METER_EXISTS);
+        }
+        if (meters.size() >= maxMeterCount) {
+            throw new OpenFlowException(OFMeterModFailedCode.OUT_OF_METERS);
+        }
+        meters.put(meterId, new Meter(meterMod, nowNs));
+    }
+
+    void remove(Meter meter) {
+        meters.remove(meter.getId());
+    }
+}
