@@ -56,6 +56,12 @@ public final class DomainCosts {
         return new DomainCosts(portLatenciesUs, accessLatenciesUs, accessRows);
     }
 
+    static DomainCosts createZeroCosts(BoundaryTopology topology, int domain) {
+        int portCount = topology.exits[domain].length;
+        return new DomainCosts(
+                new int[portCount * portCount], new int[1][portCount], new int[topology.getEndpointCount(domain)]);
+    }
+
     private static int[] parsePorts(BoundaryTopology topology, int domain, CostAdvertisement advertisement)
             throws InvalidClaimException {
         int[] portIndexes = new int[advertisement.getPortsCount()];

@@ -138,6 +138,15 @@ public final class InteriorGraph {
         return sharedSrlgIndexes.get(sharedSrlg);
     }
 
+    /** Returns the distinct shared SRLGs of the leg's links. */
+    public int[] getSharedSrlgs(Leg leg) {
+        int[] srlgs = IntSets.EMPTY;
+        for (int link : leg.links) {
+            srlgs = IntSets.union(srlgs, linkSharedSrlgs[link >> 1]);
+        }
+        return srlgs;
+    }
+
     /**
      * Creates the leg with this content, for example from a stored record.
      *

@@ -2,7 +2,9 @@ package io.bulkhead.routing;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +14,20 @@ import org.jspecify.annotations.Nullable;
  * ledger: the caller reserves the legs that it adopts.
  */
 public final class InteriorRouter {
+    private final InteriorGraph graph;
+    private final InteriorState state;
     private final CapacityLedger ledger;
+    private final RequestSolver requestSolver;
+    private final LocalFlowSolver localFlowSolver;
 
     public InteriorRouter(InteriorGraph graph) {
+        this.graph = graph;
+        state = new InteriorState(graph);
         ledger = new CapacityLedger(graph);
+        InteriorPathFinder finder = new InteriorPathFinder(graph, state, ledger);
+        InteriorRisks risks = new InteriorRisks(graph);
+        requestSolver = new RequestSolver(graph, finder, risks);
+        localFlowSolver = new LocalFlowSolver(graph, state, finder, risks);
     }
 
     public CapacityLedger getLedger() {
@@ -24,21 +36,26 @@ public final class InteriorRouter {
 
     /** Returns whether the state changed. */
     public boolean setLinkUsable(int link, boolean usable) {
-        throw new UnsupportedOperationException();
+        return state.setLinkUsable(link, usable);
     }
 
     /** Returns whether the state changed. */
     public boolean setSwitchUsable(int switchNumber, boolean usable) {
-        throw new UnsupportedOperationException();
+        return state.setSwitchUsable(switchNumber, usable);
     }
 
     /** Returns whether all interior links and switches of {@code leg} are usable. */
     public boolean isUsable(Leg leg) {
-        throw new UnsupportedOperationException();
+        for (int link : leg.links) {
+            if (!state.isLinkUsable(link) || !state.isSwitchUsable(graph.toSwitches[link])) {
+                return false;
+            }
+        }
+        return state.isSwitchUsable(leg.getStartSwitch());
     }
 
     public CostAdvertisement computeAdvertisement() {
-        throw new UnsupportedOperationException();
+        return AdvertisementBuilder.buildAdvertisement(graph, state);
     }
 
     /**
@@ -48,19 +65,81 @@ public final class InteriorRouter {
      *     unless they are on the same leg
      * @param findLeg returns the leg in use with an ID, or null
      */
-    public LegOffer answerRequest(
-            LegRequest request, List<Reservation> credits, LongFunction<@Nullable Leg> findLeg) {
-        throw new UnsupportedOperationException();
+    public LegOffer answerRequest(LegRequest request, List<Reservation> credits, LongFunction<@Nullable Leg> findLeg) {
+        List<Reservation> allCredits =
+                request.getCreditsCount() == 0 ? credits : mergeCredits(request, credits, findLeg);
+        applyCredits(allCredits, 1);
+        try {
+            return requestSolver.solveRequest(request, findLeg);
+        } finally {
+            applyCredits(allCredits, -1);
+        }
     }
 
     /**
      * Routes a flow between two switches of this domain. The caller checks {@code exclude_domains}.
      *
      * @param credits the flow's present reservations, the survivor's included
-     * @param survivor a usable path that is kept if it complies with {@code spec} and has a partner
+     * @param survivor a path that is kept if it complies with {@code spec} and has a partner
      */
     public LocalPlacement placeLocalFlow(
             FlowSpec spec, int sourceSwitch, int destinationSwitch, List<Reservation> credits, @Nullable Leg survivor) {
-        throw new UnsupportedOperationException();
+        applyCredits(credits, 1);
+        try {
+            boolean canKeepSurvivor = survivor != null
+                    && survivor.getStartSwitch() == sourceSwitch
+                    && survivor.getEndSwitch() == destinationSwitch
+                    && isCompliant(survivor, spec, credits);
+            return localFlowSolver.placeFlow(spec, sourceSwitch, destinationSwitch, canKeepSurvivor ? survivor : null);
+        } finally {
+            applyCredits(credits, -1);
+        }
+    }
+
+    private boolean isCompliant(Leg leg, FlowSpec spec, List<Reservation> credits) {
+        if (leg.hasExitPort() || leg.getLatencyUs() > Latency.clampBound(spec.getMaxLatencyUs()) || !isUsable(leg)) {
+            return false;
+        }
+        long bandwidthKbps = Integer.toUnsignedLong(spec.getBandwidthKbps());
+        // A residual is negative while other flows move, which must not evict a leg that has its reservation.
+        for (Reservation credit : credits) {
+            if (credit.leg().equals(leg) && credit.bandwidthKbps() >= bandwidthKbps) {
+                return true;
+            }
+        }
+        for (int link : leg.links) {
+            if (ledger.getResidualKbps(link) < bandwidthKbps) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static List<Reservation> mergeCredits(
+            LegRequest request, List<Reservation> knownCredits, LongFunction<@Nullable Leg> findLeg) {
+        List<Reservation> credits = new ArrayList<>(knownCredits);
+        for (int index = 0; index < request.getCreditsCount(); index++) {
+            LegCredit credit = request.getCredits(index);
+            Leg leg = findLeg.apply(credit.getLegId());
+            if (leg != null && !containsLeg(credits, leg)) {
+                credits.add(new Reservation(leg, Integer.toUnsignedLong(credit.getBandwidthKbps())));
+            }
+        }
+        return credits;
+    }
+
+    private static boolean containsLeg(List<Reservation> reservations, Leg leg) {
+        for (Reservation reservation : reservations) {
+            if (reservation.leg().getId() == leg.getId()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void applyCredits(List<Reservation> credits, int sign) {
+        for (Reservation credit : credits) {
+            ledger.release(credit.leg(), sign * credit.bandwidthKbps());
+        }
     }
 }

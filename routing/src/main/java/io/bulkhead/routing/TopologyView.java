@@ -1,15 +1,131 @@
 package io.bulkhead.routing;
 
+import com.google.common.base.Suppliers;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The abstract graph at one instant. Immutable and thread-safe. */
 public final class TopologyView {
+    final BoundaryTopology topology;
+    private final @Nullable DomainCosts[] costs;
+
+    /** By link: it is usable and both its domains are available. */
+    private final boolean[] usableLinks;
+
+    /** By directed link: the least latency from the far end of each directed link to its own far end. */
+    private final AtomicReferenceArray<int @Nullable []> distancesUs;
+
+    private final Supplier<TopologyView> optimisticView;
+
     /**
      * Copies its arguments.
      *
      * @param costs by domain number; null for an unavailable domain
      * @param usableLinks by boundary link number
      */
-    public TopologyView(BoundaryTopology topology, @Nullable DomainCosts[] costs, BitSet usableLinks) {}
+    public TopologyView(BoundaryTopology topology, @Nullable DomainCosts[] costs, BitSet usableLinks) {
+        this.topology = topology;
+        this.costs = costs.clone();
+        this.usableLinks = new boolean[topology.getLinkCount()];
+        for (int link = 0; link < this.usableLinks.length; link++) {
+            this.usableLinks[link] = usableLinks.get(link)
+                    && costs[topology.getFromDomain(2 * link)] != null
+                    && costs[topology.getToDomain(2 * link)] != null;
+        }
+        distancesUs = new AtomicReferenceArray<>(topology.getDirectedLinkCount());
+        optimisticView = Suppliers.memoize(this::createOptimisticView);
+    }
+
+    boolean isAvailable(int domain) {
+        return costs[domain] != null;
+    }
+
+    DomainCosts getCosts(int domain) {
+        return Objects.requireNonNull(costs[domain]);
+    }
+
+    boolean isUsable(int directedLink) {
+        return usableLinks[directedLink >> 1];
+    }
+
+    int[] getAccessLatenciesUs(int domain, int endpoint) {
+        DomainCosts domainCosts = getCosts(domain);
+        return domainCosts.accessLatenciesUs[domainCosts.accessRows[topology.getEndpointIndex(endpoint)]];
+    }
+
+    /** Returns this view with every unavailable domain at its best: all its links usable, and no interior latency. */
+    TopologyView getOptimisticView() {
+        return optimisticView.get();
+    }
+
+    private TopologyView createOptimisticView() {
+        BitSet links = new BitSet();
+        for (int link = 0; link < usableLinks.length; link++) {
+            links.set(link, usableLinks[link]);
+        }
+        @Nullable DomainCosts[] bestCosts = costs.clone();
+        for (int domain = 0; domain < costs.length; domain++) {
+            if (costs[domain] == null) {
+                bestCosts[domain] = DomainCosts.createZeroCosts(topology, domain);
+                Arrays.stream(topology.exits[domain]).forEach(exit -> links.set(exit >> 1));
+            }
+        }
+        return Arrays.equals(costs, bestCosts) ? this : new TopologyView(topology, bestCosts, links);
+    }
+
+    /** Writes the least latency from the far end of each directed link to an endpoint into {@code remainingUs}. */
+    void computeRemainingUs(int domain, int endpoint, int[] remainingUs) {
+        int linkCount = topology.getDirectedLinkCount();
+        Arrays.fill(remainingUs, 0, linkCount, Latency.UNREACHABLE);
+        int[] accessLatenciesUs = getAccessLatenciesUs(domain, endpoint);
+        for (int portIndex = 0; portIndex < accessLatenciesUs.length; portIndex++) {
+            int entry = topology.exits[domain][portIndex] ^ 1;
+            int accessUs = accessLatenciesUs[portIndex];
+            if (isUsable(entry) && accessUs < Latency.UNREACHABLE) {
+                int[] toEntryUs = getDistancesUs(entry);
+                for (int link = 0; link < linkCount; link++) {
+                    remainingUs[link] = Math.min(remainingUs[link], toEntryUs[link] + accessUs);
+                }
+            }
+        }
+    }
+
+    /** Threads that race compute the same result, which is cheaper than making one wait. */
+    private int[] getDistancesUs(int targetLink) {
+        int[] distances = distancesUs.get(targetLink);
+        if (distances == null) {
+            distances = computeDistancesUs(targetLink);
+            distancesUs.set(targetLink, distances);
+        }
+        return distances;
+    }
+
+    private int[] computeDistancesUs(int targetLink) {
+        SearchTree tree = new SearchTree(topology.getDirectedLinkCount());
+        tree.setLabel(targetLink, 0, 0, SearchTree.NO_NODE);
+        for (int link = tree.settleNext(); link != SearchTree.NO_NODE; link = tree.settleNext()) {
+            int domain = topology.fromDomains[link];
+            int[] exits = topology.exits[domain];
+            int[] portLatenciesUs = getCosts(domain).portLatenciesUs;
+            int exitIndex = topology.exitIndexes[link];
+            long linkCost = tree.getCost(link) + topology.getLatencyUs(link);
+            for (int entryIndex = 0; entryIndex < exits.length; entryIndex++) {
+                int entry = exits[entryIndex] ^ 1;
+                long cost = linkCost + portLatenciesUs[entryIndex * exits.length + exitIndex];
+                if (cost < tree.getCost(entry)
+                        && cost < Latency.UNREACHABLE
+                        && entryIndex != exitIndex
+                        && isUsable(entry)) {
+                    tree.setLabel(entry, cost, 0, link);
+                }
+            }
+        }
+        int[] distances = new int[tree.getNodeCount()];
+        Arrays.setAll(distances, tree::getDistanceUs);
+        return distances;
+    }
 }

@@ -1,0 +1,180 @@
+package io.bulkhead.routing;
+
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A* for one flow over one view. The nodes are directed boundary links, so that a path can enter a domain more than
+ * once. All finders of a thread share their arrays: only the newest may be used.
+ */
+final class AbstractPathFinder {
+    private static final ThreadLocal<Workspace> WORKSPACE = ThreadLocal.withInitial(() -> new Workspace(0));
+
+    private final Demand demand;
+    private final BoundaryTopology topology;
+    private final TopologyView view;
+    private final IntPredicate hasCapacity;
+    private final SearchTree tree;
+    private final int[] remainingUs;
+    private final int[] sourceLatenciesUs;
+    private final int[] destinationLatenciesUs;
+    private final int destinationNode;
+    private boolean capacityLimited;
+
+    /** The source and destination domains must be available. {@code hasCapacity} tests a directed link. */
+    AbstractPathFinder(Demand demand, TopologyView view, IntPredicate hasCapacity) {
+        this.demand = demand;
+        this.view = view;
+        this.hasCapacity = hasCapacity;
+        topology = demand.topology();
+        destinationNode = topology.getDirectedLinkCount();
+        if (WORKSPACE.get().tree.getNodeCount() <= destinationNode) {
+            WORKSPACE.set(new Workspace(destinationNode + 1));
+        }
+        Workspace workspace = WORKSPACE.get();
+        tree = workspace.tree;
+        remainingUs = workspace.remainingUs;
+        sourceLatenciesUs = view.getAccessLatenciesUs(demand.sourceDomain(), demand.sourceEndpoint());
+        destinationLatenciesUs = view.getAccessLatenciesUs(demand.destinationDomain(), demand.destinationEndpoint());
+        view.computeRemainingUs(demand.destinationDomain(), demand.destinationEndpoint(), remainingUs);
+    }
+
+    /** Returns whether a search skipped a useful link for its residual capacity. */
+    boolean isCapacityLimited() {
+        return capacityLimited;
+    }
+
+    /**
+     * Returns a path within {@code limitUs}. Without {@code penalizedLinks}, it is a shortest path and null proves that
+     * none exists. With them, it has few of them, and none whenever that is possible.
+     */
+    @Nullable
+    AbstractPath findPath(PathConstraints constraints, int limitUs, @Nullable BitSet penalizedLinks) {
+        tree.clear();
+        int sourceDomain = demand.sourceDomain();
+        int sourceIndex = demand.getEndpointIndex(sourceDomain);
+        if (sourceDomain == demand.destinationDomain()) {
+            relaxDestination(SearchTree.NO_NODE, 0, sourceIndex, computeInteriorBoundUs(), constraints, limitUs);
+        }
+        relaxExits(SearchTree.NO_NODE, sourceDomain, sourceIndex, constraints, limitUs, penalizedLinks);
+        for (int link = tree.settleNext(); link != SearchTree.NO_NODE; link = tree.settleNext()) {
+            if (link == destinationNode) {
+                return extractPath();
+            }
+            int domain = topology.getToDomain(link);
+            int entryIndex = topology.exitIndexes[link ^ 1];
+            if (domain == demand.destinationDomain()) {
+                relaxDestination(
+                        link, tree.getCost(link), entryIndex, destinationLatenciesUs[entryIndex], constraints, limitUs);
+            }
+            if (!constraints.avoidsDomain(domain)) {
+                relaxExits(link, domain, entryIndex, constraints, limitUs, penalizedLinks);
+            }
+        }
+        return null;
+    }
+
+    /** Latencies between endpoints are not advertised, but the triangle inequality bounds them. */
+    private int computeInteriorBoundUs() {
+        int boundUs = 0;
+        for (int portIndex = 0; portIndex < sourceLatenciesUs.length; portIndex++) {
+            int sourceUs = sourceLatenciesUs[portIndex];
+            int destinationUs = destinationLatenciesUs[portIndex];
+            if ((sourceUs == Latency.UNREACHABLE) != (destinationUs == Latency.UNREACHABLE)) {
+                return Latency.UNREACHABLE;
+            }
+            boundUs = Math.max(boundUs, Math.abs(sourceUs - destinationUs));
+        }
+        return boundUs;
+    }
+
+    private void relaxDestination(
+            int entry, long entryCost, int entryIndex, int advertisedUs, PathConstraints constraints, int limitUs) {
+        int domain = demand.destinationDomain();
+        int[] boundsUs = constraints.getLowerBoundsUs(domain);
+        int legUs = boundsUs == null
+                ? advertisedUs
+                : Math.max(advertisedUs, boundsUs[demand.getCell(domain, entryIndex, demand.getEndpointIndex(domain))]);
+        if (SearchTree.getLatencyUs(entryCost) + legUs <= limitUs
+                && entryCost + legUs < tree.getCost(destinationNode)) {
+            tree.setLabel(destinationNode, entryCost + legUs, 0, entry);
+        }
+    }
+
+    private void relaxExits(
+            int entry,
+            int domain,
+            int entryIndex,
+            PathConstraints constraints,
+            int limitUs,
+            @Nullable BitSet penalizedLinks) {
+        int[] exits = topology.exits[domain];
+        boolean isSource = entry == SearchTree.NO_NODE;
+        int[] advertisedUs = isSource ? sourceLatenciesUs : view.getCosts(domain).portLatenciesUs;
+        int advertisedOffset = isSource ? 0 : entryIndex * exits.length;
+        int[] boundsUs = constraints.getLowerBoundsUs(domain);
+        int boundsOffset = demand.getCell(domain, entryIndex, 0);
+        long entryCost = isSource ? 0 : tree.getCost(entry);
+        int slackUs = limitUs - SearchTree.getLatencyUs(entryCost);
+        for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
+            int exit = exits[exitIndex];
+            int legUs = advertisedUs[advertisedOffset + exitIndex];
+            if (boundsUs != null) {
+                legUs = Math.max(legUs, boundsUs[boundsOffset + exitIndex]);
+            }
+            int stepUs = legUs + topology.getLatencyUs(exit);
+            long cost = entryCost + stepUs;
+            if (cost >= tree.getCost(exit) || stepUs + remainingUs[exit] > slackUs || exitIndex == entryIndex) {
+                continue;
+            }
+            if (penalizedLinks != null && penalizedLinks.get(exit >> 1)) {
+                cost += SearchTree.PENALTY;
+            }
+            if (cost < tree.getCost(exit) && canUse(exit, constraints)) {
+                tree.setLabel(exit, cost, remainingUs[exit], entry);
+            }
+        }
+    }
+
+    /** An unusable link needs no test: its remaining latency is unreachable. */
+    private boolean canUse(int directedLink, PathConstraints constraints) {
+        int domain = topology.getToDomain(directedLink);
+        if (constraints.avoidsLink(directedLink)
+                || (constraints.avoidsDomain(domain) && domain != demand.destinationDomain())) {
+            return false;
+        }
+        boolean fits = hasCapacity.test(directedLink);
+        capacityLimited |= !fits;
+        return fits;
+    }
+
+    private AbstractPath extractPath() {
+        int linkCount = 0;
+        for (int node = tree.getPredecessor(destinationNode); node >= 0; node = tree.getPredecessor(node)) {
+            linkCount++;
+        }
+        int[] links = new int[linkCount];
+        int[] legLatenciesUs = new int[linkCount + 1];
+        int node = destinationNode;
+        int legEndUs = tree.getDistanceUs(node);
+        for (int leg = linkCount; leg > 0; leg--) {
+            node = tree.getPredecessor(node);
+            links[leg - 1] = node;
+            legLatenciesUs[leg] = legEndUs - tree.getDistanceUs(node);
+            legEndUs = tree.getDistanceUs(node) - topology.getLatencyUs(node);
+        }
+        legLatenciesUs[0] = legEndUs;
+        return new AbstractPath(demand, links, legLatenciesUs, tree.getDistanceUs(destinationNode));
+    }
+
+    private static final class Workspace {
+        final SearchTree tree;
+        final int[] remainingUs;
+
+        Workspace(int nodeCount) {
+            tree = new SearchTree(nodeCount);
+            remainingUs = new int[nodeCount];
+        }
+    }
+}

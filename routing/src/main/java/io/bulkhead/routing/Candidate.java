@@ -1,0 +1,207 @@
+package io.bulkhead.routing;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.protocol.HeldLeg;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.routing.DomainPlan.Side;
+import io.bulkhead.routing.Findings.SrlgConflict;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One or two abstract paths, divided into the plans of their domains. */
+final class Candidate {
+    /** Two paths meet in an end domain by necessity, so the longest detours are there. */
+    private static final int END_DOMAIN_WEIGHT = 4;
+
+    final List<AbstractPath> paths;
+    final List<DomainPlan> plans = new ArrayList<>();
+    private final Demand demand;
+
+    Candidate(Demand demand, List<AbstractPath> paths, List<PathConstraints> constraints) {
+        this.demand = demand;
+        this.paths = paths;
+        for (int index = 0; index < paths.size(); index++) {
+            int[] avoidedSrlgs = constraints.get(index).avoidedSrlgs;
+            if (paths.size() == 2 && demand.rules().srlg()) {
+                avoidedSrlgs = IntSets.union(avoidedSrlgs, paths.get(1 - index).getBoundarySrlgs());
+            }
+            addSides(index, avoidedSrlgs);
+        }
+    }
+
+    /** Divides the path's slack among its legs, so that it is within the bound if every domain meets its target. */
+    private void addSides(int pathIndex, int[] avoidedSrlgs) {
+        AbstractPath path = paths.get(pathIndex);
+        int slackUs = demand.boundUs() - path.latencyUs;
+        int totalWeight = 0;
+        for (int leg = 0; leg < path.getLegCount(); leg++) {
+            totalWeight += getWeight(path.getDomain(leg));
+        }
+        for (int leg = 0; leg < path.getLegCount(); leg++) {
+            int domain = path.getDomain(leg);
+            int[] legs = path.getLegsIn(domain);
+            if (legs[0] != leg) {
+                continue;
+            }
+            int lowerBoundUs = 0;
+            for (int domainLeg : legs) {
+                lowerBoundUs += path.legLatenciesUs[domainLeg];
+            }
+            int shareUs = (int) ((long) slackUs * getWeight(domain) * legs.length / totalWeight);
+            DomainPlan plan = findPlan(domain);
+            if (plan == null) {
+                plan = new DomainPlan(demand, domain);
+                plans.add(plan);
+            }
+            plan.sides.add(
+                    new Side(pathIndex, path, legs, avoidedSrlgs, lowerBoundUs + shareUs, lowerBoundUs + slackUs));
+        }
+    }
+
+    private int getWeight(int domain) {
+        return demand.isEndDomain(domain) ? END_DOMAIN_WEIGHT : 1;
+    }
+
+    @Nullable
+    DomainPlan findPlan(int domain) {
+        for (DomainPlan plan : plans) {
+            if (plan.domain == domain) {
+                return plan;
+            }
+        }
+        return null;
+    }
+
+    void adoptHolds(Candidate previous) {
+        for (DomainPlan plan : plans) {
+            DomainPlan previousPlan = previous.findPlan(plan.domain);
+            if (previousPlan != null) {
+                plan.adoptHold(previousPlan);
+            }
+        }
+    }
+
+    int[] getLinks() {
+        return paths.size() == 1 ? paths.get(0).links : Ints.concat(paths.get(0).links, paths.get(1).links);
+    }
+
+    BitSet getDomains() {
+        BitSet domains = new BitSet();
+        plans.forEach(plan -> domains.set(plan.domain));
+        return domains;
+    }
+
+    boolean lacksAnswers() {
+        for (DomainPlan plan : plans) {
+            if (plan.lacksAnswer()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether all legs are held and within the bound, and all links and domains are still usable. */
+    boolean isHeldWithinBound(TopologyView view) {
+        for (DomainPlan plan : plans) {
+            if (!plan.isHeld() || !view.isAvailable(plan.domain)) {
+                return false;
+            }
+        }
+        for (int index = 0; index < paths.size(); index++) {
+            for (int link : paths.get(index).links) {
+                if (!view.isUsable(link)) {
+                    return false;
+                }
+            }
+            if (computeHeldLatencyUs(index) > demand.boundUs()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the shared SRLGs that held legs of both paths have. Requests exclude those of the boundary links. */
+    List<SrlgConflict> findSrlgConflicts() {
+        if (paths.size() == 1 || !demand.rules().srlg()) {
+            return List.of();
+        }
+        List<SrlgConflict> conflicts = new ArrayList<>();
+        for (DomainPlan firstPlan : plans) {
+            for (int srlg : getHeldSrlgs(firstPlan, 0)) {
+                for (DomainPlan secondPlan : plans) {
+                    if (Ints.contains(getHeldSrlgs(secondPlan, 1), srlg)) {
+                        conflicts.add(new SrlgConflict(srlg, firstPlan.domain, secondPlan.domain));
+                    }
+                }
+            }
+        }
+        return conflicts;
+    }
+
+    private static int[] getHeldSrlgs(DomainPlan plan, int pathIndex) {
+        Side side = findSide(plan, pathIndex);
+        return side == null || !plan.isHeld() ? IntSets.EMPTY : side.getHeldSrlgs();
+    }
+
+    private static @Nullable Side findSide(DomainPlan plan, int pathIndex) {
+        for (Side side : plan.sides) {
+            if (side.pathIndex == pathIndex) {
+                return side;
+            }
+        }
+        return null;
+    }
+
+    private int computeHeldLatencyUs(int pathIndex) {
+        int latencyUs = 0;
+        for (int link : paths.get(pathIndex).links) {
+            latencyUs += demand.topology().getLatencyUs(link);
+        }
+        for (DomainPlan plan : plans) {
+            Side side = findSide(plan, pathIndex);
+            latencyUs = Latency.add(latencyUs, side == null ? 0 : side.getHeldLatencyUs());
+        }
+        return latencyUs;
+    }
+
+    /** Returns the held paths in order of latency. */
+    List<PathRecord> createRecords() {
+        PathRecord first = createRecord(0);
+        if (paths.size() == 1) {
+            return List.of(first);
+        }
+        PathRecord second = createRecord(1);
+        return first.getLatencyUs() <= second.getLatencyUs() ? List.of(first, second) : List.of(second, first);
+    }
+
+    private PathRecord createRecord(int pathIndex) {
+        AbstractPath path = paths.get(pathIndex);
+        HeldLeg[] legs = new HeldLeg[path.getLegCount()];
+        int[] srlgs = path.getBoundarySrlgs();
+        for (DomainPlan plan : plans) {
+            Side side = findSide(plan, pathIndex);
+            for (int index = 0; side != null && index < side.legs.length; index++) {
+                legs[side.legs[index]] = side.heldLegs.get(index);
+            }
+            srlgs = IntSets.union(srlgs, getHeldSrlgs(plan, pathIndex));
+        }
+        PathRecord.Builder record = PathRecord.newBuilder()
+                .setBandwidthKbps(demand.spec().getBandwidthKbps())
+                .setLatencyUs(computeHeldLatencyUs(pathIndex))
+                .setFirstLegId(legs[0].getId());
+        for (int srlg : srlgs) {
+            record.addSharedSrlgs(srlg);
+        }
+        if (path.links.length > 0) {
+            RouteRecord.Builder route = RouteRecord.newBuilder().setEndpoint(demand.destinationEndpoint());
+            for (int index = 0; index < path.links.length; index++) {
+                route.addLinks(path.links[index]).addLegIds(legs[index + 1].getId());
+            }
+            record.setRoute(route);
+        }
+        return record.build();
+    }
+}

@@ -1,0 +1,187 @@
+package io.bulkhead.routing;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.routing.Negotiation.Options;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a flow's next candidate from the advertised costs and the findings so far, or explains why there is none. */
+final class CandidateSearch {
+    private final Demand demand;
+    private final Options options;
+    private final Findings findings;
+
+    /** What the operator ruled out. */
+    private final PathConstraints requiredConstraints;
+
+    private boolean capacityLimited;
+    private boolean truncated;
+
+    CandidateSearch(Demand demand, Options options, Findings findings) {
+        this.demand = demand;
+        this.options = options;
+        this.findings = findings;
+        PathConstraints constraints = new PathConstraints(demand.topology()).withoutLinks(options.avoidedLinks());
+        for (int index = 0; index < demand.spec().getExcludeDomainsCount(); index++) {
+            DomainEntry domain = demand.topology().findDomain(demand.spec().getExcludeDomains(index));
+            if (domain != null) {
+                constraints = constraints.withoutDomain(domain.getNumber());
+            }
+        }
+        requiredConstraints = constraints;
+    }
+
+    boolean needsPair() {
+        return demand.spec().getDiversityCount() > 0 && !options.singlePath();
+    }
+
+    /** Returns a refusal if the source or the destination domain rules out every path. */
+    Step.@Nullable Refused checkEndDomains(TopologyView view) {
+        int[] endDomains = {demand.sourceDomain(), demand.destinationDomain()};
+        for (int domain : endDomains) {
+            if (requiredConstraints.avoidsDomain(domain)) {
+                return refuseFlow(
+                        RefusalReason.NO_PATH, "exclude_domains has " + getId(domain) + ", which has an endpoint");
+            }
+        }
+        for (int domain : endDomains) {
+            if (!view.isAvailable(domain)) {
+                return refuseFlow(
+                        RefusalReason.DOMAIN_UNAVAILABLE, getId(domain) + " has an endpoint and is unavailable");
+            }
+        }
+        return null;
+    }
+
+    @Nullable
+    Candidate findPartner(TopologyView view, IntPredicate hasCapacity, PathRecord survivor) {
+        BitSet links = new BitSet(demand.topology().getLinkCount());
+        BitSet domains = new BitSet();
+        RouteRecord route = survivor.getRoute();
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            links.set(route.getLinks(index) >> 1);
+            int domain = demand.topology().getToDomain(route.getLinks(index));
+            domains.set(domain, demand.rules().domain() && !demand.isEndDomain(domain));
+        }
+        PathConstraints constraints = getConstraints().withoutLinks(links).withoutDomains(domains);
+        if (demand.rules().srlg()) {
+            constraints = constraints.withoutSrlgs(Ints.toArray(survivor.getSharedSrlgsList()));
+        }
+        return findSinglePath(new AbstractPathFinder(demand, view, hasCapacity), constraints);
+    }
+
+    @Nullable
+    Candidate findCandidate(TopologyView view, IntPredicate hasCapacity) {
+        AbstractPathFinder finder = new AbstractPathFinder(demand, view, hasCapacity);
+        Candidate candidate = findPaths(finder, getConstraints());
+        // A transit domain must not be able to exhaust the search for paths that could avoid it.
+        while (truncated && dropLastCorrectedDomain()) {
+            candidate = findPaths(finder, getConstraints());
+        }
+        capacityLimited = finder.isCapacityLimited() || findings.capacityLimited;
+        return candidate;
+    }
+
+    private boolean dropLastCorrectedDomain() {
+        for (int index = findings.corrections.size() - 1; index >= 0; index--) {
+            Correction correction = findings.corrections.get(index);
+            if (!correction.isUnconditional() && !demand.isEndDomain(correction.domain())) {
+                findings.dropDomain(correction.domain());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private PathConstraints getConstraints() {
+        return requiredConstraints.withoutDomains(options.avoidedDomains()).withoutDomains(findings.droppedDomains);
+    }
+
+    private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints) {
+        if (!needsPair()) {
+            return findSinglePath(finder, constraints);
+        }
+        PairSearch search = new PairSearch(demand, finder, findings);
+        Candidate candidate = search.findPair(findings.applyUnconditionalBounds(constraints, false));
+        truncated = candidate == null && search.isTruncated();
+        return candidate;
+    }
+
+    private @Nullable Candidate findSinglePath(AbstractPathFinder finder, PathConstraints constraints) {
+        AbstractPath path =
+                finder.findPath(findings.applyUnconditionalBounds(constraints, true), demand.boundUs(), null);
+        return path == null ? null : new Candidate(demand, List.of(path), List.of(constraints));
+    }
+
+    /** Explains why {@link #findCandidate} returned null. */
+    Step.Refused explainRefusal(TopologyView view, IntPredicate hasCapacity) {
+        if (truncated) {
+            return refuseFlow(
+                    RefusalReason.SEARCH_LIMIT,
+                    "no diverse pair was found in " + PairSearch.MAX_NODE_COUNT + " branches");
+        }
+        Step.Refused refusal = findBlockingDomain(view, hasCapacity);
+        if (refusal != null) {
+            return refusal;
+        }
+        if (findings.inconclusive) {
+            return refuseFlow(RefusalReason.SEARCH_LIMIT, "a domain rejected legs without proof that it has none");
+        }
+        return new Step.Refused(explainConstraints(view, hasCapacity), capacityLimited);
+    }
+
+    /** Returns a refusal if paths may exist through a domain that is unavailable, avoided or dropped. */
+    private Step.@Nullable Refused findBlockingDomain(TopologyView view, IntPredicate hasCapacity) {
+        TopologyView optimisticView = view.getOptimisticView();
+        if (optimisticView.equals(view) && options.avoidedDomains().isEmpty() && findings.droppedDomains.isEmpty()) {
+            return null;
+        }
+        Candidate candidate =
+                findPaths(new AbstractPathFinder(demand, optimisticView, hasCapacity), requiredConstraints);
+        for (AbstractPath path : candidate == null ? List.<AbstractPath>of() : candidate.paths) {
+            for (int leg = 1; leg < path.links.length; leg++) {
+                int domain = path.getDomain(leg);
+                if (!view.isAvailable(domain) || options.avoidedDomains().get(domain)) {
+                    return refuseFlow(
+                            RefusalReason.DOMAIN_UNAVAILABLE,
+                            "paths may exist through " + getId(domain) + ", which is unavailable for transit");
+                }
+                if (findings.droppedDomains.get(domain)) {
+                    return refuseFlow(
+                            RefusalReason.SEARCH_LIMIT,
+                            "paths may exist through " + getId(domain) + ", which rejected too many requests");
+                }
+            }
+        }
+        return null;
+    }
+
+    private Refusal explainConstraints(TopologyView view, IntPredicate hasCapacity) {
+        PathConstraints corrected = findings.applyUnconditionalBounds(getConstraints(), !needsPair());
+        // Corrections that do not depend on capacity are true latencies, which matters for a leg between two endpoints.
+        AbstractPath shortest = new AbstractPathFinder(demand, view, link -> true)
+                .findPath(findings.capacityLimited ? getConstraints() : corrected, Latency.UNBOUNDED, null);
+        int leastLatencyUs = shortest == null ? Latency.UNREACHABLE : shortest.latencyUs;
+        if (needsPair()
+                && new AbstractPathFinder(demand, view, hasCapacity).findPath(corrected, demand.boundUs(), null)
+                        != null) {
+            return Refusals.explainNoDiversePath(demand.spec(), leastLatencyUs, capacityLimited);
+        }
+        return Refusals.explainNoSinglePath(demand.spec(), leastLatencyUs);
+    }
+
+    private Step.Refused refuseFlow(RefusalReason reason, String detail) {
+        return new Step.Refused(Refusals.createRefusal(reason, detail), capacityLimited);
+    }
+
+    private String getId(int domain) {
+        return demand.topology().getDomain(domain).getId();
+    }
+}

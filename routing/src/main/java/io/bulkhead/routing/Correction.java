@@ -1,0 +1,57 @@
+package io.bulkhead.routing;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a domain has said about one flow's legs: if the two paths avoid the assumed SRLGs, their legs in the domain
+ * satisfy at least one alternative. It can only raise the latency of legs in that domain, so a false correction has no
+ * effect on paths that avoid the domain.
+ *
+ * @param alternatives never empty
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs, List<Alternative> alternatives) {
+    static final int MAX_ALTERNATIVE_COUNT = 32;
+
+    /** Returns the same statement with the paths exchanged, which is equally true. */
+    Correction swapSides() {
+        return new Correction(
+                domain,
+                secondAssumedSrlgs,
+                firstAssumedSrlgs,
+                alternatives.stream()
+                        .map(alternative -> new Alternative(alternative.secondBoundsUs, alternative.firstBoundsUs))
+                        .toList());
+    }
+
+    boolean isUnconditional() {
+        return alternatives.size() == 1 && firstAssumedSrlgs.length == 0 && secondAssumedSrlgs.length == 0;
+    }
+
+    /** Returns whether every alternative raises the latency of a leg. {@code second} is null for a single path. */
+    boolean contradictsPaths(AbstractPath first, @Nullable AbstractPath second) {
+        int[] firstLegs = first.getLegsIn(domain);
+        int[] secondLegs = second == null ? IntSets.EMPTY : second.getLegsIn(domain);
+        for (Alternative alternative : alternatives) {
+            if (!raisesLeg(alternative.firstBoundsUs, first, firstLegs)
+                    && (second == null || !raisesLeg(alternative.secondBoundsUs, second, secondLegs))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean raisesLeg(int @Nullable [] boundsUs, AbstractPath path, int[] legs) {
+        for (int index = 0; boundsUs != null && index < legs.length; index++) {
+            if (boundsUs[path.getCell(legs[index])] > path.legLatenciesUs[legs[index]]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Lower bounds for each path, in the layout of {@link Demand#getCell}; null for none. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Alternative(int @Nullable [] firstBoundsUs, int @Nullable [] secondBoundsUs) {}
+}

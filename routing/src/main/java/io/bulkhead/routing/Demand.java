@@ -1,0 +1,54 @@
+package io.bulkhead.routing;
+
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+
+/** A flow's specification, resolved against the parent's inventory. */
+record Demand(
+        BoundaryTopology topology,
+        FlowSpec spec,
+        int sourceDomain,
+        int sourceEndpoint,
+        int destinationDomain,
+        int destinationEndpoint,
+        long bandwidthKbps,
+        int boundUs,
+        DiversityRules rules) {
+
+    static Demand resolveSpec(BoundaryTopology topology, FlowSpec spec) {
+        EndpointEntry source = topology.getEndpoint(spec.getSource());
+        EndpointEntry destination = topology.getEndpoint(spec.getDestination());
+        return new Demand(
+                topology,
+                spec,
+                source.getDomain(),
+                source.getNumber(),
+                destination.getDomain(),
+                destination.getNumber(),
+                Integer.toUnsignedLong(spec.getBandwidthKbps()),
+                Latency.clampBound(spec.getMaxLatencyUs()),
+                DiversityRules.of(spec));
+    }
+
+    boolean isEndDomain(int domain) {
+        return domain == sourceDomain || domain == destinationDomain;
+    }
+
+    /**
+     * Returns the index that follows the domain's port indexes. As an entry it is the flow's source, and as an exit
+     * the flow's destination.
+     */
+    int getEndpointIndex(int domain) {
+        return topology.exits[domain].length;
+    }
+
+    /** Returns the position of a leg in a matrix over the domain's port indexes and the endpoint index. */
+    int getCell(int domain, int entryIndex, int exitIndex) {
+        return entryIndex * (getEndpointIndex(domain) + 1) + exitIndex;
+    }
+
+    int[] createMatrix(int domain) {
+        int size = getEndpointIndex(domain) + 1;
+        return new int[size * size];
+    }
+}

@@ -1,0 +1,28 @@
+package io.bulkhead.routing;
+
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+
+/** Sets of a few numbers, as immutable unsorted arrays. */
+final class IntSets {
+    static final int[] EMPTY = {};
+
+    private IntSets() {}
+
+    static int[] add(int[] set, int value) {
+        if (Ints.contains(set, value)) {
+            return set;
+        }
+        int[] result = Arrays.copyOf(set, set.length + 1);
+        result[set.length] = value;
+        return result;
+    }
+
+    static int[] union(int[] set, int[] values) {
+        int[] result = set;
+        for (int value : values) {
+            result = add(result, value);
+        }
+        return result;
+    }
+}

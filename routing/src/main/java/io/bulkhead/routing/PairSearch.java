@@ -1,0 +1,198 @@
+package io.bulkhead.routing;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.routing.Correction.Alternative;
+import io.bulkhead.routing.Findings.SrlgConflict;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One conflict-based search for two abstract paths that share no risk and contradict no finding. It branches on which
+ * path avoids a shared boundary link, domain or SRLG, and on the alternatives of a correction.
+ */
+final class PairSearch {
+    /** A node takes a few microseconds, so one round takes milliseconds at most. */
+    static final int MAX_NODE_COUNT = 2000;
+
+    private static final Comparator<Node> ORDER = Comparator.comparing((Node node) -> node.conflict != null)
+            .thenComparingInt(node -> node.first.latencyUs + node.second.latencyUs)
+            .thenComparingInt(node -> -node.serial);
+
+    private final Demand demand;
+    private final BoundaryTopology topology;
+    private final AbstractPathFinder finder;
+    private final Findings findings;
+    private final List<Correction> corrections = new ArrayList<>();
+    private final PriorityQueue<Node> queue = new PriorityQueue<>(ORDER);
+    private int nodeCount;
+
+    PairSearch(Demand demand, AbstractPathFinder finder, Findings findings) {
+        this.demand = demand;
+        this.finder = finder;
+        this.findings = findings;
+        topology = demand.topology();
+        for (Correction correction : findings.corrections) {
+            if (!correction.isUnconditional()) {
+                corrections.add(correction);
+                corrections.add(correction.swapSides());
+            }
+        }
+    }
+
+    /** Returns null if no pair exists under {@code constraints}, or if {@link #isTruncated}. */
+    @Nullable
+    Candidate findPair(PathConstraints constraints) {
+        addNode(constraints, null, constraints);
+        while (!queue.isEmpty() && !isTruncated()) {
+            Node node = queue.remove();
+            if (!branchOnCorrection(node) && !branchOnConflict(node)) {
+                return new Candidate(
+                        demand, List.of(node.first, node.second), List.of(node.firstLimits, node.secondLimits));
+            }
+        }
+        return null;
+    }
+
+    boolean isTruncated() {
+        return nodeCount >= MAX_NODE_COUNT && !queue.isEmpty();
+    }
+
+    /** {@code knownFirst} is the shortest path under {@code firstLimits}, if the caller has it. */
+    private void addNode(PathConstraints firstLimits, @Nullable AbstractPath knownFirst, PathConstraints secondLimits) {
+        nodeCount++;
+        AbstractPath first = knownFirst != null ? knownFirst : finder.findPath(firstLimits, demand.boundUs(), null);
+        if (first == null) {
+            return;
+        }
+        AbstractPath second = finder.findPath(secondLimits, demand.boundUs(), getSharedLinks(first));
+        if (second == null) {
+            second = finder.findPath(secondLimits, demand.boundUs(), null);
+        }
+        if (second != null) {
+            queue.add(new Node(firstLimits, first, secondLimits, second, findConflict(first, second), nodeCount));
+        }
+    }
+
+    /** Returns the boundary links with which a partner would share a risk with {@code path}. */
+    private BitSet getSharedLinks(AbstractPath path) {
+        BitSet links = new BitSet(topology.getLinkCount());
+        for (int link : path.links) {
+            links.set(link >> 1);
+            if (demand.rules().srlg()) {
+                for (int srlg : topology.linkSrlgs[link >> 1]) {
+                    for (int member : topology.srlgLinks[srlg]) {
+                        links.set(member);
+                    }
+                }
+            }
+            int domain = topology.getToDomain(link);
+            if (demand.rules().domain() && !demand.isEndDomain(domain)) {
+                for (int exit : topology.exits[domain]) {
+                    links.set(exit >> 1);
+                }
+            }
+        }
+        return links;
+    }
+
+    /** Returns how a path avoids a risk that the two share, or null. A branch on a wider risk excludes more. */
+    private @Nullable UnaryOperator<PathConstraints> findConflict(AbstractPath first, AbstractPath second) {
+        if (demand.rules().domain()) {
+            for (int link : second.links) {
+                int domain = topology.getToDomain(link);
+                if (!demand.isEndDomain(domain) && first.visitsDomain(domain)) {
+                    return limits -> limits.withoutDomain(domain);
+                }
+            }
+        }
+        if (demand.rules().srlg()) {
+            int[] firstSrlgs = first.getBoundarySrlgs();
+            for (int srlg : second.getBoundarySrlgs()) {
+                if (Ints.contains(firstSrlgs, srlg)) {
+                    return limits -> limits.withoutSrlgs(srlg);
+                }
+            }
+        }
+        for (int link : second.links) {
+            if (Ints.contains(first.links, link) || Ints.contains(first.links, link ^ 1)) {
+                return limits -> limits.withoutLink(link >> 1);
+            }
+        }
+        return null;
+    }
+
+    private boolean branchOnConflict(Node node) {
+        if (node.conflict != null) {
+            branchOnRisk(node, node.conflict);
+            return true;
+        }
+        for (SrlgConflict conflict : findings.srlgConflicts) {
+            if (isUndecided(node, conflict.srlg()) && conflict.appliesTo(node.first, node.second)) {
+                branchOnRisk(node, limits -> limits.withoutSrlgs(conflict.srlg()));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean branchOnCorrection(Node node) {
+        for (int index = corrections.size() - 1; index >= 0; index--) {
+            Correction correction = corrections.get(index);
+            if (!canAssume(correction.firstAssumedSrlgs(), node.firstLimits, node.secondLimits)
+                    || !canAssume(correction.secondAssumedSrlgs(), node.secondLimits, node.firstLimits)
+                    || !correction.contradictsPaths(node.first, node.second)) {
+                continue;
+            }
+            for (int srlg : IntSets.union(correction.firstAssumedSrlgs(), correction.secondAssumedSrlgs())) {
+                if (isUndecided(node, srlg)) {
+                    branchOnRisk(node, limits -> limits.withoutSrlgs(srlg));
+                    return true;
+                }
+            }
+            for (Alternative alternative : correction.alternatives()) {
+                addNode(
+                        node.firstLimits.withLowerBounds(correction.domain(), alternative.firstBoundsUs()),
+                        null,
+                        node.secondLimits.withLowerBounds(correction.domain(), alternative.secondBoundsUs()));
+            }
+            return true;
+        }
+        return false;
+    }
+
+    /** Returns whether a path avoids each of {@code srlgs}, or may yet be made to. */
+    private static boolean canAssume(int[] srlgs, PathConstraints limits, PathConstraints partnerLimits) {
+        for (int srlg : srlgs) {
+            if (!limits.avoidsSrlg(srlg) && partnerLimits.avoidsSrlg(srlg)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isUndecided(Node node, int srlg) {
+        return !node.firstLimits.avoidsSrlg(srlg) && !node.secondLimits.avoidsSrlg(srlg);
+    }
+
+    private void branchOnRisk(Node node, UnaryOperator<PathConstraints> avoidRisk) {
+        // With equal constraints, the two branches mirror each other.
+        if (!node.firstLimits.equals(node.secondLimits)) {
+            addNode(node.firstLimits, node.first, avoidRisk.apply(node.secondLimits));
+        }
+        addNode(avoidRisk.apply(node.firstLimits), null, node.secondLimits);
+    }
+
+    /** {@code first} is a shortest path, and {@code second} shares as little with it as the latency bound allows. */
+    private record Node(
+            PathConstraints firstLimits,
+            AbstractPath first,
+            PathConstraints secondLimits,
+            AbstractPath second,
+            @Nullable UnaryOperator<PathConstraints> conflict,
+            int serial) {}
+}

@@ -1,0 +1,206 @@
+package io.bulkhead.routing;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegCredit;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.routing.Findings.SrlgConflict;
+import io.bulkhead.routing.Negotiation.Options;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The rounds of a {@link Negotiation}: read the answers, search again with what they showed, and ask. */
+final class Planner {
+    static final int MAX_ROUND_COUNT = 40;
+
+    /** A transit domain is dropped after this many answers that missed their target. */
+    static final int MAX_FAILURE_COUNT = 8;
+
+    private final Demand demand;
+    private final Options options;
+    private final CandidateSearch search;
+    private final Findings findings = new Findings();
+
+    /** The domain of each failed answer. */
+    private final IntArrayList failures = new IntArrayList(0);
+
+    private @Nullable PathRecord survivor;
+    private @Nullable Candidate candidate;
+    private int roundCount;
+
+    Planner(Demand demand, Options options) {
+        this.demand = demand;
+        this.options = options;
+        search = new CandidateSearch(demand, options, findings);
+        survivor = search.needsPair() ? options.survivor() : null;
+    }
+
+    void addAnswer(int domain, LegAnswer answer) {
+        DomainPlan plan = candidate == null ? null : candidate.findPlan(domain);
+        if (plan != null) {
+            plan.setAnswer(answer);
+        }
+    }
+
+    Step advance(TopologyView view, long[] residualKbps) {
+        int[] heldLinks = IntSets.EMPTY;
+        if (candidate != null && !candidate.lacksAnswers()) {
+            Step finalStep = readAnswers(candidate, view);
+            if (finalStep != null) {
+                return finalStep;
+            }
+            heldLinks = candidate.getLinks();
+        }
+        Step.Refused refusal = search.checkEndDomains(view);
+        if (refusal != null) {
+            return refusal;
+        }
+        IntPredicate hasCapacity = createCapacityTest(residualKbps, heldLinks);
+        Candidate next = survivor == null ? null : search.findPartner(view, hasCapacity, survivor);
+        if (next == null) {
+            discardSurvivor();
+            next = search.findCandidate(view, hasCapacity);
+        }
+        if (next == null) {
+            return search.explainRefusal(view, hasCapacity);
+        }
+        if (roundCount++ == MAX_ROUND_COUNT) {
+            return new Step.Refused(
+                    Refusals.createRefusal(
+                            RefusalReason.SEARCH_LIMIT,
+                            "the domains agreed on no paths in " + MAX_ROUND_COUNT + " rounds"),
+                    true);
+        }
+        return askDomains(next);
+    }
+
+    /** Returns the final step, or null after adding what the answers show to the findings. */
+    private @Nullable Step readAnswers(Candidate answered, TopologyView view) {
+        int domain = demand.sourceDomain();
+        try {
+            for (DomainPlan plan : answered.plans) {
+                domain = plan.domain;
+                if (plan.hasAnswer()) {
+                    plan.readLegs();
+                }
+            }
+            List<SrlgConflict> conflicts = answered.findSrlgConflicts();
+            if (conflicts.isEmpty() && answered.isHeldWithinBound(view)) {
+                return new Step.Agreed(answered.createRecords(), survivor != null);
+            }
+            findings.srlgConflicts.addAll(conflicts);
+            for (DomainPlan plan : answered.plans) {
+                domain = plan.domain;
+                if (plan.hasAnswer() && !plan.isWithinTargets()) {
+                    plan.addFindings(findings);
+                    countFailure(domain);
+                } else if (conflicts.stream().anyMatch(conflict -> conflict.involvesDomain(plan.domain))) {
+                    countFailure(domain);
+                }
+            }
+            return null;
+        } catch (InvalidClaimException exception) {
+            return new Step.Invalid(domain, exception.getKind(), exception.getDetail());
+        }
+    }
+
+    private void countFailure(int domain) {
+        failures.add(domain);
+        if (!demand.isEndDomain(domain) && Collections.frequency(failures, domain) >= MAX_FAILURE_COUNT) {
+            findings.dropDomain(domain);
+        }
+    }
+
+    /** The survivor has no partner. What its domains said was about legs disjoint from it, and no longer applies. */
+    private void discardSurvivor() {
+        PathRecord discarded = survivor;
+        if (discarded != null) {
+            findings.corrections.removeIf(correction -> hasLegIn(discarded, correction.domain()));
+            findings.inconclusive = false;
+            survivor = null;
+            candidate = null;
+        }
+    }
+
+    private IntPredicate createCapacityTest(long[] residualKbps, int[] heldLinks) {
+        long bandwidthKbps = demand.bandwidthKbps();
+        return link -> residualKbps[link] >= bandwidthKbps
+                || Ints.contains(heldLinks, link)
+                || residualKbps[link] + computeCreditKbps(link) >= bandwidthKbps;
+    }
+
+    private long computeCreditKbps(int directedLink) {
+        long creditKbps = 0;
+        for (PathRecord path : options.heldPaths()) {
+            if (path.getRoute().getLinksList().contains(directedLink)) {
+                creditKbps += Integer.toUnsignedLong(path.getBandwidthKbps());
+            }
+        }
+        return creditKbps;
+    }
+
+    private Step askDomains(Candidate next) {
+        if (candidate != null) {
+            next.adoptHolds(candidate);
+        }
+        candidate = next;
+        List<Step.DomainRequest> requests = new ArrayList<>(next.plans.size());
+        for (DomainPlan plan : next.plans) {
+            if (!plan.isHeld()) {
+                requests.add(createRequest(plan));
+            }
+        }
+        if (requests.isEmpty()) {
+            // Only the split of the slack changed. An Ask needs a request, so confirm one hold.
+            DomainPlan plan = next.plans.get(0);
+            plan.discardHold();
+            requests.add(createRequest(plan));
+        }
+        return new Step.Ask(next.getLinks(), requests, next.getDomains());
+    }
+
+    private Step.DomainRequest createRequest(DomainPlan plan) {
+        LegRequest.Builder request = LegRequest.newBuilder()
+                .setBandwidthKbps(demand.spec().getBandwidthKbps())
+                .setNodeDisjoint(demand.rules().node())
+                .setSrlgDisjoint(demand.rules().srlg())
+                .setNeedsAllRows(failures.contains(plan.domain));
+        if (survivor != null) {
+            visitLegs(survivor, plan.domain, request::addFixedLegIds);
+        }
+        for (PathRecord path : options.heldPaths()) {
+            visitLegs(
+                    path,
+                    plan.domain,
+                    legId -> request.addCredits(
+                            LegCredit.newBuilder().setLegId(legId).setBandwidthKbps(path.getBandwidthKbps())));
+        }
+        return new Step.DomainRequest(plan.domain, plan.createRequest(request));
+    }
+
+    private void visitLegs(PathRecord path, int domain, LongConsumer visitor) {
+        if (domain == demand.sourceDomain()) {
+            visitor.accept(path.getFirstLegId());
+        }
+        RouteRecord route = path.getRoute();
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            if (demand.topology().getToDomain(route.getLinks(index)) == domain) {
+                visitor.accept(route.getLegIds(index));
+            }
+        }
+    }
+
+    private boolean hasLegIn(PathRecord path, int domain) {
+        return domain == demand.sourceDomain()
+                || path.getRoute().getLinksList().stream()
+                        .anyMatch(link -> demand.topology().getToDomain(link) == domain);
+    }
+}

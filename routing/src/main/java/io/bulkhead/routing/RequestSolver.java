@@ -1,0 +1,124 @@
+package io.bulkhead.routing;
+
+import io.bulkhead.protocol.CostCorrection;
+import io.bulkhead.protocol.HeldLeg;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.SideRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the parent's requests for legs. */
+final class RequestSolver {
+    /** A tree has one more leaf than branches, and each leaf can become an alternative. */
+    private static final int MAX_BRANCH_COUNT = Correction.MAX_ALTERNATIVE_COUNT - 1;
+
+    private static final LegOffer NO_LEG_AT_ALL = new LegOffer(
+            LegAnswer.newBuilder()
+                    .setCorrection(CostCorrection.getDefaultInstance())
+                    .build(),
+            List.of());
+
+    private final InteriorGraph graph;
+    private final InteriorPathFinder finder;
+    private final InteriorRisks risks;
+
+    RequestSolver(InteriorGraph graph, InteriorPathFinder finder, InteriorRisks risks) {
+        this.graph = graph;
+        this.finder = finder;
+        this.risks = risks;
+    }
+
+    LegOffer solveRequest(LegRequest request, LongFunction<@Nullable Leg> findLeg) {
+        if (!isWellFormed(request)) {
+            return NO_LEG_AT_ALL;
+        }
+        SideRequest firstSide = request.getSides(0);
+        finder.startFlow(Integer.toUnsignedLong(request.getBandwidthKbps()));
+        risks.startFlow(
+                request.getNodeDisjoint(),
+                request.getSrlgDisjoint(),
+                findEndpointSwitch(firstSide.getTerminals(0)),
+                findEndpointSwitch(firstSide.getTerminals(firstSide.getTerminalsCount() - 1)));
+        RiskList fixedRisks = RiskList.EMPTY;
+        for (int index = 0; index < request.getFixedLegIdsCount(); index++) {
+            Leg fixedLeg = findLeg.apply(request.getFixedLegIds(index));
+            if (fixedLeg == null) {
+                return NO_LEG_AT_ALL;
+            }
+            fixedRisks = risks.addLegRisks(fixedRisks, fixedLeg);
+        }
+        List<InteriorSide> sides = new ArrayList<>(2);
+        for (int side = 0; side < request.getSidesCount(); side++) {
+            sides.add(createSide(request.getSides(side), fixedRisks));
+        }
+        LegSearch search = new LegSearch(graph, finder, risks, sides);
+        search.run(MAX_BRANCH_COUNT, false);
+        return createOffer(request, search);
+    }
+
+    private boolean isWellFormed(LegRequest request) {
+        for (int index = 0; index < request.getSidesCount(); index++) {
+            SideRequest side = request.getSides(index);
+            int terminalCount = side.getTerminalsCount();
+            if (terminalCount == 0 || terminalCount % 2 != 0 || terminalCount > 2 * graph.ports.length + 2) {
+                return false;
+            }
+            for (int position = 0; position < terminalCount; position++) {
+                if (graph.findTerminalSwitch(side.getTerminals(position)) < 0) {
+                    return false;
+                }
+            }
+        }
+        return request.getSidesCount() == 1 || request.getSidesCount() == 2;
+    }
+
+    private int findEndpointSwitch(int terminal) {
+        return Terminal.isEndpoint(terminal) ? graph.findTerminalSwitch(terminal) : -1;
+    }
+
+    private InteriorSide createSide(SideRequest side, RiskList fixedRisks) {
+        int[] switches = new int[side.getTerminalsCount()];
+        for (int index = 0; index < switches.length; index++) {
+            switches[index] = graph.findTerminalSwitch(side.getTerminals(index));
+        }
+        RiskList avoidedRisks = fixedRisks;
+        for (int index = 0; index < side.getAvoidedSrlgsCount(); index++) {
+            avoidedRisks = risks.addSharedSrlg(avoidedRisks, side.getAvoidedSrlgs(index));
+        }
+        return new InteriorSide(
+                switches, Latency.clampBound(side.getTargetUs()), Latency.clampBound(side.getLimitUs()), avoidedRisks);
+    }
+
+    private LegOffer createOffer(LegRequest request, LegSearch search) {
+        LegAnswer.Builder answer = LegAnswer.newBuilder();
+        List<Leg> legs = new ArrayList<>(2);
+        List<SidePaths> bestPaths = search.getBestPaths();
+        for (int side = 0; side < bestPaths.size(); side++) {
+            SidePaths paths = bestPaths.get(side);
+            for (int index = 0; index < paths.legLinks().length; index++) {
+                int exit = request.getSides(side).getTerminals(2 * index + 1);
+                Leg leg = graph.createLeg(
+                        paths.side().getStartSwitch(index),
+                        paths.legLinks()[index],
+                        Terminal.isEndpoint(exit) ? Leg.NO_EXIT_PORT : Terminal.getNumber(exit));
+                legs.add(leg);
+                answer.addLegs(describeLeg(leg));
+            }
+        }
+        if (!search.isWithinTargets()) {
+            answer.setCorrection(new CorrectionBuilder(graph, finder, request).buildCorrection(search.getLeaves()));
+        }
+        return new LegOffer(answer.build(), legs);
+    }
+
+    private HeldLeg describeLeg(Leg leg) {
+        HeldLeg.Builder message = HeldLeg.newBuilder().setId(leg.getId()).setLatencyUs(leg.getLatencyUs());
+        for (int srlg : graph.getSharedSrlgs(leg)) {
+            message.addSharedSrlgs(srlg);
+        }
+        return message.build();
+    }
+}
