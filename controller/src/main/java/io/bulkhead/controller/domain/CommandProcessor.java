@@ -1,0 +1,99 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.controller.domain.ParentSession.PendingCommands;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.Probe;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.ReserveReply;
+import java.util.List;
+
+/** Applies a session's queued Commands, a bounded amount in each step. */
+final class CommandProcessor {
+    /** A search costs about as much as this many other commands. */
+    private static final int RESERVE_COST = 8;
+
+    private static final int STEP_BUDGET = 256 * RESERVE_COST;
+
+    private final DomainContext context;
+    private final HopTable hops;
+    private final IngressTable flows;
+    private final IngressUpdater updater;
+
+    CommandProcessor(DomainContext context, HopTable hops, IngressTable flows, IngressUpdater updater) {
+        this.context = context;
+        this.hops = hops;
+        this.flows = flows;
+        this.updater = updater;
+    }
+
+    /** Returns whether Commands remain. */
+    boolean processCommands(ParentSession session, long nowNs) {
+        int budget = STEP_BUDGET;
+        while (budget > 0 && !session.queuedCommands.isEmpty()) {
+            Commands commands = session.queuedCommands.element();
+            if (session.reserveIndex < 0) {
+                applyChanges(commands, nowNs);
+                budget -= 1 + commands.getRemovedFlowsCount() + commands.getHopsCount() + commands.getIngressesCount();
+                session.reserveIndex = 0;
+            }
+            for (; budget > 0 && session.reserveIndex < commands.getReservesCount(); budget -= RESERVE_COST) {
+                answerReserve(commands.getReserves(session.reserveIndex++));
+            }
+            if (session.reserveIndex == commands.getReservesCount()) {
+                session.reserveIndex = -1;
+                session.queuedCommands.remove();
+                commands.getProbesList().forEach(this::sendProbe);
+                scheduleAcknowledgement(session, commands);
+            }
+        }
+        return !session.queuedCommands.isEmpty();
+    }
+
+    private void applyChanges(Commands commands, long nowNs) {
+        for (int index = 0; index < commands.getRemovedFlowsCount(); index++) {
+            flows.removeFlow(commands.getRemovedFlows(index));
+        }
+        for (Hop hop : commands.getHopsList()) {
+            hops.applyHop(hop, nowNs);
+        }
+        for (Ingress ingress : commands.getIngressesList()) {
+            updater.applyIngress(ingress);
+        }
+        for (int index = 0; index < commands.getReleasedHoldsCount(); index++) {
+            context.holds.release(commands.getReleasedHolds(index));
+        }
+    }
+
+    private void answerReserve(Reserve reserve) {
+        IngressFlow flow = flows.findFlow(reserve.getFlowKey());
+        LegAnswer answer = context.holds.reserve(reserve, flow == null ? List.of() : flow.getReservations());
+        context.reports.addReply(ReserveReply.newBuilder()
+                .setFlowKey(reserve.getFlowKey())
+                .setRequestId(reserve.getRequestId())
+                .setAnswer(answer)
+                .build());
+    }
+
+    private void sendProbe(Probe probe) {
+        int label = probe.getRouteLabel();
+        if (context.interior.graph.findPortSwitch(probe.getExitPort()) >= 0
+                && label >= DataPlane.MIN_LABEL
+                && label <= DataPlane.MAX_LABEL) {
+            context.dataPlane.sendProbe(probe.getExitPort(), label, probe.getNonce());
+        }
+    }
+
+    private void scheduleAcknowledgement(ParentSession session, Commands commands) {
+        PendingCommands pending = session.addPending(commands.getSequence());
+        UpdatePipeline pipeline = context.pipeline;
+        if (commands.getIngressesCount() == 0) {
+            pipeline.onConfirmed(() -> session.confirm(pending));
+        } else {
+            pipeline.onSafeToMove(() -> pipeline.onConfirmed(() -> session.confirm(pending)));
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.openflow.DataPlane;
+
+/** The components that hops, ingress flows and the parent session share. */
+final class DomainContext {
+    final Environment environment;
+    final DataPlane dataPlane;
+    final Interior interior;
+    final UpdatePipeline pipeline;
+    final ReportBuffer reports = new ReportBuffer();
+    final Neighbours neighbours;
+    final LegTable legs;
+    final HoldTable holds;
+    final RouteTable routes;
+
+    /** By switch. */
+    final IdPool[] meterPools;
+
+    DomainContext(DomainInventory inventory, Environment environment, DataPlane dataPlane) {
+        this.environment = environment;
+        this.dataPlane = dataPlane;
+        interior = new Interior(inventory);
+        pipeline = new UpdatePipeline(environment.getLog(), dataPlane, interior.network);
+        neighbours = new Neighbours(interior, dataPlane, environment);
+        legs = new LegTable(interior, pipeline, dataPlane, environment);
+        holds = new HoldTable(interior, legs);
+        routes = new RouteTable(neighbours, reports);
+        meterPools = IdPool.createPools(interior.graph.getSwitchCount());
+    }
+}

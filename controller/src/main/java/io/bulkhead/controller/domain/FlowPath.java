@@ -1,0 +1,54 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.controller.domain.LegTable.InstalledLeg;
+import io.bulkhead.controller.domain.RouteTable.Route;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.routing.Leg;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a flow's path. It owns a reservation and references, so instances are compared by identity. */
+final class FlowPath {
+    /** Marks the versions that a domain allocates. */
+    static final long LOCAL_VERSION_BIT = 1L << 62;
+
+    final long version;
+    final InstalledLeg installedLeg;
+
+    /** Null if the first leg ends at the destination. */
+    final @Nullable Route route;
+
+    final int bandwidthKbps;
+
+    FlowPath(long version, InstalledLeg installedLeg, @Nullable Route route, int bandwidthKbps) {
+        this.version = version;
+        this.installedLeg = installedLeg;
+        this.route = route;
+        this.bandwidthKbps = bandwidthKbps;
+    }
+
+    static @Nullable FlowPath findVersion(List<FlowPath> paths, long version) {
+        for (FlowPath path : paths) {
+            if (path.version == version) {
+                return path;
+            }
+        }
+        return null;
+    }
+
+    Leg getLeg() {
+        return installedLeg.leg;
+    }
+
+    int getRouteLabel() {
+        return route == null ? DataPlane.NO_LABEL : route.label;
+    }
+
+    boolean isRouteFailed() {
+        return route != null && route.isFailed();
+    }
+
+    boolean isPlacedLocally() {
+        return (version & LOCAL_VERSION_BIT) != 0;
+    }
+}

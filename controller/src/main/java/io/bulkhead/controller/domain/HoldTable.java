@@ -1,0 +1,122 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.protocol.CostCorrection;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.routing.Leg;
+import io.bulkhead.routing.LegOffer;
+import io.bulkhead.routing.Reservation;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The legs and capacity that are set aside, in memory only, for the parent's updates in progress. */
+final class HoldTable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HoldTable.class);
+    private static final int MAX_HOLD_COUNT = 1 << 20;
+
+    private record Hold(List<Leg> legs, long bandwidthKbps) {}
+
+    private final Interior interior;
+    private final LegTable legTable;
+    private final LongFunction<@Nullable Leg> legFinder = this::findLeg;
+    private final Long2ObjectMap<Hold> holds = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Leg> heldLegs = new Long2ObjectOpenHashMap<>();
+    private final Long2IntOpenHashMap holdCounts = new Long2IntOpenHashMap();
+    private long requestCount;
+    private long rejectionCount;
+
+    HoldTable(Interior interior, LegTable legTable) {
+        this.interior = interior;
+        this.legTable = legTable;
+    }
+
+    /** Replaces the flow's hold. {@code credits} are the paths that the flow has at its ingress here. */
+    LegAnswer reserve(Reserve reserve, List<Reservation> credits) {
+        release(reserve.getFlowKey());
+        requestCount++;
+        LegOffer offer = findOffer(reserve, credits);
+        if (offer.legs().isEmpty()) {
+            rejectionCount++;
+            return offer.answer();
+        }
+        Hold hold = new Hold(offer.legs(), reserve.getRequest().getBandwidthKbps());
+        holds.put(reserve.getFlowKey(), hold);
+        for (Leg leg : hold.legs()) {
+            interior.reserve(leg, hold.bandwidthKbps());
+            if (holdCounts.addTo(leg.getId(), 1) == 0) {
+                heldLegs.put(leg.getId(), leg);
+            }
+        }
+        return offer.answer();
+    }
+
+    private LegOffer findOffer(Reserve reserve, List<Reservation> credits) {
+        if (holds.size() >= MAX_HOLD_COUNT) {
+            return createRejection(true);
+        }
+        try {
+            return interior.router.answerRequest(reserve.getRequest(), credits, legFinder);
+        } catch (RuntimeException e) {
+            // A search changes no state, so the other flows of the batch can go on.
+            LOGGER.error("Cannot answer the Reserve of flow_key {}", reserve.getFlowKey(), e);
+            return createRejection(false);
+        }
+    }
+
+    private static LegOffer createRejection(boolean isCapacityLimited) {
+        CostCorrection.Builder correction = CostCorrection.newBuilder().setCapacityLimited(isCapacityLimited);
+        return new LegOffer(LegAnswer.newBuilder().setCorrection(correction).build(), List.of());
+    }
+
+    /** Returns the installed or held leg with this ID. */
+    @Nullable
+    Leg findLeg(long id) {
+        Leg leg = heldLegs.get(id);
+        return leg != null ? leg : legTable.findLeg(id);
+    }
+
+    boolean isHeld(long flowKey, Leg leg, long bandwidthKbps) {
+        Hold hold = holds.get(flowKey);
+        return hold != null
+                && hold.bandwidthKbps() >= bandwidthKbps
+                && hold.legs().contains(leg);
+    }
+
+    void release(long flowKey) {
+        Hold hold = holds.remove(flowKey);
+        if (hold == null) {
+            return;
+        }
+        for (Leg leg : hold.legs()) {
+            interior.release(leg, hold.bandwidthKbps());
+            if (holdCounts.addTo(leg.getId(), -1) == 1) {
+                holdCounts.remove(leg.getId());
+                heldLegs.remove(leg.getId());
+            }
+        }
+    }
+
+    void releaseAll() {
+        for (long flowKey : holds.keySet().toLongArray()) {
+            release(flowKey);
+        }
+    }
+
+    int getHoldCount() {
+        return holds.size();
+    }
+
+    long getRequestCount() {
+        return requestCount;
+    }
+
+    long getRejectionCount() {
+        return rejectionCount;
+    }
+}

@@ -1,0 +1,50 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.openflow.DataPlane;
+import java.util.BitSet;
+
+/** The segment labels or the meter IDs of one switch. Allocation is next-fit, which delays the reuse of an ID. */
+final class IdPool {
+    /** The range stays below this while it is at most half full, because switches often have 16-bit meter IDs. */
+    private static final int PREFERRED_LIMIT = (1 << 16) - 1;
+
+    private final BitSet used = new BitSet();
+    private int usedCount;
+    private int nextId = DataPlane.MIN_LABEL;
+
+    static IdPool[] createPools(int count) {
+        IdPool[] pools = new IdPool[count];
+        for (int index = 0; index < count; index++) {
+            pools[index] = new IdPool();
+        }
+        return pools;
+    }
+
+    int allocate() {
+        int id = used.nextClearBit(nextId);
+        if (id >= Math.max(PREFERRED_LIMIT, 2 * usedCount)) {
+            id = used.nextClearBit(DataPlane.MIN_LABEL);
+        }
+        used.set(id);
+        usedCount++;
+        nextId = id + 1;
+        return id;
+    }
+
+    /** Marks and returns an ID that an earlier leader allocated. */
+    int restore(int id) {
+        used.set(id);
+        usedCount++;
+        nextId = Math.max(nextId, id + 1);
+        return id;
+    }
+
+    void release(int id) {
+        used.clear(id);
+        usedCount--;
+    }
+
+    int getUsedCount() {
+        return usedCount;
+    }
+}

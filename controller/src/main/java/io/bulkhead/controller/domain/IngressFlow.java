@@ -1,0 +1,142 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.LivePath;
+import io.bulkhead.routing.Reservation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A flow that enters the network in this domain. Its match never changes. */
+final class IngressFlow {
+    static final int NOT_QUEUED = -1;
+
+    final long key;
+    final FlowMatch match;
+    final AccessPort source;
+
+    /** Null if the destination is in another domain. */
+    final @Nullable AccessPort destination;
+
+    final int meterId;
+
+    /** The latest Ingress that took effect, without its paths. */
+    Ingress request;
+
+    /** Immutable, the active path first. */
+    List<FlowPath> paths = List.of();
+
+    /** The revision that {@link #paths} were placed for; 0 if the flow never had a path. */
+    long pathsRevision;
+
+    /** The versions of the latest adopted offer. One that is not in {@link #paths} has failed. */
+    List<Long> adoptedVersions = List.of();
+
+    @Nullable
+    Refusal refusal;
+
+    /** The epoch of the latest Ingress received, which may still be staged. */
+    long receivedEpoch;
+
+    /** The number of updates that wait until it is safe to move traffic. */
+    int stagedCount;
+
+    /** The paths of the latest change that went to the log. */
+    List<FlowPath> loggedPaths = List.of();
+
+    /** The latest status that is both logged and confirmed by the ingress switch. */
+    @Nullable
+    IngressStatus confirmedStatus;
+
+    /** A logged status that waits for the ingress switch to return. */
+    @Nullable
+    IngressStatus deferredStatus;
+
+    /** The flow's queue in {@link RoutingQueue}. */
+    int queueIndex = NOT_QUEUED;
+
+    boolean isDirty;
+    boolean isRemoved;
+
+    IngressFlow(Ingress request, FlowMatch match, AccessPort source, @Nullable AccessPort destination, int meterId) {
+        this.key = request.getFlowKey();
+        this.request = request;
+        this.match = match;
+        this.source = source;
+        this.destination = destination;
+        this.meterId = meterId;
+    }
+
+    FlowSpec getSpec() {
+        return request.getSpec();
+    }
+
+    int getIngressSwitch() {
+        return source.getSwitchNumber();
+    }
+
+    /** Returns whether the flow has lost every path, as opposed to never having had one. */
+    boolean isDisconnected() {
+        return paths.isEmpty() && pathsRevision != 0;
+    }
+
+    /** Returns whether this domain routes the flow, and it lacks paths for its latest revision. */
+    boolean needsLocalRouting() {
+        if (isRemoved || destination == null || !request.getDelegated()) {
+            return false;
+        }
+        boolean needsStandby = getSpec().getDiversityCount() > 0 && destination.getSwitchNumber() != getIngressSwitch();
+        return pathsRevision != request.getRevision() || paths.size() < (needsStandby ? 2 : 1);
+    }
+
+    List<Reservation> getReservations() {
+        List<Reservation> reservations = new ArrayList<>(paths.size());
+        for (FlowPath path : paths) {
+            reservations.add(new Reservation(path.getLeg(), path.bandwidthKbps));
+        }
+        return reservations;
+    }
+
+    StoredIngress createRecord() {
+        StoredIngress.Builder stored = StoredIngress.newBuilder()
+                .setRequest(request)
+                .setMeterId(meterId)
+                .setPathsRevision(pathsRevision)
+                .addAllAdoptedVersions(adoptedVersions);
+        for (FlowPath path : paths) {
+            stored.addPaths(StoredPath.newBuilder()
+                    .setVersion(path.version)
+                    .setLegId(path.getLeg().getId())
+                    .setRouteLabel(path.getRouteLabel())
+                    .setBandwidthKbps(path.bandwidthKbps));
+        }
+        if (refusal != null) {
+            stored.setRefusal(refusal);
+        }
+        return stored.build();
+    }
+
+    IngressStatus createStatus() {
+        IngressStatus.Builder status = IngressStatus.newBuilder()
+                .setFlowKey(key)
+                .setEpoch(request.getEpoch())
+                .setRevision(pathsRevision);
+        for (FlowPath path : paths) {
+            LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
+            if (path.isPlacedLocally()) {
+                live.setLatencyUs(path.getLeg().getLatencyUs())
+                        .setLegId(path.getLeg().getId());
+            }
+            status.addPaths(live);
+        }
+        if (refusal != null) {
+            status.setRefusal(refusal);
+        }
+        return status.build();
+    }
+}

@@ -1,0 +1,324 @@
+package io.bulkhead.controller.domain;
+
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
+
+import io.bulkhead.controller.domain.LegTable.InstalledLeg;
+import io.bulkhead.controller.domain.RouteTable.Route;
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
+import io.bulkhead.openflow.DataPlane.IngressEntry;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The flows that enter here: their paths' resources, and each change's way to the log, the switch and the parent. */
+final class IngressTable {
+    private final Interior interior;
+    private final UpdatePipeline pipeline;
+    private final DataPlane dataPlane;
+    private final LegTable legs;
+    private final RouteTable routes;
+    private final ReportBuffer reports;
+    private final IdPool[] meterPools;
+    private final Consumer<IngressFlow> changeListener;
+    private final Long2ObjectMap<IngressFlow> flows = new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<FlowMatch, IngressFlow> flowsByMatch = new HashMap<>();
+    private final List<IngressFlow> dirtyFlows = new ArrayList<>();
+    private long switchoverCount;
+
+    /** {@code changeListener} is told of each flow that is restored or removed, or whose paths or request changed. */
+    IngressTable(DomainContext context, Consumer<IngressFlow> changeListener) {
+        interior = context.interior;
+        pipeline = context.pipeline;
+        dataPlane = context.dataPlane;
+        legs = context.legs;
+        routes = context.routes;
+        reports = context.reports;
+        meterPools = context.meterPools;
+        this.changeListener = changeListener;
+    }
+
+    void restore(StoreContents store) {
+        for (StoredIngress stored : StoreTables.readTable(store, DOMAIN_TABLE_INGRESSES, StoredIngress.parser())) {
+            String sourceId = stored.getRequest().getSpec().getSource();
+            AccessPort source = Objects.requireNonNull(
+                    interior.findEndpoint(sourceId), () -> "the inventory lacks the stored source " + sourceId);
+            int meterId = meterPools[source.getSwitchNumber()].restore(stored.getMeterId());
+            IngressFlow flow = addFlow(stored.getRequest(), source, meterId);
+            flow.receivedEpoch = stored.getRequest().getEpoch();
+            flow.pathsRevision = stored.getPathsRevision();
+            flow.adoptedVersions = stored.getAdoptedVersionsList();
+            flow.refusal = stored.hasRefusal() ? stored.getRefusal() : null;
+            flow.paths = stored.getPathsList().stream()
+                    .map(path -> createPath(
+                            path.getVersion(),
+                            legs.acquireRestored(path.getLegId()),
+                            path.getRouteLabel(),
+                            path.getBandwidthKbps()))
+                    .toList();
+            flow.loggedPaths = flow.paths;
+            flow.confirmedStatus = flow.createStatus();
+            if (!flow.paths.isEmpty()) {
+                programEntries(flow, flow.paths);
+            }
+            changeListener.accept(flow);
+        }
+    }
+
+    @Nullable
+    IngressFlow findFlow(long key) {
+        return flows.get(key);
+    }
+
+    /** Adds a flow to which no Ingress has been applied yet. */
+    IngressFlow createFlow(Ingress ingress, AccessPort source) {
+        Ingress request = Ingress.newBuilder()
+                .setFlowKey(ingress.getFlowKey())
+                .setSpec(ingress.getSpec())
+                .setDestinationIp(ingress.getDestinationIp())
+                .build();
+        return addFlow(request, source, meterPools[source.getSwitchNumber()].allocate());
+    }
+
+    private IngressFlow addFlow(Ingress request, AccessPort source, int meterId) {
+        FlowSpec spec = request.getSpec();
+        FlowMatch match =
+                new FlowMatch(source.getNumber(), request.getDestinationIp(), spec.getProtocol(), spec.getPort());
+        // The parent gives a match to one flow at a time, so an earlier owner is obsolete.
+        IngressFlow earlierOwner = flowsByMatch.get(match);
+        if (earlierOwner != null) {
+            removeFlow(earlierOwner.key);
+        }
+        AccessPort destination = interior.findEndpoint(spec.getDestination());
+        IngressFlow flow = new IngressFlow(request, match, source, destination, meterId);
+        flows.put(flow.key, flow);
+        flowsByMatch.put(match, flow);
+        return flow;
+    }
+
+    void removeFlow(long key) {
+        IngressFlow flow = flows.remove(key);
+        if (flow == null) {
+            return;
+        }
+        flowsByMatch.remove(flow.match);
+        flow.isRemoved = true;
+        flow.paths.forEach(this::withdrawPath);
+        flow.paths = List.of();
+        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, key, null));
+        if (!flow.loggedPaths.isEmpty()) {
+            pipeline.addSwitchChange(() -> dataPlane.removeIngress(flow.match));
+        }
+        pipeline.onSettled(flow.getIngressSwitch(), () -> meterPools[flow.getIngressSwitch()].release(flow.meterId));
+        changeListener.accept(flow);
+    }
+
+    /** Creates a path that owns the reference {@code leg}, and reserves its bandwidth. */
+    FlowPath createPath(long version, InstalledLeg leg, int routeLabel, int bandwidthKbps) {
+        Route route = routeLabel == DataPlane.NO_LABEL ? null : routes.acquire(routeLabel, leg.leg);
+        interior.reserve(leg.leg, bandwidthKbps);
+        return new FlowPath(version, leg, route, bandwidthKbps);
+    }
+
+    /** Frees a path that no ingress entry ever selected. */
+    void discardPath(FlowPath path) {
+        releaseRoute(path);
+        releaseCapacity(path);
+        legs.release(path.installedLeg);
+    }
+
+    /** Frees a path whose entry the open batch replaces. It carries traffic until the switch has confirmed that. */
+    private void retirePath(FlowPath path) {
+        releaseRoute(path);
+        pipeline.onSettled(path.getLeg().getStartSwitch(), () -> {
+            releaseCapacity(path);
+            legs.release(path.installedLeg);
+        });
+    }
+
+    /** As {@link #retirePath}, but the capacity can be held at once; its next user moves after the confirmation. */
+    private void withdrawPath(FlowPath path) {
+        int ingressSwitch = path.getLeg().getStartSwitch();
+        if (!interior.network.isSwitchSettled(ingressSwitch)) {
+            retirePath(path);
+            return;
+        }
+        releaseRoute(path);
+        interior.release(path.getLeg(), path.bandwidthKbps);
+        reports.markResourcesFreed();
+        pipeline.markRelease();
+        pipeline.onSettled(ingressSwitch, () -> legs.release(path.installedLeg));
+    }
+
+    private void releaseRoute(FlowPath path) {
+        Route route = path.route;
+        if (route != null) {
+            routes.release(route);
+        }
+    }
+
+    private void releaseCapacity(FlowPath path) {
+        interior.release(path.getLeg(), path.bandwidthKbps);
+        if (path.isPlacedLocally()) {
+            reports.markResourcesFreed();
+        }
+    }
+
+    /** Replaces the flow's paths. The caller has made sure that it is safe to move traffic to the new ones. */
+    void replacePaths(IngressFlow flow, List<FlowPath> paths, long revision) {
+        for (FlowPath path : flow.paths) {
+            if (!paths.contains(path)) {
+                retirePath(path);
+            }
+        }
+        for (FlowPath path : paths) {
+            legs.logLeg(path.installedLeg);
+        }
+        flow.paths = paths;
+        flow.pathsRevision = revision;
+    }
+
+    /** Drops the paths that cannot deliver, which makes a surviving standby active. */
+    void removeBrokenPaths(boolean isNetworkChanged, long nowNs) {
+        for (IngressFlow flow : flows.values()) {
+            for (FlowPath path : flow.paths) {
+                if (path.isRouteFailed() || (isNetworkChanged && interior.isBroken(path.getLeg()))) {
+                    removeBrokenPath(flow, path, nowNs);
+                }
+            }
+        }
+    }
+
+    private void removeBrokenPath(IngressFlow flow, FlowPath broken, long nowNs) {
+        Leg leg = broken.getLeg();
+        // The first leg belongs to this flow alone, but the exit port is the route's first link.
+        if (leg.hasExitPort() && !broken.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
+            routes.failRoute(broken.getRouteLabel(), nowNs);
+        }
+        if (flow.paths.size() == 1) {
+            flow.paths = List.of();
+        } else if (flow.paths.get(0).version == broken.version) {
+            flow.paths = List.of(flow.paths.get(1));
+        } else {
+            flow.paths = List.of(flow.paths.get(0));
+        }
+        withdrawPath(broken);
+        markChanged(flow);
+    }
+
+    /** Schedules the flow's record and status, and lets local routing look at it. */
+    void markChanged(IngressFlow flow) {
+        if (!flow.needsLocalRouting()) {
+            flow.refusal = null;
+        }
+        markDirty(flow);
+        changeListener.accept(flow);
+    }
+
+    void markDirty(IngressFlow flow) {
+        if (!flow.isDirty) {
+            flow.isDirty = true;
+            dirtyFlows.add(flow);
+        }
+    }
+
+    boolean hasDirtyFlows() {
+        return !dirtyFlows.isEmpty();
+    }
+
+    /** Adds the changed flows to the open batch. Must precede each submit, which may release their old paths. */
+    void writeDirtyFlows() {
+        for (IngressFlow flow : dirtyFlows) {
+            flow.isDirty = false;
+            if (!flow.isRemoved) {
+                writeFlow(flow);
+            }
+        }
+        dirtyFlows.clear();
+    }
+
+    private void writeFlow(IngressFlow flow) {
+        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, flow.key, flow.createRecord()));
+        List<FlowPath> paths = flow.paths;
+        boolean areEntriesChanged = !paths.equals(flow.loggedPaths);
+        if (areEntriesChanged) {
+            if (paths.size() == 1 && flow.loggedPaths.indexOf(paths.get(0)) == 1) {
+                switchoverCount++;
+            }
+            flow.loggedPaths = paths;
+            pipeline.addSwitchChange(() -> programEntries(flow, paths));
+        }
+        IngressStatus status = flow.createStatus();
+        // Local routing is about to find paths or a refusal, and the parent has no use for the state in between.
+        boolean isFinal = !flow.needsLocalRouting() || flow.refusal != null;
+        pipeline.onConfirmed(() -> confirmStatus(flow, status, areEntriesChanged, isFinal));
+    }
+
+    private void programEntries(IngressFlow flow, List<FlowPath> paths) {
+        if (paths.isEmpty()) {
+            dataPlane.removeIngress(flow.match);
+            return;
+        }
+        FlowPath active = paths.get(0);
+        FlowPath last = paths.get(paths.size() - 1);
+        dataPlane.putIngress(
+                flow.match,
+                flow.meterId,
+                Math.min(active.bandwidthKbps, last.bandwidthKbps),
+                createEntry(flow, active),
+                paths.size() == 1 ? null : createEntry(flow, last));
+    }
+
+    private IngressEntry createEntry(IngressFlow flow, FlowPath path) {
+        int endpoint = flow.destination == null ? 0 : flow.destination.getNumber();
+        return new IngressEntry(path.version, legs.createStart(path.installedLeg, path.getRouteLabel(), endpoint));
+    }
+
+    /** A status releases the paths that it omits, so it waits for an ingress switch that may still use them. */
+    private void confirmStatus(IngressFlow flow, IngressStatus status, boolean areEntriesChanged, boolean isFinal) {
+        if (flow.deferredStatus != null) {
+            flow.deferredStatus = status;
+        } else if (areEntriesChanged && !interior.network.isSwitchSettled(flow.getIngressSwitch())) {
+            flow.deferredStatus = status;
+            interior.network.runWhenSettled(flow.getIngressSwitch(), () -> {
+                flow.confirmedStatus = flow.deferredStatus;
+                flow.deferredStatus = null;
+                markDirty(flow);
+            });
+        } else {
+            flow.confirmedStatus = status;
+            if (isFinal && !flow.isRemoved) {
+                reports.addStatus(status);
+            }
+        }
+    }
+
+    void addStatuses(Report.Builder report) {
+        for (IngressFlow flow : flows.values()) {
+            if (flow.confirmedStatus != null) {
+                report.addIngresses(flow.confirmedStatus);
+            }
+        }
+    }
+
+    int getFlowCount() {
+        return flows.size();
+    }
+
+    long getSwitchoverCount() {
+        return switchoverCount;
+    }
+}

@@ -1,0 +1,213 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressPath;
+import io.bulkhead.routing.Leg;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves flows to new paths, make-before-break. An update is first <em>staged</em>: its new paths get their capacity
+ * and their segments. When it is safe to move traffic they are checked again, and adopted all together or not at all.
+ */
+final class IngressUpdater {
+    private static final Logger LOGGER = LoggerFactory.getLogger(IngressUpdater.class);
+    private static final int MAX_PATH_COUNT = 2;
+
+    private final DomainContext context;
+    private final Interior interior;
+    private final IngressTable flows;
+    private long nextLocalVersion;
+    private long adoptedCount;
+    private long rejectedCount;
+
+    IngressUpdater(DomainContext context, IngressTable flows) {
+        this.context = context;
+        this.interior = context.interior;
+        this.flows = flows;
+        nextLocalVersion =
+                FlowPath.LOCAL_VERSION_BIT | context.environment.getLog().getTerm() << Integer.SIZE;
+    }
+
+    void applyIngress(Ingress ingress) {
+        IngressFlow flow = findOrCreateFlow(ingress);
+        if (flow != null && ingress.getEpoch() > flow.receivedEpoch) {
+            flow.receivedEpoch = ingress.getEpoch();
+            stageIngress(flow, ingress);
+        } else if (flow != null && flow.stagedCount == 0) {
+            // The parent repeats an Ingress because it lacks the status.
+            flows.markDirty(flow);
+        }
+        if (ingress.getPathsCount() > 0) {
+            context.holds.release(ingress.getFlowKey());
+        }
+    }
+
+    private @Nullable IngressFlow findOrCreateFlow(Ingress ingress) {
+        IngressFlow flow = flows.findFlow(ingress.getFlowKey());
+        if (flow != null) {
+            return flow;
+        }
+        String sourceId = ingress.getSpec().getSource();
+        AccessPort source = interior.findEndpoint(sourceId);
+        if (source == null) {
+            LOGGER.error("Ignoring flow_key {}: source {} is not in this domain", ingress.getFlowKey(), sourceId);
+            return null;
+        }
+        return flows.createFlow(ingress, source);
+    }
+
+    private void stageIngress(IngressFlow flow, Ingress ingress) {
+        if (ingress.getPathsCount() == 0 && flow.stagedCount == 0) {
+            setRequest(flow, ingress);
+            flows.markChanged(flow);
+            return;
+        }
+        List<FlowPath> newPaths = new ArrayList<>(MAX_PATH_COUNT);
+        boolean isAdmitted = admitPaths(flow, ingress, newPaths);
+        List<Long> versions = new ArrayList<>(MAX_PATH_COUNT);
+        for (IngressPath offered : ingress.getPathsList()) {
+            versions.add(offered.getVersion());
+        }
+        stageUpdate(flow, newPaths, () -> {
+            setRequest(flow, ingress);
+            if (versions.isEmpty()) {
+                return;
+            }
+            if (isAdmitted && adoptPaths(flow, versions, newPaths, ingress.getRevision())) {
+                flow.adoptedVersions = versions;
+            } else {
+                rejectedCount++;
+            }
+        });
+    }
+
+    private static void setRequest(IngressFlow flow, Ingress ingress) {
+        if (ingress.getRevision() != flow.request.getRevision()) {
+            flow.refusal = null;
+        }
+        flow.request = ingress.toBuilder().clearPaths().build();
+    }
+
+    /** Adds the offer's new versions to {@code newPaths}, and returns whether all of them could be admitted. */
+    private boolean admitPaths(IngressFlow flow, Ingress ingress, List<FlowPath> newPaths) {
+        if (ingress.getPathsCount() > MAX_PATH_COUNT) {
+            return false;
+        }
+        int bandwidthKbps = ingress.getSpec().getBandwidthKbps();
+        for (IngressPath offered : ingress.getPathsList()) {
+            if (offered.getFirstLegId() == 0 || isKnownVersion(flow, offered.getVersion())) {
+                continue;
+            }
+            Leg leg = context.holds.findLeg(offered.getFirstLegId());
+            int routeLabel = offered.getRouteLabel();
+            if (leg == null || !isFirstLeg(flow, leg, routeLabel)) {
+                return false;
+            }
+            if (leg.hasExitPort() && context.routes.isKnownFailed(routeLabel, leg)) {
+                context.routes.failRoute(routeLabel, context.environment.getTimeNs());
+                return false;
+            }
+            if (!interior.isUsable(leg)
+                    || !(context.holds.isHeld(flow.key, leg, bandwidthKbps)
+                            || interior.hasCapacity(leg, bandwidthKbps, flow.getReservations()))) {
+                return false;
+            }
+            newPaths.add(flows.createPath(offered.getVersion(), context.legs.acquire(leg), routeLabel, bandwidthKbps));
+        }
+        return true;
+    }
+
+    private static boolean isKnownVersion(IngressFlow flow, long version) {
+        return FlowPath.findVersion(flow.paths, version) != null || flow.adoptedVersions.contains(version);
+    }
+
+    private static boolean isFirstLeg(IngressFlow flow, Leg leg, int routeLabel) {
+        boolean isEndValid = leg.hasExitPort()
+                ? routeLabel >= DataPlane.MIN_LABEL && routeLabel <= DataPlane.MAX_LABEL
+                : routeLabel == DataPlane.NO_LABEL
+                        && flow.destination != null
+                        && flow.destination.getSwitchNumber() == leg.getEndSwitch();
+        return isEndValid && leg.getStartSwitch() == flow.getIngressSwitch();
+    }
+
+    /** Moves a delegated flow, which has no staged update, to legs that local routing found for its revision. */
+    void stageLocalPaths(IngressFlow flow, List<Leg> legs) {
+        int bandwidthKbps = flow.getSpec().getBandwidthKbps();
+        List<Long> versions = new ArrayList<>(MAX_PATH_COUNT);
+        List<FlowPath> newPaths = new ArrayList<>(MAX_PATH_COUNT);
+        for (Leg leg : legs) {
+            FlowPath path = findEqualPath(flow, leg, bandwidthKbps);
+            if (path == null) {
+                path = flows.createPath(
+                        ++nextLocalVersion, context.legs.acquire(leg), DataPlane.NO_LABEL, bandwidthKbps);
+                newPaths.add(path);
+            }
+            versions.add(path.version);
+        }
+        stageUpdate(flow, newPaths, () -> adoptPaths(flow, versions, newPaths, flow.request.getRevision()));
+    }
+
+    private static @Nullable FlowPath findEqualPath(IngressFlow flow, Leg leg, int bandwidthKbps) {
+        for (FlowPath path : flow.paths) {
+            if (path.getLeg().equals(leg) && path.bandwidthKbps == bandwidthKbps) {
+                return path;
+            }
+        }
+        return null;
+    }
+
+    private void stageUpdate(IngressFlow flow, List<FlowPath> newPaths, Runnable update) {
+        flow.stagedCount++;
+        context.pipeline.onSafeToMove(() -> {
+            flow.stagedCount--;
+            if (!flow.isRemoved) {
+                update.run();
+                flows.markChanged(flow);
+            }
+            for (FlowPath path : newPaths) {
+                if (!flow.paths.contains(path)) {
+                    flows.discardPath(path);
+                }
+            }
+        });
+    }
+
+    private boolean adoptPaths(IngressFlow flow, List<Long> versions, List<FlowPath> newPaths, long revision) {
+        List<FlowPath> paths = new ArrayList<>(MAX_PATH_COUNT);
+        for (long version : versions) {
+            FlowPath path = FlowPath.findVersion(isKnownVersion(flow, version) ? flow.paths : newPaths, version);
+            if (path == null) {
+                // A kept version has failed. The rest of the update is an improvement only on having no path.
+                if (!flow.paths.isEmpty()) {
+                    return false;
+                }
+            } else if (flow.paths.indexOf(path) == 0) {
+                paths.add(0, path);
+            } else if (flow.paths.contains(path) || (!path.isRouteFailed() && interior.isUsable(path.getLeg()))) {
+                paths.add(path);
+            } else {
+                return false;
+            }
+        }
+        if (paths.isEmpty()) {
+            return false;
+        }
+        flows.replacePaths(flow, List.copyOf(paths), revision);
+        adoptedCount++;
+        return true;
+    }
+
+    long getAdoptedCount() {
+        return adoptedCount;
+    }
+
+    long getRejectedCount() {
+        return rejectedCount;
+    }
+}

@@ -1,0 +1,152 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.routing.InteriorGraph;
+import io.bulkhead.routing.InteriorRouter;
+import io.bulkhead.routing.Leg;
+import io.bulkhead.routing.Reservation;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The domain's network as legs see it: their ports, their health and their capacity. */
+final class Interior {
+    final DomainInventory inventory;
+    final InteriorGraph graph;
+    final InteriorRouter router;
+    final NetworkState network;
+
+    /** By directed link: the port of the switch that it leaves. */
+    private final int[] linkPorts;
+
+    private final Int2IntMap boundarySwitchPorts = new Int2IntOpenHashMap();
+    private final Int2IntMap accessSwitchPorts = new Int2IntOpenHashMap();
+    private final Map<String, AccessPort> endpoints = new HashMap<>();
+    private long reservedKbps;
+    private long releaseCount;
+
+    Interior(DomainInventory inventory) {
+        this.inventory = inventory;
+        graph = new InteriorGraph(inventory);
+        router = new InteriorRouter(graph);
+        network = new NetworkState(inventory);
+        linkPorts = new int[2 * graph.getLinkCount()];
+        for (InteriorLink link : inventory.getLinksList()) {
+            linkPorts[2 * link.getNumber()] = link.getPortA();
+            linkPorts[2 * link.getNumber() + 1] = link.getPortB();
+        }
+        for (BoundaryPort port : inventory.getPortsList()) {
+            boundarySwitchPorts.put(port.getNumber(), port.getSwitchPort());
+        }
+        for (AccessPort endpoint : inventory.getEndpointsList()) {
+            accessSwitchPorts.put(endpoint.getNumber(), endpoint.getSwitchPort());
+            endpoints.put(endpoint.getId(), endpoint);
+        }
+    }
+
+    @Nullable
+    AccessPort findEndpoint(String id) {
+        return endpoints.get(id);
+    }
+
+    int getAccessSwitchPort(int endpoint) {
+        return accessSwitchPorts.get(endpoint);
+    }
+
+    /** Returns the switch port by which {@code leg} leaves its switch at {@code index}. */
+    int getOutPort(Leg leg, int index) {
+        return index < leg.getLinkCount() ? linkPorts[leg.getLink(index)] : boundarySwitchPorts.get(leg.getExitPort());
+    }
+
+    int getSwitch(Leg leg, int index) {
+        return index == 0 ? leg.getStartSwitch() : graph.getToSwitch(leg.getLink(index - 1));
+    }
+
+    /** Copies the network's state to the router, and returns whether any element became usable. */
+    boolean updateRouter() {
+        boolean isImproved = false;
+        for (SwitchEntry entry : inventory.getSwitchesList()) {
+            boolean isReady = network.isSwitchReady(entry.getNumber());
+            isImproved |= router.setSwitchUsable(entry.getNumber(), isReady) && isReady;
+        }
+        for (InteriorLink link : inventory.getLinksList()) {
+            boolean isUsable = network.isLinkUsable(link.getNumber());
+            isImproved |= router.setLinkUsable(link.getNumber(), isUsable) && isUsable;
+        }
+        return isImproved;
+    }
+
+    /** Returns whether {@code leg} is known to drop packets. */
+    boolean isBroken(Leg leg) {
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            if (network.isLinkDown(leg.getLink(index) >> 1)) {
+                return true;
+            }
+        }
+        return network.isSwitchDead(leg.getStartSwitch())
+                || (leg.hasExitPort() && network.isPortDown(leg.getExitPort()));
+    }
+
+    /** Returns whether every element of {@code leg} is known to work, and every switch to have its rules. */
+    boolean isUsable(Leg leg) {
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            if (!network.isLinkUsable(leg.getLink(index) >> 1)) {
+                return false;
+            }
+        }
+        return network.isSwitchReady(leg.getStartSwitch())
+                && (!leg.hasExitPort() || network.isPortUsable(leg.getExitPort()));
+    }
+
+    /** Returns whether {@code leg} has {@code bandwidthKbps} free, counting the flow's own {@code credits} as free. */
+    boolean hasCapacity(Leg leg, long bandwidthKbps, List<Reservation> credits) {
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            int link = leg.getLink(index);
+            long shortfallKbps = bandwidthKbps - router.getLedger().getResidualKbps(link);
+            if (shortfallKbps > 0 && shortfallKbps > sumCredits(credits, link)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static long sumCredits(List<Reservation> credits, int link) {
+        long sumKbps = 0;
+        for (Reservation credit : credits) {
+            for (int index = 0; index < credit.leg().getLinkCount(); index++) {
+                if (credit.leg().getLink(index) == link) {
+                    sumKbps += credit.bandwidthKbps();
+                }
+            }
+        }
+        return sumKbps;
+    }
+
+    void reserve(Leg leg, long bandwidthKbps) {
+        router.getLedger().reserve(leg, bandwidthKbps);
+        reservedKbps += bandwidthKbps * leg.getLinkCount();
+    }
+
+    void release(Leg leg, long bandwidthKbps) {
+        router.getLedger().release(leg, bandwidthKbps);
+        reservedKbps -= bandwidthKbps * leg.getLinkCount();
+        releaseCount++;
+    }
+
+    /** Returns the sum of the reservations on all directed links. */
+    long getReservedKbps() {
+        return reservedKbps;
+    }
+
+    /** Returns a number that changes whenever capacity is freed. */
+    long getReleaseCount() {
+        return releaseCount;
+    }
+}

@@ -1,0 +1,214 @@
+package io.bulkhead.controller.domain;
+
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LEGS;
+import static io.bulkhead.openflow.DataPlane.NO_LABEL;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The legs that have segment entries on the switches. Legs with the same suffix share its entries.
+ *
+ * <p>A new segment goes to its switch before it is logged: no packet carries its label until a hop or an ingress
+ * entry does, and those are logged together with their leg.
+ */
+final class LegTable {
+    /** How long an unused leg keeps its entries, for the packets that are still on it. */
+    static final long DRAIN_TIME_NS = 100_000_000;
+
+    /** A reference-counted leg. */
+    static final class InstalledLeg {
+        final Leg leg;
+
+        /** The entry at index {@code i} is on the leg's switch {@code i + 1}. */
+        private final Segment[] segments;
+
+        private int referenceCount;
+        private boolean isLogged;
+        private long drainedAtNs;
+
+        private InstalledLeg(Leg leg, Segment[] segments) {
+            this.leg = leg;
+            this.segments = segments;
+        }
+    }
+
+    private static final class Segment {
+        final long key;
+        final int switchNumber;
+        final int label;
+        int referenceCount;
+
+        Segment(long key, int switchNumber, int label) {
+            this.key = key;
+            this.switchNumber = switchNumber;
+            this.label = label;
+        }
+    }
+
+    private final Interior interior;
+    private final UpdatePipeline pipeline;
+    private final DataPlane dataPlane;
+    private final Environment environment;
+    private final IdPool[] labelPools;
+    private final Long2ObjectMap<InstalledLeg> legs = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
+
+    /** Unreferenced legs, the oldest first. */
+    private final Long2ObjectLinkedOpenHashMap<InstalledLeg> drainingLegs = new Long2ObjectLinkedOpenHashMap<>();
+
+    LegTable(Interior interior, UpdatePipeline pipeline, DataPlane dataPlane, Environment environment) {
+        this.interior = interior;
+        this.pipeline = pipeline;
+        this.dataPlane = dataPlane;
+        this.environment = environment;
+        labelPools = IdPool.createPools(interior.graph.getSwitchCount());
+    }
+
+    void restore(StoreContents store) {
+        for (StoredLeg stored : StoreTables.readTable(store, DOMAIN_TABLE_LEGS, StoredLeg.parser())) {
+            int[] links = new IntArrayList(stored.getLinksList()).toIntArray();
+            Leg leg = interior.graph.createLeg(stored.getStartSwitch(), links, stored.getExitPort());
+            InstalledLeg installed = install(leg, stored);
+            installed.isLogged = true;
+            // Its first switch may have missed the change that made the leg unused.
+            installed.referenceCount = 1;
+            interior.network.runWhenSettled(leg.getStartSwitch(), () -> release(installed));
+        }
+    }
+
+    @Nullable
+    Leg findLeg(long id) {
+        InstalledLeg installed = legs.get(id);
+        return installed == null ? null : installed.leg;
+    }
+
+    /** Adds a reference to a leg that a stored record names. */
+    InstalledLeg acquireRestored(long id) {
+        return acquire(Objects.requireNonNull(findLeg(id), () -> "the store has no leg with ID " + id));
+    }
+
+    /** Adds a reference to {@code leg}, and puts its segments if it had none. */
+    InstalledLeg acquire(Leg leg) {
+        InstalledLeg installed = legs.get(leg.getId());
+        if (installed == null) {
+            installed = install(leg, null);
+        } else if (installed.referenceCount == 0) {
+            drainingLegs.remove(leg.getId());
+        }
+        installed.referenceCount++;
+        return installed;
+    }
+
+    private InstalledLeg install(Leg leg, @Nullable StoredLeg stored) {
+        int outPortCount = leg.getLinkCount() + (leg.hasExitPort() ? 1 : 0);
+        Segment[] chain = new Segment[Math.max(0, outPortCount - 1)];
+        int nextLabel = NO_LABEL;
+        for (int index = chain.length; index >= 1; index--) {
+            // A directed link or an exit port determines both the switch and its output port.
+            int output = index < leg.getLinkCount() ? leg.getLink(index) : ~leg.getExitPort();
+            long key = (long) output << Integer.SIZE | nextLabel;
+            Segment segment = segments.get(key);
+            if (segment == null) {
+                int switchNumber = interior.getSwitch(leg, index);
+                IdPool pool = labelPools[switchNumber];
+                int label = stored == null ? pool.allocate() : pool.restore(stored.getLabels(index - 1));
+                segment = new Segment(key, switchNumber, label);
+                segments.put(key, segment);
+                dataPlane.putSegment(switchNumber, label, nextLabel, interior.getOutPort(leg, index));
+            }
+            segment.referenceCount++;
+            chain[index - 1] = segment;
+            nextLabel = segment.label;
+        }
+        InstalledLeg installed = new InstalledLeg(leg, chain);
+        legs.put(leg.getId(), installed);
+        return installed;
+    }
+
+    /** Logs the leg's labels in the open batch, unless they are logged already. */
+    void logLeg(InstalledLeg installed) {
+        if (installed.isLogged) {
+            return;
+        }
+        installed.isLogged = true;
+        Leg leg = installed.leg;
+        StoredLeg.Builder stored =
+                StoredLeg.newBuilder().setStartSwitch(leg.getStartSwitch()).setExitPort(leg.getExitPort());
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            stored.addLinks(leg.getLink(index));
+        }
+        for (Segment segment : installed.segments) {
+            stored.addLabels(segment.label);
+        }
+        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_LEGS, leg.getId(), stored.build()));
+    }
+
+    /** Returns how a packet enters the leg; {@code endpoint} counts only if the leg has no exit port. */
+    LegStart createStart(InstalledLeg installed, int routeLabel, int endpoint) {
+        Leg leg = installed.leg;
+        int segmentLabel = installed.segments.length == 0 ? NO_LABEL : installed.segments[0].label;
+        if (leg.hasExitPort()) {
+            return new LegStart(routeLabel, 0, segmentLabel, interior.getOutPort(leg, 0));
+        }
+        int outPort = leg.getLinkCount() == 0 ? interior.getAccessSwitchPort(endpoint) : interior.getOutPort(leg, 0);
+        return new LegStart(NO_LABEL, endpoint, segmentLabel, outPort);
+    }
+
+    /** Drops a reference. The caller has made sure that the entry which held it sends no more packets. */
+    void release(InstalledLeg installed) {
+        if (--installed.referenceCount == 0) {
+            installed.drainedAtNs = environment.getTimeNs() + DRAIN_TIME_NS;
+            drainingLegs.put(installed.leg.getId(), installed);
+        }
+    }
+
+    /** Removes at most {@code limit} legs whose drain time has elapsed. */
+    void removeDrainedLegs(long nowNs, int limit) {
+        for (int count = 0; count < limit && !drainingLegs.isEmpty(); count++) {
+            InstalledLeg oldest = Objects.requireNonNull(drainingLegs.get(drainingLegs.firstLongKey()));
+            if (nowNs - oldest.drainedAtNs < 0) {
+                return;
+            }
+            drainingLegs.removeFirst();
+            legs.remove(oldest.leg.getId());
+            if (oldest.isLogged) {
+                pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_LEGS, oldest.leg.getId(), null));
+            }
+            for (Segment segment : oldest.segments) {
+                if (--segment.referenceCount == 0) {
+                    removeSegment(segment);
+                }
+            }
+        }
+    }
+
+    private void removeSegment(Segment segment) {
+        segments.remove(segment.key);
+        int switchNumber = segment.switchNumber;
+        pipeline.addSwitchChange(() -> dataPlane.removeSegment(switchNumber, segment.label));
+        pipeline.onSettled(switchNumber, () -> labelPools[switchNumber].release(segment.label));
+    }
+
+    int getLegCount() {
+        return legs.size();
+    }
+
+    int getSegmentCount() {
+        return segments.size();
+    }
+
+    int countLabels() {
+        return Arrays.stream(labelPools).mapToInt(IdPool::getUsedCount).sum();
+    }
+}

@@ -1,0 +1,127 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.routing.Leg;
+import io.bulkhead.routing.LocalPlacement;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Places and repairs the delegated flows, with no help from the parent. */
+final class LocalRouter {
+    static final long CAPACITY_RETRY_INTERVAL_NS = 200_000_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalRouter.class);
+
+    private final Interior interior;
+    private final IngressTable flows;
+    private final IngressUpdater updater;
+    private final RoutingQueue queue;
+    private long releaseCountAtRetry;
+    private long nextCapacityRetryAtNs;
+    private long searchCount;
+
+    LocalRouter(DomainContext context, IngressTable flows, IngressUpdater updater, RoutingQueue queue) {
+        this.interior = context.interior;
+        this.flows = flows;
+        this.updater = updater;
+        this.queue = queue;
+        nextCapacityRetryAtNs = context.environment.getTimeNs();
+    }
+
+    /** Routes at most {@code limit} flows. */
+    void routeFlows(long nowNs, int limit) {
+        if (!interior.network.isSynchronized()) {
+            return;
+        }
+        if (interior.getReleaseCount() != releaseCountAtRetry && nowNs - nextCapacityRetryAtNs >= 0) {
+            releaseCountAtRetry = interior.getReleaseCount();
+            nextCapacityRetryAtNs = nowNs + CAPACITY_RETRY_INTERVAL_NS;
+            queue.retryCapacityLimitedFlows();
+        }
+        for (int count = 0; count < limit; count++) {
+            IngressFlow flow = queue.pollFlow();
+            if (flow == null) {
+                return;
+            }
+            // The end of a staged update queues the flow again if it still needs routing.
+            if (flow.stagedCount == 0) {
+                routeFlow(flow);
+            }
+        }
+    }
+
+    boolean hasWork() {
+        return interior.network.isSynchronized() && queue.hasQueuedFlows();
+    }
+
+    private void routeFlow(IngressFlow flow) {
+        searchCount++;
+        LocalPlacement placement = findPlacement(flow);
+        Refusal refusal = placement.refusal();
+        // A disconnected flow takes a single path too; its next search finds the refusal that goes with it.
+        if (refusal == null || (flow.isDisconnected() && !placement.legs().isEmpty())) {
+            updater.stageLocalPaths(flow, placement.legs());
+            return;
+        }
+        queue.addRefusedFlow(flow, placement.capacityLimited());
+        if (flow.refusal == null || flow.refusal.getReason() != refusal.getReason()) {
+            flow.refusal = refusal;
+            flows.markDirty(flow);
+        }
+    }
+
+    private LocalPlacement findPlacement(IngressFlow flow) {
+        FlowSpec spec = flow.getSpec();
+        int destinationSwitch = Objects.requireNonNull(flow.destination).getSwitchNumber();
+        String domainId = interior.inventory.getId();
+        if (spec.getExcludeDomainsList().contains(domainId)) {
+            return createRefusal(RefusalReason.NO_PATH, "exclude_domains has " + domainId + ", the endpoints' domain");
+        }
+        if (!interior.network.isSwitchReady(flow.getIngressSwitch())) {
+            return refuseEndpoint(spec.getSource(), flow.getIngressSwitch());
+        }
+        if (!interior.network.isSwitchReady(destinationSwitch)) {
+            return refuseEndpoint(spec.getDestination(), destinationSwitch);
+        }
+        try {
+            return interior.router.placeLocalFlow(
+                    spec, flow.getIngressSwitch(), destinationSwitch, flow.getReservations(), findSurvivor(flow));
+        } catch (RuntimeException e) {
+            // A search changes no state, so the other flows can go on.
+            LOGGER.error("Cannot route flow {}", spec.getId(), e);
+            return createRefusal(RefusalReason.SEARCH_LIMIT, "the search in domain " + domainId + " failed");
+        }
+    }
+
+    private @Nullable Leg findSurvivor(IngressFlow flow) {
+        for (FlowPath path : flow.paths) {
+            if (path.route == null && interior.isUsable(path.getLeg())) {
+                return path.getLeg();
+            }
+        }
+        return null;
+    }
+
+    private LocalPlacement refuseEndpoint(String endpointId, int switchNumber) {
+        return interior.network.isSwitchDead(switchNumber)
+                ? createRefusal(RefusalReason.NO_PATH, "the switch of endpoint " + endpointId + " is down")
+                : createRefusal(
+                        RefusalReason.DOMAIN_UNAVAILABLE,
+                        "the switch of endpoint " + endpointId + " is not connected to its controller");
+    }
+
+    private static LocalPlacement createRefusal(RefusalReason reason, String detail) {
+        Refusal refusal =
+                Refusal.newBuilder().setReason(reason).setDetail(detail).build();
+        return new LocalPlacement(List.of(), refusal, false);
+    }
+
+    long getSearchCount() {
+        return searchCount;
+    }
+}

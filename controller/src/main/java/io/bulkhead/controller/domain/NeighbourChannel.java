@@ -1,0 +1,171 @@
+package io.bulkhead.controller.domain;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.PortStatus;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The exchange of tokens and route failures with the controller at the other end of one boundary link. */
+final class NeighbourChannel {
+    /** A label takes at most 3 bytes, so a full frame stays under {@link #MAX_FRAME_BYTES}. */
+    static final int MAX_ROUTES_PER_FRAME = 400;
+
+    private static final int MAX_FRAME_BYTES = 1400;
+
+    /** The delays between the copies of a failure notification. */
+    private static final long[] REPEAT_DELAYS_NS = {10_000_000, 40_000_000, 200_000_000};
+
+    private static final long MIN_TOKEN_INTERVAL_NS = 20_000_000;
+    private static final long MAX_TOKEN_INTERVAL_NS = 2_000_000_000;
+
+    /** Keeps a neighbour that changes its token in every frame from making this domain's reports look like churn. */
+    private static final long MIN_TOKEN_REPORT_INTERVAL_NS = 50_000_000;
+
+    private static final long FRAME_COST_NS = 500_000;
+    private static final int MAX_FRAME_BURST = 1000;
+
+    private record Notification(IntArrayList routeLabels, int repeatIndex, long dueAtNs) {}
+
+    private final int port;
+    private final DataPlane dataPlane;
+    private final ArrayDeque<Notification> repeats = new ArrayDeque<>();
+    private IntArrayList unsentRoutes = new IntArrayList();
+    private boolean isDown;
+    private long sentToken;
+    private long receivedToken;
+    private boolean isReplyDue;
+    private long tokenIntervalNs;
+    private long nextTokenAtNs;
+    private boolean isStateChanged;
+    private boolean isReceivedTokenChanged;
+    private long nextTokenReportAtNs;
+
+    /** The time at which the rate limiter's bucket is full again. */
+    private long bucketFullAtNs;
+
+    NeighbourChannel(int port, DataPlane dataPlane, long nowNs) {
+        this.port = port;
+        this.dataPlane = dataPlane;
+        nextTokenReportAtNs = nowNs;
+        bucketFullAtNs = nowNs;
+    }
+
+    /** Sets the port's state; with neither flag set it is unknown. */
+    void setState(boolean isDownNow, boolean isUsable, RandomGenerator random, long nowNs) {
+        if (isDownNow == isDown && isUsable == (sentToken != 0)) {
+            return;
+        }
+        isDown = isDownNow;
+        isStateChanged = true;
+        sentToken = isUsable ? random.nextLong() | 1 : 0;
+        receivedToken = 0;
+        restartHandshake(nowNs);
+    }
+
+    /** Returns the message, or null if it is over the rate limit or malformed. */
+    @Nullable
+    NeighbourMessage receiveFrame(byte[] payload, long nowNs) {
+        long backlogNs = Math.max(0, bucketFullAtNs - nowNs);
+        if (backlogNs >= MAX_FRAME_BURST * FRAME_COST_NS || payload.length > MAX_FRAME_BYTES) {
+            return null;
+        }
+        bucketFullAtNs = nowNs + backlogNs + FRAME_COST_NS;
+        NeighbourMessage message;
+        try {
+            message = NeighbourMessage.parseFrom(payload);
+        } catch (InvalidProtocolBufferException e) {
+            return null;
+        }
+        if (sentToken != 0 && message.getToken() != 0) {
+            acceptToken(message, nowNs);
+        }
+        return message;
+    }
+
+    private void acceptToken(NeighbourMessage message, long nowNs) {
+        isReplyDue |= message.getReplyRequested();
+        if (message.getToken() != receivedToken) {
+            // The frame may be a delayed copy with an old token; the reply to the handshake corrects that.
+            receivedToken = message.getToken();
+            isReceivedTokenChanged = true;
+            restartHandshake(nowNs);
+        } else if (message.getReceivedToken() == sentToken) {
+            nextTokenAtNs = nowNs + MAX_TOKEN_INTERVAL_NS;
+        }
+    }
+
+    private void restartHandshake(long nowNs) {
+        tokenIntervalNs = MIN_TOKEN_INTERVAL_NS;
+        nextTokenAtNs = nowNs;
+    }
+
+    void addFailedRoute(int routeLabel) {
+        unsentRoutes.add(routeLabel);
+    }
+
+    void sendDueFrames(long nowNs) {
+        for (int count = repeats.size(); count > 0; count--) {
+            Notification notification = repeats.remove();
+            if (nowNs - notification.dueAtNs() < 0) {
+                repeats.add(notification);
+            } else {
+                sendNotification(notification.routeLabels(), notification.repeatIndex() + 1, nowNs);
+            }
+        }
+        if (!unsentRoutes.isEmpty()) {
+            sendNotification(unsentRoutes, 0, nowNs);
+            unsentRoutes = new IntArrayList();
+        }
+        boolean isHandshakeDue = nowNs - nextTokenAtNs >= 0;
+        if (sentToken != 0 && (isReplyDue || isHandshakeDue)) {
+            sendFrame(NeighbourMessage.newBuilder()
+                    .setToken(sentToken)
+                    .setReceivedToken(receivedToken)
+                    .setReplyRequested(isHandshakeDue));
+            isReplyDue = false;
+            if (isHandshakeDue) {
+                nextTokenAtNs = nowNs + tokenIntervalNs;
+                tokenIntervalNs = Math.min(2 * tokenIntervalNs, MAX_TOKEN_INTERVAL_NS);
+            }
+        }
+    }
+
+    private void sendNotification(IntArrayList routeLabels, int repeatIndex, long nowNs) {
+        if (isDown) {
+            return;
+        }
+        for (int from = 0; from < routeLabels.size(); from += MAX_ROUTES_PER_FRAME) {
+            int to = Math.min(routeLabels.size(), from + MAX_ROUTES_PER_FRAME);
+            sendFrame(NeighbourMessage.newBuilder().addAllFailedRoutes(routeLabels.subList(from, to)));
+        }
+        if (repeatIndex < REPEAT_DELAYS_NS.length) {
+            repeats.add(new Notification(routeLabels, repeatIndex, nowNs + REPEAT_DELAYS_NS[repeatIndex]));
+        }
+    }
+
+    private void sendFrame(NeighbourMessage.Builder message) {
+        dataPlane.sendToNeighbour(port, message.build().toByteArray());
+    }
+
+    boolean isReportDue(long nowNs) {
+        return isStateChanged || (isReceivedTokenChanged && nowNs - nextTokenReportAtNs >= 0);
+    }
+
+    /** Returns the port's status, and notes that the parent has it. */
+    PortStatus takeStatus(long nowNs) {
+        if (isReceivedTokenChanged) {
+            nextTokenReportAtNs = nowNs + MIN_TOKEN_REPORT_INTERVAL_NS;
+        }
+        isStateChanged = false;
+        isReceivedTokenChanged = false;
+        return PortStatus.newBuilder()
+                .setPort(port)
+                .setDown(isDown)
+                .setSentToken(sentToken)
+                .setReceivedToken(receivedToken)
+                .build();
+    }
+}

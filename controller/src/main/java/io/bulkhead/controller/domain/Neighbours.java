@@ -1,0 +1,70 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.Report;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+
+/** The channels to the neighbouring domains, one for each boundary port. */
+final class Neighbours {
+    private final NetworkState network;
+    private final Environment environment;
+    private final Int2ObjectMap<NeighbourChannel> channels = new Int2ObjectLinkedOpenHashMap<>();
+    private long droppedFrameCount;
+
+    Neighbours(Interior interior, DataPlane dataPlane, Environment environment) {
+        this.network = interior.network;
+        this.environment = environment;
+        for (BoundaryPort port : interior.inventory.getPortsList()) {
+            channels.put(port.getNumber(), new NeighbourChannel(port.getNumber(), dataPlane, environment.getTimeNs()));
+        }
+    }
+
+    void updatePortStates(long nowNs) {
+        for (Int2ObjectMap.Entry<NeighbourChannel> entry : channels.int2ObjectEntrySet()) {
+            int port = entry.getIntKey();
+            entry.getValue()
+                    .setState(network.isPortDown(port), network.isPortUsable(port), environment.getRandom(), nowNs);
+        }
+    }
+
+    /** Returns the labels of the routes that the frame claims to be broken. */
+    List<Integer> receiveFrame(int port, byte[] payload) {
+        NeighbourChannel channel = channels.get(port);
+        NeighbourMessage message = channel == null ? null : channel.receiveFrame(payload, environment.getTimeNs());
+        if (message == null) {
+            droppedFrameCount++;
+            return List.of();
+        }
+        return message.getFailedRoutesList();
+    }
+
+    void notifyUpstream(int entryPort, int routeLabel) {
+        NeighbourChannel channel = channels.get(entryPort);
+        if (channel != null) {
+            channel.addFailedRoute(routeLabel);
+        }
+    }
+
+    void sendDueFrames(long nowNs) {
+        for (NeighbourChannel channel : channels.values()) {
+            channel.sendDueFrames(nowNs);
+        }
+    }
+
+    /** Adds the status of every port, or only of those that changed. */
+    void addPortStatuses(Report.Builder report, boolean includeUnchanged, long nowNs) {
+        for (NeighbourChannel channel : channels.values()) {
+            if (includeUnchanged || channel.isReportDue(nowNs)) {
+                report.addPorts(channel.takeStatus(nowNs));
+            }
+        }
+    }
+
+    long getDroppedFrameCount() {
+        return droppedFrameCount;
+    }
+}

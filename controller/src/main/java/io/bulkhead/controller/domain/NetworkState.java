@@ -1,0 +1,233 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.SwitchEntry;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What the switches have said about themselves, their links and the boundary ports. An element is <em>down</em> only
+ * on a switch's word, and <em>usable</em> by new legs only while every switch on it is ready and says that it is up.
+ * Otherwise it is unknown, and what uses it stays.
+ */
+final class NetworkState {
+    /** How long a new leader waits after one switch has connected for the next, before it goes on without the rest. */
+    static final long CONNECT_TIMEOUT_NS = 1_500_000_000L;
+
+    private enum Session {
+        CONNECTING,
+        READY,
+        UNAVAILABLE
+    }
+
+    private static final class Switch {
+        final Int2ObjectMap<LinkEnd> ends = new Int2ObjectOpenHashMap<>();
+        final List<Link> interiorLinks = new ArrayList<>();
+        final List<Runnable> deferredActions = new ArrayList<>();
+        Session session = Session.CONNECTING;
+
+        /** A dead switch cannot say so: it shows as a lost connection and its neighbours' ports going down. */
+        boolean isDead() {
+            return session == Session.UNAVAILABLE
+                    && !interiorLinks.isEmpty()
+                    && interiorLinks.stream().allMatch(link -> link.damper.isDown());
+        }
+    }
+
+    /** An interior link, or the local half of a boundary link. */
+    private static final class Link {
+        final List<LinkEnd> ends = new ArrayList<>(2);
+        final Damper damper = new Damper();
+
+        boolean isUsable() {
+            for (LinkEnd end : ends) {
+                if (!end.isUp || end.owner.session != Session.READY) {
+                    return false;
+                }
+            }
+            return !damper.isDown();
+        }
+    }
+
+    private static final class LinkEnd {
+        final Switch owner;
+        final Link link;
+        boolean isUp;
+        boolean isDown;
+
+        LinkEnd(Switch owner, Link link) {
+            this.owner = owner;
+            this.link = link;
+        }
+    }
+
+    private final Int2ObjectMap<Switch> switches = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<Link> links = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Link> ports = new Int2ObjectOpenHashMap<>();
+    private final List<Damper> recoveringDampers = new ArrayList<>();
+    private int connectingCount;
+    private long connectDeadlineNs;
+    private boolean isChanged = true;
+
+    NetworkState(DomainInventory inventory) {
+        for (SwitchEntry entry : inventory.getSwitchesList()) {
+            switches.put(entry.getNumber(), new Switch());
+        }
+        for (InteriorLink entry : inventory.getLinksList()) {
+            Link link = new Link();
+            links.put(entry.getNumber(), link);
+            addEnd(link, entry.getSwitchA(), entry.getPortA()).interiorLinks.add(link);
+            addEnd(link, entry.getSwitchB(), entry.getPortB()).interiorLinks.add(link);
+        }
+        for (BoundaryPort entry : inventory.getPortsList()) {
+            Link link = new Link();
+            ports.put(entry.getNumber(), link);
+            addEnd(link, entry.getSwitchNumber(), entry.getSwitchPort());
+        }
+        connectingCount = switches.size();
+    }
+
+    private Switch addEnd(Link link, int switchNumber, int switchPort) {
+        Switch owner = get(switches, switchNumber);
+        LinkEnd end = new LinkEnd(owner, link);
+        link.ends.add(end);
+        owner.ends.put(switchPort, end);
+        return owner;
+    }
+
+    private static <T> T get(Int2ObjectMap<T> elements, int number) {
+        return Objects.requireNonNull(elements.get(number));
+    }
+
+    void setSwitchReady(int switchNumber, long nowNs) {
+        Switch target = get(switches, switchNumber);
+        if (target.session == Session.CONNECTING) {
+            connectingCount--;
+            connectDeadlineNs = nowNs + CONNECT_TIMEOUT_NS;
+        }
+        target.session = Session.READY;
+        isChanged = true;
+    }
+
+    void setSwitchUnavailable(int switchNumber) {
+        Switch target = get(switches, switchNumber);
+        if (target.session == Session.READY) {
+            target.session = Session.UNAVAILABLE;
+            isChanged = true;
+        }
+    }
+
+    /** Ignores ports that are on no link, such as access ports: an unplugged host is no reason to move a flow. */
+    void setPortStatus(int switchNumber, int switchPort, boolean isUp, long nowNs) {
+        LinkEnd changed = get(switches, switchNumber).ends.get(switchPort);
+        if (changed == null || (isUp ? changed.isUp : changed.isDown)) {
+            return;
+        }
+        changed.isUp = isUp;
+        changed.isDown = !isUp;
+        Link link = changed.link;
+        link.damper.setReport(
+                link.ends.stream().anyMatch(end -> end.isDown),
+                link.ends.stream().allMatch(end -> end.isUp),
+                nowNs);
+        if (link.damper.isRecovering()) {
+            recoveringDampers.add(link.damper);
+        }
+        isChanged = true;
+    }
+
+    /** Acts on elapsed time, and returns whether anything has changed since the last call. */
+    boolean update(long nowNs) {
+        for (Damper damper : recoveringDampers) {
+            isChanged |= damper.expireDelay(nowNs);
+        }
+        recoveringDampers.removeIf(damper -> !damper.isRecovering());
+        if (connectingCount > 0 && connectingCount < switches.size() && nowNs - connectDeadlineNs >= 0) {
+            for (Switch candidate : switches.values()) {
+                if (candidate.session == Session.CONNECTING) {
+                    candidate.session = Session.UNAVAILABLE;
+                }
+            }
+            connectingCount = 0;
+            isChanged = true;
+        }
+        if (!isChanged) {
+            return false;
+        }
+        isChanged = false;
+        for (Switch candidate : switches.values()) {
+            if (!candidate.deferredActions.isEmpty() && isSettled(candidate)) {
+                List<Runnable> actions = List.copyOf(candidate.deferredActions);
+                candidate.deferredActions.clear();
+                actions.forEach(Runnable::run);
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the switch is known to forward nothing but the desired state. */
+    boolean isSwitchSettled(int switchNumber) {
+        return isSettled(get(switches, switchNumber));
+    }
+
+    private static boolean isSettled(Switch target) {
+        return target.session == Session.READY || target.isDead();
+    }
+
+    /** Runs {@code action} once the switch is settled: until then it may still use the rules that it had. */
+    void runWhenSettled(int switchNumber, Runnable action) {
+        Switch target = get(switches, switchNumber);
+        if (isSettled(target) && target.deferredActions.isEmpty()) {
+            action.run();
+        } else {
+            target.deferredActions.add(action);
+        }
+    }
+
+    /** Returns whether every switch has connected to this leader or timed out. */
+    boolean isSynchronized() {
+        return connectingCount == 0;
+    }
+
+    boolean isSwitchReady(int switchNumber) {
+        return get(switches, switchNumber).session == Session.READY;
+    }
+
+    boolean isSwitchDead(int switchNumber) {
+        return get(switches, switchNumber).isDead();
+    }
+
+    boolean isLinkDown(int linkNumber) {
+        return get(links, linkNumber).damper.isDown();
+    }
+
+    boolean isLinkUsable(int linkNumber) {
+        return get(links, linkNumber).isUsable();
+    }
+
+    boolean isPortDown(int portNumber) {
+        Link port = get(ports, portNumber);
+        return port.damper.isDown() || port.ends.get(0).owner.isDead();
+    }
+
+    boolean isPortUsable(int portNumber) {
+        return get(ports, portNumber).isUsable();
+    }
+
+    int countUnreadySwitches() {
+        return (int) switches.values().stream()
+                .filter(candidate -> candidate.session != Session.READY)
+                .count();
+    }
+
+    int countDownLinks() {
+        return (int)
+                links.values().stream().filter(link -> link.damper.isDown()).count();
+    }
+}

@@ -1,0 +1,103 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.openflow.DataPlane.HopCounter;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.protocol.RouteCounters;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Events for the next report. Repeats are merged, so that a parent that does not read cannot make it grow. */
+final class ReportBuffer {
+    private static final int MAX_PROBE_COUNT = 1 << 16;
+
+    private final List<ReserveReply> replies = new ArrayList<>();
+    private final LongArrayList probeNonces = new LongArrayList();
+    private RouteCounters.@Nullable Builder counters;
+    private IntSet failedRoutes = new IntLinkedOpenHashSet();
+    private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
+    private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
+    private boolean areResourcesFreed;
+
+    void addReply(ReserveReply reply) {
+        replies.add(reply);
+    }
+
+    void addProbe(long nonce) {
+        if (probeNonces.size() < MAX_PROBE_COUNT) {
+            probeNonces.add(nonce);
+        }
+    }
+
+    /** Adds one switch's counters. Those of an earlier round that are still unsent are obsolete. */
+    void addCounters(long round, List<HopCounter> switchCounters) {
+        if (counters == null || counters.getRound() < round) {
+            counters = RouteCounters.newBuilder().setRound(round);
+        }
+        if (counters.getRound() == round) {
+            for (HopCounter counter : switchCounters) {
+                counters.addRouteLabels(counter.routeLabel())
+                        .addPorts(counter.boundaryPort())
+                        .addPacketCounts(counter.packetCount());
+            }
+        }
+    }
+
+    void addFailedRoute(int routeLabel) {
+        failedRoutes.add(routeLabel);
+    }
+
+    void addUnconfirmedRoute(int routeLabel) {
+        unconfirmedRoutes.add(routeLabel);
+    }
+
+    void addStatus(IngressStatus status) {
+        statuses.put(status.getFlowKey(), status);
+    }
+
+    void markResourcesFreed() {
+        areResourcesFreed = true;
+    }
+
+    boolean isEmpty() {
+        return replies.isEmpty()
+                && probeNonces.isEmpty()
+                && counters == null
+                && failedRoutes.isEmpty()
+                && unconfirmedRoutes.isEmpty()
+                && statuses.isEmpty()
+                && !areResourcesFreed;
+    }
+
+    void drainTo(Report.Builder report) {
+        report.addAllReplies(replies).addAllIngresses(statuses.values()).setResourcesFreed(areResourcesFreed);
+        if (counters != null) {
+            report.addCounters(counters);
+        }
+        probeNonces.forEach(report::addReceivedProbes);
+        failedRoutes.forEach(report::addFailedRoutes);
+        unconfirmedRoutes.forEach(report::addUnconfirmedRoutes);
+        clear();
+    }
+
+    void clear() {
+        if (isEmpty()) {
+            return;
+        }
+        replies.clear();
+        probeNonces.clear();
+        counters = null;
+        // Clearing a hash table costs its peak size, which a storm would leave large.
+        failedRoutes = new IntLinkedOpenHashSet();
+        unconfirmedRoutes = new IntLinkedOpenHashSet();
+        statuses = new Long2ObjectLinkedOpenHashMap<>();
+        areResourcesFreed = false;
+    }
+}

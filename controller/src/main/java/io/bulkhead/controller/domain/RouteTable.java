@@ -1,0 +1,136 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.protocol.Report;
+import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/** The routes that hops and ingress paths use here, and the spread of their failures. Nothing in it is logged. */
+final class RouteTable {
+    /** What this domain knows of one route. */
+    static final class Route {
+        final int label;
+
+        /** The ports of its hops; a route can enter a domain more than once. */
+        final IntSet entryPorts = new IntArraySet();
+
+        private final IntSet exitPorts = new IntArraySet();
+        private int referenceCount;
+        private boolean isFailed;
+
+        private Route(int label) {
+            this.label = label;
+        }
+
+        boolean isFailed() {
+            return isFailed;
+        }
+    }
+
+    private final Neighbours neighbours;
+    private final ReportBuffer reports;
+    private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
+
+    /** Outlives a route's last user, because a commit can arrive after the news of its route's failure. */
+    private final RecentLabels recentFailures = new RecentLabels();
+
+    /** By port: claims about routes that were not known to leave by it. */
+    private final Int2ObjectMap<RecentLabels> neighbourClaims = new Int2ObjectOpenHashMap<>();
+
+    private boolean hasNewFailure;
+    private long failureCount;
+
+    RouteTable(Neighbours neighbours, ReportBuffer reports) {
+        this.neighbours = neighbours;
+        this.reports = reports;
+    }
+
+    Route acquire(int label, Leg leg) {
+        Route route = routes.computeIfAbsent(label, Route::new);
+        route.referenceCount++;
+        if (leg.hasExitPort()) {
+            route.exitPorts.add(leg.getExitPort());
+        }
+        return route;
+    }
+
+    void release(Route route) {
+        if (--route.referenceCount == 0) {
+            routes.remove(route.label);
+        }
+    }
+
+    /** Returns whether a route that is about to use {@code leg} is known to have failed. */
+    boolean isKnownFailed(int label, Leg leg) {
+        Route route = routes.get(label);
+        RecentLabels claims = neighbourClaims.get(leg.getExitPort());
+        return (route != null && route.isFailed)
+                || recentFailures.contains(label)
+                || (claims != null && claims.contains(label));
+    }
+
+    /** Fails a route on this domain's own evidence, and tells the parent and the upstream neighbours. */
+    void failRoute(int label, long nowNs) {
+        reports.addFailedRoute(label);
+        Route route = routes.get(label);
+        if (route != null && !route.isFailed) {
+            route.entryPorts.forEach(port -> neighbours.notifyUpstream(port, label));
+        }
+        recordFailure(label, nowNs);
+    }
+
+    /** Marks a route as failed without telling anyone. */
+    void recordFailure(int label, long nowNs) {
+        recentFailures.add(label, nowNs);
+        Route route = routes.get(label);
+        if (route != null && !route.isFailed) {
+            route.isFailed = true;
+            hasNewFailure = true;
+            failureCount++;
+        }
+    }
+
+    /** A neighbour's word counts only for a route that leaves by its port, and so crosses its domain. */
+    void acceptNeighbourClaim(int port, int label, long nowNs) {
+        Route route = routes.get(label);
+        if (route == null || !route.exitPorts.contains(port)) {
+            neighbourClaims.computeIfAbsent(port, unused -> new RecentLabels()).add(label, nowNs);
+        } else if (!route.isFailed) {
+            failRoute(label, nowNs);
+        }
+    }
+
+    /** Returns whether a route in use has failed since {@link #clearNewFailure}. */
+    boolean hasNewFailure() {
+        return hasNewFailure;
+    }
+
+    void clearNewFailure() {
+        hasNewFailure = false;
+    }
+
+    void removeExpiredFailures(long nowNs) {
+        recentFailures.removeExpired(nowNs);
+        for (RecentLabels claims : neighbourClaims.values()) {
+            claims.removeExpired(nowNs);
+        }
+    }
+
+    void addFailedRoutes(Report.Builder report) {
+        for (Route route : routes.values()) {
+            if (route.isFailed) {
+                report.addFailedRoutes(route.label);
+            }
+        }
+    }
+
+    int getRouteCount() {
+        return routes.size();
+    }
+
+    long getFailureCount() {
+        return failureCount;
+    }
+}

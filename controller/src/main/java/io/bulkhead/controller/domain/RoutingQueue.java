@@ -1,0 +1,73 @@
+package io.bulkhead.controller.domain;
+
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The delegated flows that lack compliant paths: those to route next, and the refused ones that wait for a retry. */
+final class RoutingQueue {
+    private static final int PRIORITY_COUNT = 8;
+
+    /** Flows that have lost every path, then all others; each class from the highest priority down. */
+    private final List<ObjectLinkedOpenHashSet<IngressFlow>> queues = new ArrayList<>();
+
+    private final ObjectLinkedOpenHashSet<IngressFlow> refusedFlows = new ObjectLinkedOpenHashSet<>();
+    private final ObjectLinkedOpenHashSet<IngressFlow> capacityLimitedFlows = new ObjectLinkedOpenHashSet<>();
+
+    RoutingQueue() {
+        for (int index = 0; index < 2 * PRIORITY_COUNT; index++) {
+            queues.add(new ObjectLinkedOpenHashSet<>());
+        }
+    }
+
+    /** Queues the flow if it needs routing, and otherwise forgets it. */
+    void reviewFlow(IngressFlow flow) {
+        if (flow.queueIndex != IngressFlow.NOT_QUEUED) {
+            queues.get(flow.queueIndex).remove(flow);
+            flow.queueIndex = IngressFlow.NOT_QUEUED;
+        }
+        refusedFlows.remove(flow);
+        capacityLimitedFlows.remove(flow);
+        if (flow.needsLocalRouting()) {
+            int priority = Math.max(0, Math.min(flow.getSpec().getPriority(), PRIORITY_COUNT - 1));
+            flow.queueIndex = (flow.isDisconnected() ? 0 : PRIORITY_COUNT) + PRIORITY_COUNT - 1 - priority;
+            queues.get(flow.queueIndex).add(flow);
+        }
+    }
+
+    boolean hasQueuedFlows() {
+        return queues.stream().anyMatch(queue -> !queue.isEmpty());
+    }
+
+    @Nullable
+    IngressFlow pollFlow() {
+        for (ObjectLinkedOpenHashSet<IngressFlow> queue : queues) {
+            if (!queue.isEmpty()) {
+                IngressFlow flow = queue.removeFirst();
+                flow.queueIndex = IngressFlow.NOT_QUEUED;
+                return flow;
+            }
+        }
+        return null;
+    }
+
+    void addRefusedFlow(IngressFlow flow, boolean isCapacityLimited) {
+        refusedFlows.add(flow);
+        if (isCapacityLimited) {
+            capacityLimitedFlows.add(flow);
+        }
+    }
+
+    void retryRefusedFlows() {
+        List.copyOf(refusedFlows).forEach(this::reviewFlow);
+    }
+
+    void retryCapacityLimitedFlows() {
+        List.copyOf(capacityLimitedFlows).forEach(this::reviewFlow);
+    }
+
+    int getRefusedCount() {
+        return refusedFlows.size();
+    }
+}

@@ -1,0 +1,55 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.DataPlane.HopCounter;
+import java.util.List;
+
+/** Records what the switches report. The controller acts on it in its next step. */
+final class SwitchListener implements DataPlane.Listener {
+    private final DomainContext context;
+
+    SwitchListener(DomainContext context) {
+        this.context = context;
+    }
+
+    @Override
+    public void confirmLeadership(Runnable onConfirmed) {
+        context.environment.getLog().append(List.of(), onConfirmed);
+    }
+
+    @Override
+    public void onSwitchReady(int switchNumber) {
+        context.interior.network.setSwitchReady(switchNumber, context.environment.getTimeNs());
+    }
+
+    @Override
+    public void onSwitchUnavailable(int switchNumber, String reason) {
+        context.interior.network.setSwitchUnavailable(switchNumber);
+    }
+
+    @Override
+    public void onPortStatus(int switchNumber, int switchPort, boolean isUp) {
+        context.interior.network.setPortStatus(switchNumber, switchPort, isUp, context.environment.getTimeNs());
+    }
+
+    @Override
+    public void onNeighbourMessage(int boundaryPort, byte[] payload) {
+        long nowNs = context.environment.getTimeNs();
+        for (int routeLabel : context.neighbours.receiveFrame(boundaryPort, payload)) {
+            context.routes.acceptNeighbourClaim(boundaryPort, routeLabel, nowNs);
+        }
+    }
+
+    @Override
+    public void onProbe(long nonce) {
+        // A background probe exists only to move the packet counters.
+        if (nonce != 0) {
+            context.reports.addProbe(nonce);
+        }
+    }
+
+    @Override
+    public void onHopCounters(List<HopCounter> counters) {
+        // This controller never requests them.
+    }
+}
