@@ -1,0 +1,115 @@
+package io.bulkhead.controller.domain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.openflow.DataPlane;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Records the desired state, and confirms flushes only on request. */
+final class FakeDataPlane implements DataPlane {
+    record SegmentKey(int switchNumber, int label) {}
+
+    record SegmentRule(int nextLabel, int outPort) {}
+
+    record RouteKey(int boundaryPort, int routeLabel) {}
+
+    record HopRule(int meterId, long rateKbps, LegStart start) {}
+
+    record IngressRule(
+            int meterId,
+            long rateKbps,
+            IngressEntry active,
+            @Nullable IngressEntry standby) {}
+
+    record SentFrame(int boundaryPort, NeighbourMessage message) {}
+
+    final Map<SegmentKey, SegmentRule> segments = new HashMap<>();
+    final Map<RouteKey, HopRule> hops = new HashMap<>();
+    final Map<FlowMatch, IngressRule> ingresses = new HashMap<>();
+    final List<SentFrame> sentFrames = new ArrayList<>();
+    final List<RouteKey> sentProbes = new ArrayList<>();
+    private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
+    private @Nullable Listener listener;
+
+    Listener getListener() {
+        return Objects.requireNonNull(listener);
+    }
+
+    /** Returns whether there was a flush to confirm. */
+    boolean confirmNextFlush() {
+        Runnable onConfirmed = flushes.poll();
+        if (onConfirmed == null) {
+            return false;
+        }
+        onConfirmed.run();
+        return true;
+    }
+
+    @Override
+    public void start(long term, Listener newListener) {
+        listener = newListener;
+    }
+
+    @Override
+    public void putSegment(int switchNumber, int label, int nextLabel, int outPort) {
+        assertThat(segments.put(new SegmentKey(switchNumber, label), new SegmentRule(nextLabel, outPort)))
+                .as("the previous entry of label %d", label)
+                .isNull();
+    }
+
+    @Override
+    public void removeSegment(int switchNumber, int label) {
+        assertThat(segments.remove(new SegmentKey(switchNumber, label))).isNotNull();
+    }
+
+    @Override
+    public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
+        hops.put(new RouteKey(boundaryPort, routeLabel), new HopRule(meterId, rateKbps, start));
+    }
+
+    @Override
+    public void removeHop(int boundaryPort, int routeLabel) {
+        assertThat(hops.remove(new RouteKey(boundaryPort, routeLabel))).isNotNull();
+    }
+
+    @Override
+    public void putIngress(
+            FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        ingresses.put(match, new IngressRule(meterId, rateKbps, active, standby));
+    }
+
+    @Override
+    public void removeIngress(FlowMatch match) {
+        assertThat(ingresses.remove(match)).isNotNull();
+    }
+
+    @Override
+    public void flush(Runnable onConfirmed) {
+        flushes.add(onConfirmed);
+    }
+
+    @Override
+    public void sendToNeighbour(int boundaryPort, byte[] payload) {
+        assertThat(payload.length).isLessThanOrEqualTo(1400);
+        try {
+            sentFrames.add(new SentFrame(boundaryPort, NeighbourMessage.parseFrom(payload)));
+        } catch (InvalidProtocolBufferException e) {
+            throw new AssertionError("payload is not a NeighbourMessage", e);
+        }
+    }
+
+    @Override
+    public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
+        sentProbes.add(new RouteKey(boundaryPort, routeLabel));
+    }
+
+    @Override
+    public void requestHopCounters() {}
+}

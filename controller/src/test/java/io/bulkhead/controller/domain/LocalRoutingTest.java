@@ -1,0 +1,143 @@
+package io.bulkhead.controller.domain;
+
+import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
+import static io.bulkhead.controller.domain.DomainFixture.DESTINATION;
+import static io.bulkhead.controller.domain.DomainFixture.SOURCE;
+import static io.bulkhead.controller.domain.DomainFixture.WEST;
+import static io.bulkhead.controller.domain.DomainFixture.createLocalIngress;
+import static io.bulkhead.controller.domain.DomainFixture.createMatch;
+import static io.bulkhead.controller.domain.DomainFixture.createPath;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.controller.domain.FakeDataPlane.IngressRule;
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.LivePath;
+import io.bulkhead.protocol.Report;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class LocalRoutingTest {
+    private static final long KEY = 1;
+
+    private final DomainFixture domain = new DomainFixture();
+
+    @Test
+    void reportsOnlyFinalStatusOfNewFlow() {
+        domain.apply(createLocalIngress(KEY, 1, 100, Diversity.NODE));
+
+        assertThat(domain.collect(Report::getIngressesList)).hasSize(1);
+        assertThat(domain.getStatus(KEY).getPathsList())
+                .extracting(LivePath::getLatencyUs)
+                .containsExactly(200, 400);
+        assertThat(domain.getRule(KEY).active().start().endpoint()).isEqualTo(DESTINATION);
+    }
+
+    @Test
+    void keepsSurvivorAndReplacesStandbyWithoutParent() {
+        domain.apply(createLocalIngress(KEY, 1, 100, Diversity.NODE));
+        long standbyVersion = domain.getStatus(KEY).getPaths(1).getVersion();
+        domain.controller.getParentHandler().onDisconnected(domain.parent);
+        domain.setBranchUp(1, false);
+        domain.settle();
+
+        IngressRule rule = domain.getRule(KEY);
+        assertThat(rule.active().version()).isEqualTo(standbyVersion);
+        assertThat(domain.traceOutPorts(Objects.requireNonNull(rule.standby()).start()))
+                .containsExactly(4, 5);
+    }
+
+    @Test
+    void givesDisconnectedFlowOnePathAndNewFlowNone() {
+        domain.apply(createLocalIngress(KEY, 1, 100, Diversity.LINK));
+        domain.setBranchUp(1, false);
+        domain.setBranchUp(2, false);
+        domain.apply(createLocalIngress(2, 1, 100, Diversity.LINK));
+
+        assertThat(domain.traceActiveBranch(KEY)).isEqualTo(3);
+        assertThat(domain.getStatus(KEY).getRefusal().getReason()).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
+        assertThat(domain.getStatus(2).getRefusal().getReason()).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
+        assertThat(domain.dataPlane.ingresses).containsOnlyKeys(createMatch(KEY));
+    }
+
+    @Test
+    void keepsOldRevisionForwardingWhenNewOneIsRefused() {
+        domain.apply(createLocalIngress(KEY, 1, 100, Diversity.LINK));
+        domain.apply(createLocalIngress(KEY, 2, 2 * CAPACITY_KBPS, Diversity.LINK));
+        assertThat(domain.getStatus(KEY)).returns(2L, IngressStatus::getEpoch).returns(1L, IngressStatus::getRevision);
+        assertThat(domain.getStatus(KEY).getRefusal().getReason()).isEqualTo(RefusalReason.NO_CAPACITY);
+
+        domain.setBranchUp(1, false);
+        domain.settle();
+        assertThat(domain.traceActiveBranch(KEY)).isEqualTo(2);
+        assertThat(domain.getRule(KEY).rateKbps()).isEqualTo(100);
+    }
+
+    @Test
+    void givesLastCapacityToHighestPriority() {
+        Ingress.Builder urgent = createLocalIngress(2, 1, CAPACITY_KBPS);
+        urgent.getSpecBuilder().setPriority(7);
+        domain.apply(createLocalIngress(KEY, 1, CAPACITY_KBPS));
+        domain.apply(urgent);
+        domain.setBranchUp(1, false);
+        domain.setBranchUp(2, false);
+        domain.settle();
+
+        assertThat(domain.traceActiveBranch(2)).isEqualTo(3);
+        assertThat(domain.getStatus(KEY).getRefusal().getReason()).isEqualTo(RefusalReason.NO_CAPACITY);
+    }
+
+    @Test
+    void retriesRefusedFlowWhenCapacityIsFreed() {
+        for (long key = 1; key <= 4; key++) {
+            domain.apply(createLocalIngress(key, 1, CAPACITY_KBPS));
+        }
+        domain.runFor(1_000_000_000);
+        assertThat(domain.collect(Report::getIngressesList))
+                .filteredOn(IngressStatus::hasRefusal)
+                .hasSize(1);
+
+        domain.apply(Commands.newBuilder().addRemovedFlows(2));
+        domain.runFor(LocalRouter.CAPACITY_RETRY_INTERVAL_NS);
+        assertThat(domain.traceActiveBranch(4)).isEqualTo(2);
+        assertThat(domain.getStatus(4).hasRefusal()).isFalse();
+    }
+
+    @Test
+    void usesRepairedLinkAfterDelayThatGrowsWithFlaps() {
+        domain.setBranchUp(2, false);
+        domain.setBranchUp(3, false);
+        domain.apply(createLocalIngress(KEY, 1, 100));
+        for (long delayNs = Damper.INITIAL_DELAY_NS; delayNs <= 4 * Damper.INITIAL_DELAY_NS; delayNs *= 2) {
+            domain.setBranchUp(1, false);
+            domain.setBranchUp(1, true);
+            domain.runFor(delayNs - 20_000_000);
+            assertThat(domain.dataPlane.ingresses).isEmpty();
+            domain.runFor(20_000_000);
+            assertThat(domain.traceActiveBranch(KEY)).isOne();
+        }
+    }
+
+    @Test
+    void repairsOfferedPathLocallyWhenItsRouteFails() {
+        Ingress.Builder ingress = createLocalIngress(KEY, 1, 100);
+        domain.apply(ingress.addPaths(
+                createPath(1, domain.reserve(KEY, 100, SOURCE, WEST).get(0), 100)));
+        assertThat(domain.getRule(KEY).active().start().outPort()).isEqualTo(WEST);
+
+        domain.apply(Commands.newBuilder().addFailedRoutes(100));
+        assertThat(domain.traceActiveBranch(KEY)).isOne();
+    }
+
+    @Test
+    void refusesFlowThatExcludesItsOwnDomain() {
+        Ingress.Builder ingress = createLocalIngress(KEY, 1, 100);
+        ingress.getSpecBuilder().addExcludeDomains("grid");
+        domain.apply(ingress);
+
+        assertThat(domain.getStatus(KEY).getRefusal().getDetail()).contains("exclude_domains", "grid");
+    }
+}

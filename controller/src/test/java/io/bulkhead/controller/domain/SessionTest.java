@@ -1,0 +1,151 @@
+package io.bulkhead.controller.domain;
+
+import static io.bulkhead.controller.domain.DomainFixture.EAST;
+import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
+import static io.bulkhead.controller.domain.DomainFixture.SOUTH;
+import static io.bulkhead.controller.domain.DomainFixture.WEST;
+import static io.bulkhead.controller.domain.DomainFixture.createLocalIngress;
+import static io.bulkhead.controller.domain.DomainFixture.getLast;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.controller.domain.DomainFixture.ParentConnection;
+import io.bulkhead.controller.domain.FakeDataPlane.RouteKey;
+import io.bulkhead.model.Diversity;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.Probe;
+import io.bulkhead.protocol.Report;
+import org.junit.jupiter.api.Test;
+
+class SessionTest {
+    private final DomainFixture domain = new DomainFixture();
+
+    @Test
+    void restoresIdenticalRulesAndReportsThemInHello() {
+        Hop hop = domain.installTransitHop(100, 100);
+        domain.apply(createLocalIngress(1, 1, 100, Diversity.LINK));
+        IngressStatus status = domain.getStatus(1);
+        FakeDataPlane previous = domain.dataPlane;
+
+        domain.failOver();
+        assertThat(domain.dataPlane.segments).isEqualTo(previous.segments);
+        assertThat(domain.dataPlane.hops).isEqualTo(previous.hops);
+        assertThat(domain.dataPlane.ingresses).isEqualTo(previous.ingresses);
+
+        domain.connectSwitches(0, 1, 2, 3, 4);
+        domain.welcome(1);
+        domain.runFor(1_000_000_000);
+        Hello hello = getLast(domain.getHellos());
+        assertThat(hello.getChildTerm()).isEqualTo(2);
+        assertThat(hello.getHopsList()).containsExactly(hop);
+        assertThat(hello.getReport().getIngressesList()).containsExactly(status);
+        assertThat(domain.dataPlane.segments).isEqualTo(previous.segments);
+        assertThat(domain.dataPlane.ingresses).isEqualTo(previous.ingresses);
+    }
+
+    @Test
+    void sendsHelloWithoutSwitchThatNeverConnects() {
+        domain.failOver();
+        domain.welcome(1);
+        domain.runFor(2 * NetworkState.CONNECT_TIMEOUT_NS);
+        domain.connectSwitches(0, 1, 2, 3);
+        domain.runFor(NetworkState.CONNECT_TIMEOUT_NS / 2);
+        assertThat(domain.getHellos()).isEmpty();
+
+        domain.runFor(NetworkState.CONNECT_TIMEOUT_NS / 2);
+        assertThat(domain.getPortStatus(EAST).getDown()).isFalse();
+        assertThat(domain.getPortStatus(EAST).getSentToken()).isZero();
+
+        domain.connectSwitches(LAST_SWITCH);
+        domain.settle();
+        assertThat(domain.getPortStatus(EAST).getSentToken()).isNotZero();
+        assertThat(getLast(domain.getReports()).hasCosts()).isTrue();
+    }
+
+    @Test
+    void sendsNoHelloWithoutCommit() {
+        domain.welcome(2);
+        domain.runUntilIdle(false, true);
+
+        assertThat(domain.parent.messages).isEmpty();
+    }
+
+    @Test
+    void ignoresLowerParentTermAfterFailover() {
+        domain.welcome(5);
+        domain.settle();
+        domain.failOver();
+        domain.connectSwitches(0, 1, 2, 3, 4);
+        domain.welcome(4);
+        domain.apply(createLocalIngress(1, 1, 100));
+
+        assertThat(domain.parent.messages).isEmpty();
+        assertThat(domain.dataPlane.ingresses).isEmpty();
+    }
+
+    @Test
+    void dropsHoldsButNoRuleWhenSessionIsReplaced() {
+        domain.installTransitHop(100, 100);
+        domain.reserve(1, 100, WEST, SOUTH);
+        ParentConnection previous = domain.parent;
+        domain.welcome(2);
+        domain.runFor(1_000_000_000);
+
+        assertThat(previous.isClosed).isTrue();
+        assertThat(domain.getMetric("holds")).isZero();
+        assertThat(domain.dataPlane.hops).hasSize(1);
+    }
+
+    @Test
+    void closesSessionWhenBacklogExceedsLimit() {
+        domain.parent.isWritable = false;
+        for (int count = 0; count <= ParentClient.MAX_BACKLOG; count++) {
+            assertThat(domain.parent.isClosed).isFalse();
+            domain.send(Commands.newBuilder());
+        }
+        assertThat(domain.parent.isClosed).isTrue();
+    }
+
+    @Test
+    void sendsProbesAndReportsAllButBackgroundArrivals() {
+        domain.dataPlane.getListener().onProbe(7);
+        domain.dataPlane.getListener().onProbe(0);
+        domain.apply(Commands.newBuilder()
+                .addProbes(Probe.newBuilder().setRouteLabel(100).setExitPort(EAST)));
+
+        assertThat(domain.dataPlane.sentProbes).containsExactly(new RouteKey(EAST, 100));
+        assertThat(domain.collect(Report::getReceivedProbesList)).containsExactly(7L);
+    }
+
+    @Test
+    void exchangesTokensAndRenewsThemWhenPortReturns() {
+        long firstToken = domain.getPortStatus(EAST).getSentToken();
+        domain.receiveFrame(EAST, NeighbourMessage.newBuilder().setToken(42).setReplyRequested(true));
+        domain.settle();
+        assertThat(domain.getPortStatus(EAST).getReceivedToken()).isEqualTo(42);
+        assertThat(getLast(domain.dataPlane.sentFrames).message().getToken()).isEqualTo(firstToken);
+
+        domain.dataPlane.getListener().onPortStatus(LAST_SWITCH, EAST, false);
+        domain.dataPlane.getListener().onPortStatus(LAST_SWITCH, EAST, true);
+        domain.settle();
+        assertThat(domain.getPortStatus(EAST).getDown()).isTrue();
+        domain.runFor(Damper.INITIAL_DELAY_NS);
+        assertThat(domain.getPortStatus(EAST).getSentToken()).isNotIn(0L, firstToken);
+        assertThat(domain.getPortStatus(EAST).getReceivedToken()).isZero();
+    }
+
+    @Test
+    void limitsRateOfNeighbourFramesAndOfTokenReports() {
+        int reportCount = domain.getReports().size();
+        domain.dataPlane.getListener().onNeighbourMessage(EAST, new byte[] {-1});
+        assertThat(domain.getMetric("dropped_neighbour_frames_total")).isOne();
+        for (int token = 1; token < 3000; token++) {
+            domain.receiveFrame(EAST, NeighbourMessage.newBuilder().setToken(token));
+            domain.settle();
+        }
+        assertThat(domain.getMetric("dropped_neighbour_frames_total")).isEqualTo(2001);
+        assertThat(domain.getReports()).hasSize(reportCount + 1);
+    }
+}
