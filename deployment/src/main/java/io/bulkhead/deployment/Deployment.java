@@ -1,33 +1,79 @@
 package io.bulkhead.deployment;
 
+import io.bulkhead.deployment.inventory.InventoryNumbers;
+import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.transport.Address;
 import io.bulkhead.transport.CertificateAuthority;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.PemFiles;
+import io.bulkhead.transport.SigningRequests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The output of {@code bulkhead init}: one directory per process, the certificate authority and client.json. */
 public record Deployment(Path root) {
     public static final int DEFAULT_GATEWAY_COUNT = 2;
 
-    /** Writes a new deployment to {@code root}, which may exist but must not hold a deployment. */
+    /**
+     * Writes a new deployment to {@code root}, which may exist but must not hold one. A domain of {@code parent} that
+     * is not in {@code domains} is external, and gets a {@link DomainBoundary} instead of directories.
+     */
     public static Deployment create(
             Path root, ParentInventory parent, List<DomainInventory> domains, int gatewayCount, AddressPlan addresses)
             throws IOException {
-        Deployment deployment = new Deployment(root.toAbsolutePath());
-        if (Files.exists(deployment.getAuthorityDirectory())) {
-            throw new IOException(root + " already holds a deployment");
-        }
-        CertificateAuthority authority = CertificateAuthority.create(deployment.getAuthorityDirectory());
-        DeploymentWriter writer = new DeploymentWriter(deployment, addresses, authority::issueCredentials);
-        writer.writeParent(parent, gatewayCount);
-        for (DomainInventory domain : domains) {
-            writer.writeDomain(domain, writer::getParentAddresses);
+        Deployment deployment = checkUnused(root);
+        DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
+        writer.planParent(parent, gatewayCount);
+        domains.forEach(domain -> writer.planDomain(domain, writer::getParentAddresses));
+        writer.writeFiles(CertificateAuthority.create(deployment.getAuthorityDirectory())::issueCredentials);
+        for (DomainEntry domain : parent.getDomainsList()) {
+            if (!deployment.hasGroup(domain.getId())) {
+                deployment.writeBoundary(parent, domain.getId());
+            }
         }
         return deployment;
+    }
+
+    /** Writes the deployment of one external domain, with keys and signing requests but no certificates. */
+    public static Deployment createExternal(
+            Path root, DomainBoundary boundary, List<DomainInventory> split, AddressPlan addresses) throws IOException {
+        Deployment deployment = checkUnused(root);
+        DomainInventory inventory = boundary.selectInventory(split);
+        DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
+        writer.planDomain(
+                InventoryNumbers.renumberDomain(inventory, inventory, boundary), caller -> boundary.parents());
+        writer.writeFiles((identity, hosts, directory) -> SigningRequests.create(
+                identity, directory.resolve(PemFiles.KEY), deployment.getRequestFile(identity.name())));
+        return deployment;
+    }
+
+    public static Deployment open(Path root) throws IOException {
+        Deployment deployment = new Deployment(root.toAbsolutePath());
+        if (deployment.listProcessNames().isEmpty()) {
+            throw new IOException(root + " is not the output directory of bulkhead init");
+        }
+        return deployment;
+    }
+
+    /** Writes the directories of more domains, on ports that no present process uses. */
+    public void addDomains(List<DomainInventory> domains, HostList hosts) throws IOException {
+        readListenAddresses().values().forEach(addresses -> addresses.forEach(hosts::reserve));
+        List<Address> parents = readParentAddresses();
+        DeploymentWriter writer = new DeploymentWriter(this, hosts);
+        domains.forEach(domain -> writer.planDomain(domain, caller -> parents));
+        writer.writeFiles(openAuthority()::issueCredentials);
+    }
+
+    public void writeBoundary(ParentInventory parent, String domain) throws IOException {
+        JsonFiles.write(getBoundaryFile(domain), DomainBoundary.extract(parent, domain, readParentAddresses()));
     }
 
     /** Returns the directory of the process that {@link ProcessNames} calls {@code name}. */
@@ -35,14 +81,44 @@ public record Deployment(Path root) {
         return new ProcessDirectory(root.resolve(name));
     }
 
+    public boolean hasGroup(String group) {
+        return Files.exists(getProcess(ProcessNames.getAdministratorName(group)).getConfigFile());
+    }
+
     /** Returns the names of the process directories that are present, sorted. */
     public List<String> listProcessNames() throws IOException {
+        if (!Files.isDirectory(root)) {
+            return List.of();
+        }
         try (Stream<Path> entries = Files.list(root)) {
-            return entries.filter(entry -> Files.exists(new ProcessDirectory(entry).getConfigFile()))
+            return entries.filter(entry -> Files.isDirectory(new ProcessDirectory(entry).getCredentialsDirectory()))
                     .map(entry -> root.relativize(entry).toString())
                     .sorted()
                     .toList();
         }
+    }
+
+    /** Returns the addresses of each replica and gateway, by process name. */
+    public Map<String, List<Address>> readListenAddresses() throws IOException {
+        Map<String, List<Address>> addresses = new TreeMap<>();
+        for (String name : listProcessNames()) {
+            ProcessDirectory process = getProcess(name);
+            if (ProcessNames.isReplica(name)) {
+                addresses.put(
+                        name,
+                        List.copyOf(process.readConfig(ControllerConfig.class)
+                                .listen()
+                                .values()));
+            } else if (ProcessNames.isGateway(name)) {
+                addresses.put(
+                        name, List.of(process.readConfig(GatewayConfig.class).listen()));
+            }
+        }
+        return addresses;
+    }
+
+    public CertificateAuthority openAuthority() throws IOException {
+        return CertificateAuthority.open(getAuthorityDirectory());
     }
 
     public Path getAuthorityDirectory() {
@@ -52,5 +128,35 @@ public record Deployment(Path root) {
     /** Holds a {@link ClientConfig}, with the first admin token. */
     public Path getClientFile() {
         return root.resolve("client.json");
+    }
+
+    /** Holds the network as last applied, with the ports and datapath IDs that were assigned. */
+    public Path getNetworkFile() {
+        return root.resolve("network.json");
+    }
+
+    public Path getBoundaryFile(String domain) {
+        return root.resolve("boundaries").resolve(domain + ".json");
+    }
+
+    public Path getRequestFile(String process) {
+        return root.resolve("requests").resolve(process + ".csr");
+    }
+
+    private List<Address> readParentAddresses() throws IOException {
+        List<Address> addresses = new ArrayList<>();
+        for (String name : ProcessNames.getReplicaNames(Identity.PARENT_GROUP)) {
+            addresses.add(getProcess(name).readConfig(ControllerConfig.class).getListenAddress(Service.CHILDREN));
+        }
+        return addresses;
+    }
+
+    private static Deployment checkUnused(Path root) throws IOException {
+        Deployment deployment = new Deployment(root.toAbsolutePath());
+        if (Files.exists(deployment.getAuthorityDirectory())
+                || !deployment.listProcessNames().isEmpty()) {
+            throw new IOException(root + " already holds a deployment");
+        }
+        return deployment;
     }
 }

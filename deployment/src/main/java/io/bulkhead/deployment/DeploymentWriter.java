@@ -19,8 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Writes the directories of one group after another. */
+/** Plans the processes of some groups, and then writes them, so that a bad address plan leaves no file behind. */
 final class DeploymentWriter {
     /** Fills a credentials directory, or requests the certificate for it. */
     interface CredentialsSource {
@@ -29,79 +30,98 @@ final class DeploymentWriter {
 
     private record Port(String process, Service service) {}
 
+    private record PlannedProcess(
+            Identity identity,
+            Object config,
+            List<String> hosts,
+            @Nullable MessageLite inventory) {}
+
     private final Deployment deployment;
     private final AddressPlan addresses;
-    private final CredentialsSource credentialsSource;
     private final Map<Port, Address> listenAddresses = new HashMap<>();
+    private final List<PlannedProcess> processes = new ArrayList<>();
+    private @Nullable ClientConfig clientConfig;
 
-    DeploymentWriter(Deployment deployment, AddressPlan addresses, CredentialsSource credentialsSource) {
+    DeploymentWriter(Deployment deployment, AddressPlan addresses) {
         this.deployment = deployment;
         this.addresses = addresses;
-        this.credentialsSource = credentialsSource;
     }
 
-    void writeParent(ParentInventory inventory, int gatewayCount) throws IOException {
-        writeGroup(PARENT_GROUP, inventory, caller -> List.of());
+    void planParent(ParentInventory inventory, int gatewayCount) {
+        if (gatewayCount < 1) {
+            throw new IllegalArgumentException("the gateway count is " + gatewayCount + "; expected at least 1");
+        }
         String secret = ApiToken.generateSecret();
         List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(secret)));
         List<String> urls = new ArrayList<>();
         for (int number = 1; number <= gatewayCount; number++) {
             String name = ProcessNames.getGatewayName(number);
             Address address = getDialAddress(ProcessNames.getAdministratorName(PARENT_GROUP), name, Service.API);
-            List<Address> parents = List.copyOf(
-                    getReplicaAddresses(name, PARENT_GROUP, Service.GATEWAYS).values());
-            writeProcess(
+            List<Address> parents = listReplicaAddresses(name, PARENT_GROUP, Service.GATEWAYS);
+            processes.add(new PlannedProcess(
                     new Identity(Role.GATEWAY, PARENT_GROUP, name),
+                    new GatewayConfig(name, getListenAddress(name, Service.API), parents, tokens),
                     Stream.of(address.host(), Address.LOOPBACK, "localhost")
                             .distinct()
                             .toList(),
-                    new GatewayConfig(name, getListenAddress(name, Service.API), parents, tokens));
+                    null));
             urls.add("https://" + address);
         }
-        String caFile =
-                deployment.getAuthorityDirectory().resolve(PemFiles.AUTHORITY).toString();
-        JsonFiles.write(deployment.getClientFile(), new ClientConfig(urls.get(0), urls, secret, caFile));
+        Path caFile = deployment.getAuthorityDirectory().resolve(PemFiles.AUTHORITY);
+        clientConfig = new ClientConfig(urls.get(0), urls, secret, caFile.toString());
+        planGroup(PARENT_GROUP, inventory, caller -> List.of());
     }
 
     /** @param parentAddresses the addresses of the parent's replicas, for the name of the replica that dials them */
-    void writeDomain(DomainInventory inventory, Function<String, List<Address>> parentAddresses) throws IOException {
+    void planDomain(DomainInventory inventory, Function<String, List<Address>> parentAddresses) {
         String domain = inventory.getId();
-        writeGroup(domain, inventory, parentAddresses);
+        planGroup(domain, inventory, parentAddresses);
         String name = ProcessNames.getSwitchesName(domain);
-        List<Address> controllers =
-                List.copyOf(getReplicaAddresses(name, domain, Service.OPENFLOW).values());
-        writeProcess(new Identity(Role.SWITCH, domain, name), List.of(), new SwitchesConfig(domain, controllers));
+        SwitchesConfig config = new SwitchesConfig(domain, listReplicaAddresses(name, domain, Service.OPENFLOW));
+        processes.add(new PlannedProcess(new Identity(Role.SWITCH, domain, name), config, List.of(), null));
     }
 
     List<Address> getParentAddresses(String caller) {
-        return List.copyOf(
-                getReplicaAddresses(caller, PARENT_GROUP, Service.CHILDREN).values());
+        return listReplicaAddresses(caller, PARENT_GROUP, Service.CHILDREN);
     }
 
-    private void writeGroup(String group, MessageLite inventory, Function<String, List<Address>> parentAddresses)
-            throws IOException {
+    void writeFiles(CredentialsSource credentialsSource) throws IOException {
+        for (PlannedProcess process : processes) {
+            String name = process.identity.name();
+            ProcessDirectory directory = deployment.getProcess(name);
+            directory.writeConfig(process.config);
+            credentialsSource.writeCredentials(process.identity, process.hosts, directory.getCredentialsDirectory());
+            if (process.inventory != null) {
+                directory.writeInventory(process.inventory);
+            }
+            if (process.config instanceof ControllerConfig config) {
+                SystemdUnit.write(
+                        directory, name, "controller", config.isParent() ? JvmOptions.PARENT : JvmOptions.DOMAIN);
+            } else if (process.config instanceof GatewayConfig) {
+                SystemdUnit.write(directory, name, "gateway", JvmOptions.GATEWAY);
+            }
+        }
+        if (clientConfig != null) {
+            JsonFiles.write(deployment.getClientFile(), clientConfig);
+        }
+    }
+
+    private void planGroup(String group, MessageLite inventory, Function<String, List<Address>> parentAddresses) {
         for (String name : ProcessNames.getReplicaNames(group)) {
             Map<Service, Address> listen = new EnumMap<>(Service.class);
             ControllerConfig.getServices(group)
                     .forEach(service -> listen.put(service, getListenAddress(name, service)));
             Map<String, Address> replicas = getReplicaAddresses(name, group, Service.RAFT);
-            writeProcess(
-                    new Identity(Role.CONTROLLER, group, name),
-                    List.of(),
-                    new ControllerConfig(name, group, listen, replicas, parentAddresses.apply(name)));
-            deployment.getProcess(name).writeInventory(inventory);
+            ControllerConfig config = new ControllerConfig(name, group, listen, replicas, parentAddresses.apply(name));
+            processes.add(new PlannedProcess(new Identity(Role.CONTROLLER, group, name), config, List.of(), inventory));
         }
         String name = ProcessNames.getAdministratorName(group);
-        writeProcess(
-                new Identity(Role.ADMINISTRATOR, group, name),
-                List.of(),
-                new AdministratorConfig(group, getReplicaAddresses(name, group, Service.ADMINISTRATION)));
+        var config = new AdministratorConfig(group, getReplicaAddresses(name, group, Service.ADMINISTRATION));
+        processes.add(new PlannedProcess(new Identity(Role.ADMINISTRATOR, group, name), config, List.of(), inventory));
     }
 
-    private void writeProcess(Identity identity, List<String> hosts, Object config) throws IOException {
-        ProcessDirectory directory = deployment.getProcess(identity.name());
-        directory.writeConfig(config);
-        credentialsSource.writeCredentials(identity, hosts, directory.getCredentialsDirectory());
+    private List<Address> listReplicaAddresses(String caller, String group, Service service) {
+        return List.copyOf(getReplicaAddresses(caller, group, service).values());
     }
 
     private Map<String, Address> getReplicaAddresses(String caller, String group, Service service) {

@@ -1,11 +1,19 @@
 package io.bulkhead.deployment;
 
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The names of processes, which are also those of their directories and certificates. Numbers start at 1. */
 public final class ProcessNames {
     public static final int REPLICA_COUNT = 3;
+
+    /** Stands for all gateways in a host list. */
+    static final String GATEWAYS = "gateway";
+
+    private static final Pattern REPLICA = Pattern.compile("controller-(.+)-\\d+");
+    private static final Pattern GATEWAY = Pattern.compile("gateway-\\d+");
 
     private ProcessNames() {}
 
@@ -29,5 +37,22 @@ public final class ProcessNames {
 
     public static String getAdministratorName(String group) {
         return "admin-" + group;
+    }
+
+    public static boolean isReplica(String name) {
+        return REPLICA.matcher(name).matches();
+    }
+
+    public static boolean isGateway(String name) {
+        return GATEWAY.matcher(name).matches();
+    }
+
+    /** Returns the group of a replica, {@link #GATEWAYS} for a gateway, and any other name unchanged. */
+    static String getOwner(String name) {
+        Matcher replica = REPLICA.matcher(name);
+        if (replica.matches()) {
+            return replica.group(1);
+        }
+        return isGateway(name) ? GATEWAYS : name;
     }
 }

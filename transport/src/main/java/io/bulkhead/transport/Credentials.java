@@ -26,6 +26,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.slf4j.Logger;
@@ -92,15 +93,18 @@ public final class Credentials implements AutoCloseable {
                 SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null), isAllowed);
     }
 
+    /** Returns a JDK context for mutual TLS, as client or server, with the peers that pass {@code isAllowed}. */
+    public SSLContext createJdkContext(Predicate<Identity> isAllowed) throws SSLException {
+        SSLContext context = buildJdkContext(createTrustManager(isAllowed));
+        // The JDK resumes a session without asking the trust manager, which would admit a revoked peer.
+        context.getServerSessionContext().setSessionTimeout(1);
+        context.getClientSessionContext().setSessionTimeout(1);
+        return context;
+    }
+
     /** Returns a JDK context for an HTTPS server whose clients present no certificate. */
     public SSLContext createHttpsContext() throws SSLException {
-        try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(new KeyManager[] {keyManager}, null, null);
-            return context;
-        } catch (GeneralSecurityException e) {
-            throw new SSLException("cannot create a TLS context from " + directory, e);
-        }
+        return buildJdkContext();
     }
 
     @Override
@@ -123,6 +127,16 @@ public final class Credentials implements AutoCloseable {
                 .protocols(PROTOCOLS)
                 .trustManager(createTrustManager(isAllowed))
                 .build();
+    }
+
+    private SSLContext buildJdkContext(TrustManager... trustManagers) throws SSLException {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(new KeyManager[] {keyManager}, trustManagers, null);
+            return context;
+        } catch (GeneralSecurityException e) {
+            throw new SSLException("cannot create a TLS context from " + directory, e);
+        }
     }
 
     private void reloadIfModified() {

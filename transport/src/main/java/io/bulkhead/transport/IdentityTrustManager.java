@@ -1,5 +1,6 @@
 package io.bulkhead.transport;
 
+import io.netty.handler.ssl.ResumableX509ExtendedTrustManager;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -8,7 +9,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /** Accepts a peer by its identity. Its address proves nothing, so host names are not compared. */
-final class IdentityTrustManager extends X509ExtendedTrustManager {
+final class IdentityTrustManager extends X509ExtendedTrustManager implements ResumableX509ExtendedTrustManager {
     private final Credentials credentials;
     private final Predicate<Identity> isAllowed;
 
@@ -61,6 +62,16 @@ final class IdentityTrustManager extends X509ExtendedTrustManager {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
             throws CertificateException {
+        checkPeer(chain, engine);
+    }
+
+    @Override
+    public void resumeClientTrusted(X509Certificate[] chain, SSLEngine engine) throws CertificateException {
+        checkPeer(chain, engine);
+    }
+
+    @Override
+    public void resumeServerTrusted(X509Certificate[] chain, SSLEngine engine) throws CertificateException {
         checkPeer(chain, engine);
     }
 

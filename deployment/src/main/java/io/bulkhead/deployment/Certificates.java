@@ -1,0 +1,109 @@
+package io.bulkhead.deployment;
+
+import io.bulkhead.transport.CertificateAuthority;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.PemFiles;
+import io.bulkhead.transport.Role;
+import io.bulkhead.transport.SigningRequests;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Rotation, revocation and signing in one deployment. A running process reloads its files within a second. */
+public record Certificates(Deployment deployment) {
+    public X509Certificate readCertificate(String process) throws IOException {
+        return PemFiles.readCertificate(getDirectory(process).resolve(PemFiles.CERTIFICATE));
+    }
+
+    /** Gives {@code process} a new key and certificate. The previous certificate stays valid until it is revoked. */
+    public void rotate(String process) throws IOException {
+        X509Certificate previous = readCertificate(process);
+        deployment.openAuthority().issueCredentials(getIdentity(previous), getHosts(previous), getDirectory(process));
+    }
+
+    /** Revokes every certificate of the process or group called {@code name}, and returns their identities. */
+    public List<Identity> revoke(String name) throws IOException {
+        return revokeMatching(issued -> getIdentity(issued).name().equals(name)
+                || getIdentity(issued).group().equals(name));
+    }
+
+    /** Revokes the certificates that {@link #rotate} has replaced, and returns their identities. */
+    public List<Identity> revokeSuperseded() throws IOException {
+        List<String> processes = deployment.listProcessNames();
+        List<X509Certificate> current = new ArrayList<>();
+        for (String process : processes) {
+            current.add(readCertificate(process));
+        }
+        return revokeMatching(issued -> processes.contains(getIdentity(issued).name()) && !current.contains(issued));
+    }
+
+    /**
+     * Signs the requests of an external domain, all or none. The output has the layout of that domain's deployment.
+     *
+     * @return the identities that were signed
+     */
+    public List<Identity> sign(String domain, List<Path> requestFiles, Path outputDirectory) throws IOException {
+        if (!Files.exists(deployment.getBoundaryFile(domain))) {
+            throw new IOException(domain + " is not an external domain of " + deployment.root());
+        }
+        List<SigningRequests.Request> requests = new ArrayList<>();
+        for (Path file : requestFiles) {
+            SigningRequests.Request request = SigningRequests.read(file);
+            if (!listIdentities(domain).contains(request.identity())) {
+                throw new IOException(file + " requests " + request.identity() + ", which is no process of " + domain);
+            }
+            requests.add(request);
+        }
+        CertificateAuthority authority = deployment.openAuthority();
+        for (SigningRequests.Request request : requests) {
+            ProcessDirectory output = new Deployment(outputDirectory)
+                    .getProcess(request.identity().name());
+            authority.issueCertificate(
+                    request.identity(), request.publicKey(), List.of(), output.getCredentialsDirectory());
+        }
+        return requests.stream().map(SigningRequests.Request::identity).toList();
+    }
+
+    private List<Identity> revokeMatching(Predicate<X509Certificate> selector) throws IOException {
+        CertificateAuthority authority = deployment.openAuthority();
+        List<X509Certificate> revoked = authority.revokeCertificates(selector);
+        for (String process : deployment.listProcessNames()) {
+            authority.copyRevocations(getDirectory(process));
+        }
+        return revoked.stream().map(Certificates::getIdentity).toList();
+    }
+
+    private Path getDirectory(String process) {
+        return deployment.getProcess(process).getCredentialsDirectory();
+    }
+
+    private static List<Identity> listIdentities(String domain) {
+        List<Identity> identities = new ArrayList<>();
+        ProcessNames.getReplicaNames(domain)
+                .forEach(name -> identities.add(new Identity(Role.CONTROLLER, domain, name)));
+        identities.add(new Identity(Role.SWITCH, domain, ProcessNames.getSwitchesName(domain)));
+        identities.add(new Identity(Role.ADMINISTRATOR, domain, ProcessNames.getAdministratorName(domain)));
+        return identities;
+    }
+
+    private static Identity getIdentity(X509Certificate certificate) {
+        return Identity.fromSubject(certificate.getSubjectX500Principal());
+    }
+
+    private static List<String> getHosts(X509Certificate certificate) throws IOException {
+        try {
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            return names == null
+                    ? List.of()
+                    : names.stream().map(name -> (String) name.get(1)).toList();
+        } catch (CertificateParsingException e) {
+            throw new IOException("cannot read the host names of " + certificate.getSubjectX500Principal(), e);
+        }
+    }
+}

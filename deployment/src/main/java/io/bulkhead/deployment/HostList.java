@@ -1,0 +1,123 @@
+package io.bulkhead.deployment;
+
+import io.bulkhead.model.io.InputFiles;
+import io.bulkhead.transport.Address;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Places processes on hosts. Each line of a host list names a host, optionally followed by what it runs: process
+ * names, group IDs, or {@code gateway}. A process goes to the hosts that name it, else to those that name its group,
+ * else to those that name nothing. Among them it avoids the rest of its group, and then takes the least loaded.
+ */
+public final class HostList implements AddressPlan {
+    public static final int DEFAULT_FIRST_PORT = 17_000;
+
+    private record Host(String name, Set<String> selectors) {}
+
+    private final List<Host> hosts;
+    private final int firstPort;
+    private final Map<String, String> hostByProcess = new HashMap<>();
+    private final Map<String, Integer> nextPortByHost = new HashMap<>();
+
+    private HostList(List<Host> hosts, int firstPort) {
+        this.hosts = hosts;
+        this.firstPort = firstPort;
+    }
+
+    public static HostList createLoopback(int firstPort) {
+        return new HostList(List.of(new Host(Address.LOOPBACK, Set.of())), firstPort);
+    }
+
+    public static HostList read(Path file, int firstPort) throws IOException {
+        List<String> lines;
+        try (InputStream input = InputFiles.open(file)) {
+            lines = new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
+        }
+        List<Host> hosts = new ArrayList<>();
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index).replaceFirst("#.*", "").strip();
+            if (!line.isEmpty()) {
+                List<String> words = List.of(line.split("[\\s,;]+"));
+                if (!words.get(0).matches("[\\w.-]+|[0-9A-Fa-f]*(:[0-9A-Fa-f.]*){2,}")) {
+                    throw new IOException(file + ", line " + (index + 1) + ": '" + words.get(0)
+                            + "' is not a host name or an IP address");
+                }
+                hosts.add(new Host(words.get(0), Set.copyOf(words.subList(1, words.size()))));
+            }
+        }
+        return new HostList(hosts, firstPort);
+    }
+
+    /** Keeps later ports on the host of {@code address} above it. */
+    public void reserve(Address address) {
+        nextPortByHost.merge(address.host(), Math.max(firstPort, address.port() + 1), Math::max);
+    }
+
+    /** Throws unless each selector is one of {@code groups}, one of their replicas, or a gateway. */
+    public void checkSelectors(List<String> groups) {
+        for (Host host : hosts) {
+            for (String selector : host.selectors) {
+                String owner = ProcessNames.getOwner(selector);
+                if (!groups.contains(owner) && !owner.equals(ProcessNames.GATEWAYS)) {
+                    throw new IllegalArgumentException(
+                            "host " + host.name + " names '" + selector + "', which is no group and no process");
+                }
+            }
+        }
+    }
+
+    @Override
+    public Address getListenAddress(String process, Service service) {
+        String host = hostByProcess.get(process);
+        if (host == null) {
+            host = chooseHost(process);
+            hostByProcess.put(process, host);
+        }
+        Address address = new Address(host, nextPortByHost.getOrDefault(host, firstPort));
+        reserve(address);
+        return address;
+    }
+
+    private String chooseHost(String process) {
+        String owner = ProcessNames.getOwner(process);
+        List<String> candidates = selectHosts(process);
+        if (candidates.isEmpty()) {
+            candidates = selectHosts(owner);
+        }
+        if (candidates.isEmpty()) {
+            candidates = hosts.stream()
+                    .filter(host -> host.selectors.isEmpty())
+                    .map(Host::name)
+                    .toList();
+        }
+        return candidates.stream()
+                .min(Comparator.comparingLong((String host) -> countProcesses(host, owner))
+                        .thenComparingInt(host -> nextPortByHost.getOrDefault(host, firstPort)))
+                .orElseThrow(() -> new IllegalArgumentException("the host list has no host for " + process));
+    }
+
+    private List<String> selectHosts(String selector) {
+        return hosts.stream()
+                .filter(host -> host.selectors.contains(selector))
+                .map(Host::name)
+                .toList();
+    }
+
+    private long countProcesses(String host, String owner) {
+        return hostByProcess.entrySet().stream()
+                .filter(entry -> entry.getValue().equals(host)
+                        && ProcessNames.getOwner(entry.getKey()).equals(owner))
+                .count();
+    }
+}

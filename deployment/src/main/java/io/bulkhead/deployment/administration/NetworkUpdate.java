@@ -1,0 +1,145 @@
+package io.bulkhead.deployment.administration;
+
+import static io.bulkhead.transport.Identity.PARENT_GROUP;
+
+import com.google.protobuf.MessageLite;
+import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.DomainBoundary;
+import io.bulkhead.deployment.HostList;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.deployment.inventory.InventoryChange;
+import io.bulkhead.deployment.inventory.InventoryDiff;
+import io.bulkhead.deployment.inventory.InventoryNumbers;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.network.Inventories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The change from a running network to another. The parent learns of new elements first and forgets old ones last, so
+ * that no honest domain ever reports a port that the parent does not know. An interrupted update can be planned and
+ * applied again.
+ */
+public final class NetworkUpdate implements AutoCloseable {
+    private record Step(String group, MessageLite expected, MessageLite inventory) {}
+
+    private final Deployment deployment;
+    private final Map<String, AdminClient> clients = new HashMap<>();
+    private final Map<String, List<InventoryChange>> changesByGroup = new LinkedHashMap<>();
+    private final List<Step> steps = new ArrayList<>();
+    private final List<Step> dryRuns = new ArrayList<>();
+    private final List<DomainInventory> newDomains = new ArrayList<>();
+    private final List<String> externalDomains = new ArrayList<>();
+    private ParentInventory parent = ParentInventory.getDefaultInstance();
+
+    public NetworkUpdate(Deployment deployment) {
+        this.deployment = deployment;
+    }
+
+    /** Plans the update of the parent and its own domains. {@code newExternalDomains} get no directories. */
+    public void planNetwork(Inventories split, Set<String> newExternalDomains) throws IOException {
+        ParentInventory previous =
+                ParentInventory.parseFrom(getClient(PARENT_GROUP).fetchInventory());
+        parent = InventoryNumbers.renumberParent(split.parent(), previous);
+        ParentInventory union = InventoryNumbers.retainRemoved(previous, parent);
+        addChanges(InventoryDiff.compare(previous, parent), new Step(PARENT_GROUP, previous, parent));
+        steps.add(new Step(PARENT_GROUP, previous, union));
+        for (DomainInventory domain : split.domains()) {
+            String id = domain.getId();
+            DomainBoundary boundary = DomainBoundary.extract(parent, id, List.of());
+            if (deployment.hasGroup(id)) {
+                planDomain(domain, boundary);
+            } else if (newExternalDomains.contains(id) || Files.exists(deployment.getBoundaryFile(id))) {
+                externalDomains.add(id);
+            } else {
+                newDomains.add(InventoryNumbers.renumberDomain(domain, domain, boundary));
+            }
+        }
+        steps.add(new Step(PARENT_GROUP, union, parent));
+    }
+
+    /** Plans the update of one domain. It is contacted only if it may differ, so that it may be down otherwise. */
+    public void planDomain(DomainInventory split, DomainBoundary boundary) throws IOException {
+        String id = split.getId();
+        ProcessDirectory administrator = getAdministrator(id);
+        if (Files.exists(administrator.getInventoryFile())) {
+            DomainInventory lastApplied = administrator.readDomainInventory();
+            if (InventoryNumbers.renumberDomain(split, lastApplied, boundary).equals(lastApplied)) {
+                return;
+            }
+        }
+        DomainInventory previous = DomainInventory.parseFrom(getClient(id).fetchInventory());
+        DomainInventory next = InventoryNumbers.renumberDomain(split, previous, boundary);
+        Step step = new Step(id, previous, next);
+        addChanges(InventoryDiff.compare(previous, next), step);
+        steps.add(step);
+    }
+
+    /** Returns the changes of each running group that has any. */
+    public Map<String, List<InventoryChange>> getChanges() {
+        return Collections.unmodifiableMap(changesByGroup);
+    }
+
+    /** Returns the IDs of the domains whose directories {@link #apply} will write. */
+    public List<String> getNewDomainIds() {
+        return newDomains.stream().map(DomainInventory::getId).toList();
+    }
+
+    /** Throws if a group would refuse its change. */
+    public void check() throws IOException {
+        for (Step step : dryRuns) {
+            getClient(step.group).applyInventory(step.expected, step.inventory, true);
+        }
+    }
+
+    /** @param hosts places the processes of new domains */
+    public void apply(HostList hosts) throws IOException {
+        if (!newDomains.isEmpty()) {
+            deployment.addDomains(newDomains, hosts);
+        }
+        for (Step step : steps) {
+            ProcessDirectory administrator = getAdministrator(step.group);
+            // Without this copy, the plan after an interruption asks the group.
+            Files.deleteIfExists(administrator.getInventoryFile());
+            getClient(step.group).applyInventory(step.expected, step.inventory, false);
+            administrator.writeInventory(step.inventory);
+        }
+        for (String domain : externalDomains) {
+            deployment.writeBoundary(parent, domain);
+        }
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(AdminClient::close);
+    }
+
+    private void addChanges(List<InventoryChange> changes, Step step) {
+        if (!changes.isEmpty()) {
+            changesByGroup.put(step.group, changes);
+            dryRuns.add(step);
+        }
+    }
+
+    private ProcessDirectory getAdministrator(String group) {
+        return deployment.getProcess(ProcessNames.getAdministratorName(group));
+    }
+
+    private AdminClient getClient(String group) throws IOException {
+        AdminClient client = clients.get(group);
+        if (client == null) {
+            client = new AdminClient(getAdministrator(group));
+            clients.put(group, client);
+        }
+        return client;
+    }
+}

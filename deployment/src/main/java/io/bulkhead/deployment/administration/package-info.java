@@ -1,0 +1,2 @@
+/** Changes to a running network. */
+package io.bulkhead.deployment.administration;

@@ -1,0 +1,118 @@
+package io.bulkhead.deployment.inventory;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.bulkhead.deployment.inventory.InventoryChange.Kind;
+import io.bulkhead.deployment.inventory.InventoryChange.Operation;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.ParentInventory;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Compares two inventories of one group, in which the same element has the same number. */
+public final class InventoryDiff {
+    private static final Set<String> DESCRIPTIVE_FIELDS = Set.of("kind", "site_a", "site_b");
+    private static final String CAPACITY_FIELD = "capacity_kbps";
+
+    private record Key(Kind kind, String id) {}
+
+    /** SRLGs are compared by ID, because one may turn from private to shared while its links stay the same. */
+    private record Element(int number, Message fields, Set<String> srlgs) {}
+
+    private InventoryDiff() {}
+
+    public static List<InventoryChange> compare(ParentInventory previous, ParentInventory next) {
+        return compare(indexElements(previous), indexElements(next));
+    }
+
+    public static List<InventoryChange> compare(DomainInventory previous, DomainInventory next) {
+        return compare(indexElements(previous), indexElements(next));
+    }
+
+    private static List<InventoryChange> compare(Map<Key, Element> previous, Map<Key, Element> next) {
+        List<InventoryChange> changes = new ArrayList<>();
+        previous.forEach((key, before) -> {
+            Element after = next.get(key);
+            if (after == null) {
+                changes.add(new InventoryChange(Operation.REMOVE, key.kind, key.id, before.number, "", true));
+            } else if (!after.equals(before)) {
+                changes.add(describeModification(key, before, after));
+            }
+        });
+        next.forEach((key, after) -> {
+            if (!previous.containsKey(key)) {
+                changes.add(new InventoryChange(Operation.ADD, key.kind, key.id, after.number, "", false));
+            }
+        });
+        return changes;
+    }
+
+    private static InventoryChange describeModification(Key key, Element before, Element after) {
+        List<String> details = new ArrayList<>();
+        boolean isDisruptive = !before.srlgs.containsAll(after.srlgs);
+        if (!before.srlgs.equals(after.srlgs)) {
+            details.add("srlgs " + before.srlgs + " -> " + after.srlgs);
+        }
+        for (FieldDescriptor field : before.fields.getDescriptorForType().getFields()) {
+            Object oldValue = before.fields.getField(field);
+            Object newValue = after.fields.getField(field);
+            if (!oldValue.equals(newValue)) {
+                String name = field.getName();
+                details.add(oldValue instanceof Message ? name : name + " " + oldValue + " -> " + newValue);
+                boolean isCapacityIncrease = name.equals(CAPACITY_FIELD) && (long) newValue > (long) oldValue;
+                isDisruptive |= !isCapacityIncrease && !DESCRIPTIVE_FIELDS.contains(name);
+            }
+        }
+        return new InventoryChange(
+                Operation.MODIFY, key.kind, key.id, before.number, String.join(", ", details), isDisruptive);
+    }
+
+    private static Map<Key, Element> indexElements(ParentInventory inventory) {
+        Map<Key, Element> elements = new LinkedHashMap<>();
+        Map<Integer, String> srlgIds = InventoryNumbers.indexSrlgIds(inventory.getSharedSrlgsList());
+        inventory
+                .getDomainsList()
+                .forEach(domain -> addElement(elements, Kind.DOMAIN, domain.getId(), domain.getNumber(), domain));
+        for (var link : inventory.getBoundaryLinksList()) {
+            Set<String> srlgs = new TreeSet<>();
+            link.getSharedSrlgsList().forEach(number -> srlgs.add(Objects.requireNonNull(srlgIds.get(number))));
+            Message fields = link.toBuilder().clearSharedSrlgs().build();
+            elements.put(new Key(Kind.BOUNDARY_LINK, link.getId()), new Element(link.getNumber(), fields, srlgs));
+        }
+        for (var endpoint : inventory.getEndpointsList()) {
+            addElement(elements, Kind.ENDPOINT, endpoint.getId(), endpoint.getNumber(), endpoint);
+        }
+        return elements;
+    }
+
+    private static Map<Key, Element> indexElements(DomainInventory inventory) {
+        Map<Key, Element> elements = new LinkedHashMap<>();
+        Map<Integer, String> srlgIds = InventoryNumbers.indexSrlgIds(inventory.getSharedSrlgsList());
+        for (var entry : inventory.getSwitchesList()) {
+            addElement(elements, Kind.SWITCH, entry.getId(), entry.getNumber(), entry);
+        }
+        for (var link : inventory.getLinksList()) {
+            Set<String> srlgs =
+                    new TreeSet<>(InventoryNumbers.listSrlgIds(link, srlgIds, inventory.getPrivateSrlgsList()));
+            Message fields =
+                    link.toBuilder().clearSharedSrlgs().clearPrivateSrlgs().build();
+            elements.put(new Key(Kind.LINK, link.getId()), new Element(link.getNumber(), fields, srlgs));
+        }
+        for (var port : inventory.getPortsList()) {
+            addElement(elements, Kind.BOUNDARY_LINK, port.getLinkId(), port.getNumber(), port);
+        }
+        for (var endpoint : inventory.getEndpointsList()) {
+            addElement(elements, Kind.ENDPOINT, endpoint.getId(), endpoint.getNumber(), endpoint);
+        }
+        return elements;
+    }
+
+    private static void addElement(Map<Key, Element> elements, Kind kind, String id, int number, Message fields) {
+        elements.put(new Key(kind, id), new Element(number, fields, Set.of()));
+    }
+}

@@ -1,0 +1,177 @@
+package io.bulkhead.deployment.inventory;
+
+import io.bulkhead.deployment.DomainBoundary;
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.SharedSrlg;
+import io.bulkhead.model.SwitchEntry;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Renumbers inventories that were split from a network file, so that each element keeps the number under which logs
+ * and switches know it. Results list their elements in the order of their numbers.
+ */
+public final class InventoryNumbers {
+    private InventoryNumbers() {}
+
+    public static ParentInventory renumberParent(ParentInventory split, ParentInventory previous) {
+        var domains = new Numbering(previous.getDomainsList(), DomainEntry::getId, DomainEntry::getNumber);
+        var links = new Numbering(previous.getBoundaryLinksList(), BoundaryLink::getId, BoundaryLink::getNumber);
+        var endpoints = new Numbering(previous.getEndpointsList(), EndpointEntry::getId, EndpointEntry::getNumber);
+        var srlgs = new Numbering(previous.getSharedSrlgsList(), SharedSrlg::getId, SharedSrlg::getNumber);
+        // In a split inventory, each number is also the element's index.
+        List<DomainEntry> newDomains = split.getDomainsList().stream()
+                .map(domain -> domain.toBuilder()
+                        .setNumber(domains.assignNumber(domain.getId()))
+                        .build())
+                .toList();
+        List<SharedSrlg> newSrlgs = split.getSharedSrlgsList().stream()
+                .map(srlg -> srlg.toBuilder()
+                        .setNumber(srlgs.assignNumber(srlg.getId()))
+                        .build())
+                .toList();
+        Stream<BoundaryLink> newLinks = split.getBoundaryLinksList().stream()
+                .map(link -> link.toBuilder()
+                        .setNumber(links.assignNumber(link.getId()))
+                        .setDomainA(newDomains.get(link.getDomainA()).getNumber())
+                        .setDomainB(newDomains.get(link.getDomainB()).getNumber())
+                        .clearSharedSrlgs()
+                        .addAllSharedSrlgs(link.getSharedSrlgsList().stream()
+                                .map(index -> newSrlgs.get(index).getNumber())
+                                .toList())
+                        .build());
+        Stream<EndpointEntry> newEndpoints = split.getEndpointsList().stream()
+                .map(endpoint -> endpoint.toBuilder()
+                        .setNumber(endpoints.assignNumber(endpoint.getId()))
+                        .setDomain(newDomains.get(endpoint.getDomain()).getNumber())
+                        .build());
+        return ParentInventory.newBuilder()
+                .addAllDomains(sortByNumber(newDomains.stream(), DomainEntry::getNumber))
+                .addAllBoundaryLinks(sortByNumber(newLinks, BoundaryLink::getNumber))
+                .addAllEndpoints(sortByNumber(newEndpoints, EndpointEntry::getNumber))
+                .addAllSharedSrlgs(sortByNumber(newSrlgs.stream(), SharedSrlg::getNumber))
+                .build();
+    }
+
+    /**
+     * @param previous the domain's present inventory, or {@code split} itself for a new domain
+     * @param boundary numbers the ports and endpoints, and decides which SRLGs are shared
+     */
+    public static DomainInventory renumberDomain(
+            DomainInventory split, DomainInventory previous, DomainBoundary boundary) {
+        var switches = new Numbering(previous.getSwitchesList(), SwitchEntry::getId, SwitchEntry::getNumber);
+        var links = new Numbering(previous.getLinksList(), InteriorLink::getId, InteriorLink::getNumber);
+        Map<String, Integer> sharedSrlgs = boundary.sharedSrlgs();
+
+        List<SwitchEntry> newSwitches = split.getSwitchesList().stream()
+                .map(entry -> entry.toBuilder()
+                        .setNumber(switches.assignNumber(entry.getId()))
+                        .build())
+                .toList();
+        SortedMap<Integer, SharedSrlg> newSharedSrlgs = new TreeMap<>();
+        Stream.concat(split.getSharedSrlgsList().stream().map(SharedSrlg::getId), split.getPrivateSrlgsList().stream())
+                .filter(sharedSrlgs::containsKey)
+                .map(id -> SharedSrlg.newBuilder()
+                        .setId(id)
+                        .setNumber(getNumber(sharedSrlgs, id))
+                        .build())
+                .forEach(srlg -> newSharedSrlgs.put(srlg.getNumber(), srlg));
+        List<String> privateSrlgs = new ArrayList<>(previous.getPrivateSrlgsList());
+        Map<Integer, String> splitSrlgIds = indexSrlgIds(split.getSharedSrlgsList());
+        List<InteriorLink> newLinks = new ArrayList<>();
+        for (InteriorLink link : split.getLinksList()) {
+            InteriorLink.Builder builder = link.toBuilder()
+                    .setNumber(links.assignNumber(link.getId()))
+                    .setSwitchA(newSwitches.get(link.getSwitchA()).getNumber())
+                    .setSwitchB(newSwitches.get(link.getSwitchB()).getNumber())
+                    .clearSharedSrlgs()
+                    .clearPrivateSrlgs();
+            for (String id : listSrlgIds(link, splitSrlgIds, split.getPrivateSrlgsList())) {
+                if (sharedSrlgs.containsKey(id)) {
+                    builder.addSharedSrlgs(getNumber(sharedSrlgs, id));
+                } else {
+                    if (!privateSrlgs.contains(id)) {
+                        privateSrlgs.add(id);
+                    }
+                    builder.addPrivateSrlgs(privateSrlgs.indexOf(id));
+                }
+            }
+            newLinks.add(builder.build());
+        }
+        Stream<BoundaryPort> newPorts = split.getPortsList().stream()
+                .map(port -> port.toBuilder()
+                        .setNumber(getNumber(boundary.boundaryLinks(), port.getLinkId()))
+                        .setSwitchNumber(newSwitches.get(port.getSwitchNumber()).getNumber())
+                        .build());
+        Stream<AccessPort> newEndpoints = split.getEndpointsList().stream()
+                .map(endpoint -> endpoint.toBuilder()
+                        .setNumber(getNumber(boundary.endpoints(), endpoint.getId()))
+                        .setSwitchNumber(
+                                newSwitches.get(endpoint.getSwitchNumber()).getNumber())
+                        .build());
+        return DomainInventory.newBuilder()
+                .setId(split.getId())
+                .setLegIdKey(previous.getLegIdKey())
+                .addAllSwitches(sortByNumber(newSwitches.stream(), SwitchEntry::getNumber))
+                .addAllLinks(sortByNumber(newLinks.stream(), InteriorLink::getNumber))
+                .addAllPorts(sortByNumber(newPorts, BoundaryPort::getNumber))
+                .addAllEndpoints(sortByNumber(newEndpoints, AccessPort::getNumber))
+                .addAllSharedSrlgs(newSharedSrlgs.values())
+                .addAllPrivateSrlgs(privateSrlgs)
+                .build();
+    }
+
+    /** Returns {@code next} with the elements that only {@code previous} has. */
+    public static ParentInventory retainRemoved(ParentInventory previous, ParentInventory next) {
+        return ParentInventory.newBuilder()
+                .addAllDomains(mergeByNumber(previous.getDomainsList(), next.getDomainsList(), DomainEntry::getNumber))
+                .addAllBoundaryLinks(mergeByNumber(
+                        previous.getBoundaryLinksList(), next.getBoundaryLinksList(), BoundaryLink::getNumber))
+                .addAllEndpoints(
+                        mergeByNumber(previous.getEndpointsList(), next.getEndpointsList(), EndpointEntry::getNumber))
+                .addAllSharedSrlgs(
+                        mergeByNumber(previous.getSharedSrlgsList(), next.getSharedSrlgsList(), SharedSrlg::getNumber))
+                .build();
+    }
+
+    static Map<Integer, String> indexSrlgIds(List<SharedSrlg> srlgs) {
+        return srlgs.stream().collect(Collectors.toMap(SharedSrlg::getNumber, SharedSrlg::getId));
+    }
+
+    static List<String> listSrlgIds(InteriorLink link, Map<Integer, String> sharedIds, List<String> privateIds) {
+        return Stream.concat(
+                        link.getSharedSrlgsList().stream().map(number -> Objects.requireNonNull(sharedIds.get(number))),
+                        link.getPrivateSrlgsList().stream().map(privateIds::get))
+                .toList();
+    }
+
+    private static int getNumber(Map<String, Integer> numbers, String id) {
+        return Objects.requireNonNull(numbers.get(id), id);
+    }
+
+    private static <T> List<T> sortByNumber(Stream<T> elements, ToIntFunction<T> getNumber) {
+        return elements.sorted(Comparator.comparingInt(getNumber)).toList();
+    }
+
+    private static <T> List<T> mergeByNumber(List<T> previous, List<T> next, ToIntFunction<T> getNumber) {
+        SortedMap<Integer, T> merged = new TreeMap<>();
+        Stream.concat(previous.stream(), next.stream())
+                .forEach(element -> merged.put(getNumber.applyAsInt(element), element));
+        return List.copyOf(merged.values());
+    }
+}

@@ -1,0 +1,2 @@
+/** Numbering and comparison of successive inventories. */
+package io.bulkhead.deployment.inventory;

@@ -1,0 +1,24 @@
+package io.bulkhead.node;
+
+import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.domain.DomainController;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.replication.StoreContents;
+
+/** Builds a domain's controller at each election, on the controller's thread. */
+public interface DomainFactory {
+    DomainFactory STANDARD = (inventory, store, environment, dataPlane) -> {
+        DomainController controller = new DomainController(inventory, store, environment, dataPlane);
+        return new DomainLeader(controller, controller.getParentHandler());
+    };
+
+    record DomainLeader(Controller controller, PeerHandler<ParentMessage, ChildMessage> parentHandler) {}
+
+    DomainLeader createLeader(
+            DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane);
+}

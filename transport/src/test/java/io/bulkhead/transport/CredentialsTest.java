@@ -1,0 +1,123 @@
+package io.bulkhead.transport;
+
+import static io.bulkhead.transport.TestNetwork.CHILD;
+import static io.bulkhead.transport.TestNetwork.PARENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.StringValue;
+import io.bulkhead.protocol.Connection;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CredentialsTest {
+    private static final Duration SEVERAL_RETRIES = Duration.ofSeconds(1);
+
+    private final Path root;
+    private final TestNetwork network;
+
+    CredentialsTest(@TempDir Path root) throws IOException {
+        this.root = root;
+        network = new TestNetwork(root);
+        network.startServer(PeerLimits.CHILD, Runnable::run);
+    }
+
+    @AfterEach
+    void closeNetwork() {
+        network.close();
+    }
+
+    @Test
+    void serverRejectsAnotherRole() throws IOException {
+        network.connect(new Identity(Role.SWITCH, "north", "switches-north"));
+        network.connect(CHILD);
+
+        await().during(SEVERAL_RETRIES).until(() -> network.server.peers.equals(List.of(CHILD)));
+    }
+
+    @Test
+    void clientRejectsAnotherGroup() throws IOException {
+        RecordingListener client = network.connect(network.createTransport(network.issueCredentials(CHILD)), "south");
+
+        await().during(SEVERAL_RETRIES).until(client.peers::isEmpty);
+    }
+
+    @Test
+    void rejectsTheCertificateOfAnotherAuthority() throws IOException {
+        Path foreign = root.resolve("foreign");
+        CertificateAuthority.create(root.resolve("other-authority")).issueCredentials(CHILD, List.of(), foreign);
+        X509Certificate[] chain = {PemFiles.readCertificate(foreign.resolve(PemFiles.CERTIFICATE))};
+
+        var trustManager = network.issueCredentials(CHILD).createTrustManager(peer -> true);
+
+        assertThatThrownBy(() -> trustManager.checkClientTrusted(chain, "EC"))
+                .isInstanceOf(CertificateException.class)
+                .hasMessageContaining("north-1");
+    }
+
+    @Test
+    void revocationEndsTheSessionAndRotationRestoresIt() throws IOException {
+        RecordingListener client = network.connect(CHILD);
+        network.server.awaitConnection();
+
+        network.authority.revokeCertificates(
+                issued -> issued.getSubjectX500Principal().equals(CHILD.toSubject()));
+        network.authority.copyRevocations(network.getDirectory(PARENT));
+        await().during(SEVERAL_RETRIES).until(network.server.openConnections::isEmpty);
+        assertThat(network.server.peers).hasSize(1);
+
+        network.authority.issueCredentials(CHILD, List.of(), network.getDirectory(CHILD));
+        network.server.awaitConnection().send(StringValue.of("welcome"));
+        await().until(() -> client.messages.contains("welcome"));
+    }
+
+    @Test
+    void rotationKeepsOpenSessions() throws IOException {
+        Credentials credentials = network.issueCredentials(CHILD);
+        KeyMaterial previous = credentials.getMaterial();
+        Connection<StringValue> connection =
+                network.connect(network.createTransport(credentials), "parent").awaitConnection();
+
+        network.authority.issueCredentials(CHILD, List.of(), network.getDirectory(CHILD));
+        await().until(() -> !credentials.getMaterial().certificate().equals(previous.certificate()));
+        connection.send(StringValue.of("report"));
+
+        await().until(() -> network.server.messages.contains("report"));
+    }
+
+    @Test
+    void signsARequestWithoutSeeingTheKey() throws IOException {
+        Path directory = root.resolve("carrier");
+        Path key = directory.resolve(PemFiles.KEY);
+        SigningRequests.create(CHILD, key, root.resolve("request.pem"));
+
+        SigningRequests.Request request = SigningRequests.read(root.resolve("request.pem"));
+        network.authority.issueCertificate(request.identity(), request.publicKey(), List.of(), directory);
+
+        try (Credentials credentials = Credentials.load(directory)) {
+            assertThat(credentials.getIdentity()).isEqualTo(CHILD);
+        }
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+                .isEqualTo("rw-------");
+    }
+
+    @Test
+    void refusesAKeyThatIsNotTheCertificates() throws IOException {
+        Path directory = network.getDirectory(CHILD);
+        network.authority.issueCredentials(CHILD, List.of(), directory);
+        SigningRequests.create(CHILD, directory.resolve(PemFiles.KEY), root.resolve("request.pem"));
+
+        assertThatThrownBy(() -> Credentials.load(directory))
+                .hasMessageContaining("key.pem is not the key of cert.pem");
+    }
+}

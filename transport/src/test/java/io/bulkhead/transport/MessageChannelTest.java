@@ -1,0 +1,137 @@
+package io.bulkhead.transport;
+
+import static io.bulkhead.transport.TestNetwork.CHILD;
+import static io.bulkhead.transport.TestNetwork.PARENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.StringValue;
+import io.bulkhead.protocol.Connection;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class MessageChannelTest {
+    private static final StringValue MEGABYTE = StringValue.of("x".repeat(1 << 20));
+
+    private final TestNetwork network;
+
+    MessageChannelTest(@TempDir Path root) throws IOException {
+        network = new TestNetwork(root);
+    }
+
+    @AfterEach
+    void closeNetwork() {
+        network.close();
+    }
+
+    @Test
+    void deliversMessagesInOrderWithThePeersIdentity() throws IOException {
+        network.startServer(PeerLimits.CHILD, Runnable::run);
+        RecordingListener client = network.connect(CHILD);
+        List<String> texts =
+                IntStream.range(0, 5_000).mapToObj(Integer::toString).toList();
+
+        Connection<StringValue> connection = client.awaitConnection();
+        texts.forEach(text -> connection.send(StringValue.of(text)));
+        network.server.awaitConnection().send(MEGABYTE);
+
+        await().until(() -> network.server.messages.size() == texts.size() && !client.messages.isEmpty());
+        assertThat(List.copyOf(network.server.messages)).isEqualTo(texts);
+        assertThat(network.server.peers).containsExactly(CHILD);
+        assertThat(client.peers).containsExactly(PARENT);
+    }
+
+    @Test
+    void disconnectsAnOversizedMessageAndAcceptsTheReconnection() throws IOException {
+        network.startServer(new PeerLimits(1_000, 1 << 20, 1 << 20, 1_000, 1_000), Runnable::run);
+
+        network.connect(CHILD).awaitConnection().send(StringValue.of("x".repeat(1_000)));
+
+        await().until(() -> network.server.peers.size() == 2);
+        assertThat(network.server.messages).isEmpty();
+    }
+
+    @Test
+    void slowsAGroupThatExceedsItsRateAndNoOtherGroup() throws IOException {
+        network.startServer(new PeerLimits(1_000, 1 << 20, 1 << 20, 100, 300), Runnable::run);
+        Connection<StringValue> flooder = network.connect(CHILD).awaitConnection();
+        long startNs = System.nanoTime();
+
+        IntStream.range(0, 20_000).forEach(index -> flooder.send(StringValue.of("flood")));
+        network.connect(new Identity(Role.CONTROLLER, "south", "south-1"))
+                .awaitConnection()
+                .send(StringValue.of("report"));
+
+        await().until(() -> network.server.messages.contains("report") && network.server.messages.size() > 350);
+        int deliveredCount = network.server.messages.size();
+        assertThat(deliveredCount).isLessThan(310 + (int) (100 * (System.nanoTime() - startNs) / 1e9));
+        assertThat(network.server.peers).hasSize(2);
+    }
+
+    @Test
+    void stopsReadingWhileTheListenerIsBehindAndLosesNothing() throws IOException {
+        BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+        network.startServer(PeerLimits.TRUSTED, tasks::add);
+        Connection<StringValue> connection = network.connect(CHILD).awaitConnection();
+
+        IntStream.range(0, 40).forEach(index -> connection.send(MEGABYTE));
+
+        await().during(Duration.ofSeconds(3)).until(() -> !connection.isWritable());
+        assertThat(tasks).hasSize(1);
+        await().pollInterval(Duration.ofMillis(1)).until(() -> {
+            tasks.take().run();
+            return network.server.messages.size() == 40;
+        });
+        assertThat(network.server.peers).hasSize(1);
+    }
+
+    @Test
+    void closesAConnectionWhosePeerDoesNotRead() throws IOException {
+        network.startServer(PeerLimits.TRUSTED, task -> {});
+        RecordingListener client = network.connect(CHILD);
+        Connection<StringValue> connection = client.awaitConnection();
+
+        IntStream.range(0, 120).forEach(index -> connection.send(MEGABYTE));
+
+        await().until(() -> !client.openConnections.contains(connection));
+    }
+
+    @Test
+    void keepsAnIdlePeerAndDisconnectsAPausedOne() throws IOException {
+        network.startServer(PeerLimits.CHILD, Runnable::run);
+        Transport transport = network.createTransport(network.issueCredentials(CHILD));
+        network.connect(transport, Identity.PARENT_GROUP);
+        Connection<StringValue> connection = network.server.awaitConnection();
+        await().during(Duration.ofSeconds(3)).until(() -> network.server.openConnections.contains(connection));
+
+        Semaphore resume = new Semaphore(0);
+        transport.getEventLoopGroup().execute(resume::acquireUninterruptibly);
+        try {
+            await().atMost(Duration.ofSeconds(30)).until(network.server.openConnections::isEmpty);
+        } finally {
+            resume.release();
+        }
+    }
+
+    @Test
+    void closesTheOldestOfThreeConnectionsOfOneIdentity() throws IOException {
+        network.startServer(PeerLimits.CHILD, Runnable::run);
+        Transport transport = network.createTransport(network.issueCredentials(CHILD));
+        network.connect(transport, Identity.PARENT_GROUP);
+        Connection<StringValue> oldest = network.server.awaitConnection();
+
+        network.connect(transport, Identity.PARENT_GROUP);
+        network.connect(transport, Identity.PARENT_GROUP);
+
+        await().until(() -> !network.server.openConnections.contains(oldest));
+    }
+}
