@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The desired forwarding state of one domain's switches, which are named by their inventory numbers.
  *
  * <p>Changes accumulate until {@link #flush}. The driver remembers the desired state, and brings a switch that
- * connects to it by reading its tables and sending the difference. One thread calls every method and callback.
+ * connects to it by reading its tables and sending the difference. One thread calls every method and callback,
+ * and no callback runs inside a call of this interface.
  */
 public interface DataPlane {
     /** Stands for no label. */
@@ -35,7 +36,10 @@ public interface DataPlane {
     /** {@code version} becomes the entry's cookie. */
     record IngressEntry(long version, LegStart start) {}
 
-    /** Starts to control the switches. Until then nothing is sent, so that the logged state can be restored. */
+    /**
+     * Starts to control the switches. Until then nothing is sent, so that the logged state can be restored. It acts
+     * as a flush that changes every switch.
+     */
     void start(long term, Listener listener);
 
     /** Swaps {@code label} for {@code nextLabel}, or pops it if that is NO_LABEL, and outputs to {@code outPort}. */
@@ -44,13 +48,18 @@ public interface DataPlane {
     void removeSegment(int switchNumber, int label);
 
     /**
-     * Admits a route at a boundary port. A repeated call changes only the rate, and keeps the packet counter.
+     * Admits a route at a boundary port. A repeated call changes only the rate.
      *
      * @param meterId at least {@link #MIN_LABEL}, unique on the switch, and stable across leaders
      */
     void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start);
 
     void removeHop(int boundaryPort, int routeLabel);
+
+    /** Counts a route's packets that leave by a boundary port, without affecting them. */
+    void putExitCounter(int boundaryPort, int routeLabel, int meterId);
+
+    void removeExitCounter(int boundaryPort, int routeLabel);
 
     /** Sets a flow's entries. Traffic moves in one step, and only after the meter exists. */
     void putIngress(FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby);
@@ -69,9 +78,16 @@ public interface DataPlane {
     /** Sends a probe out of a boundary port. It follows the route, and goes to the last domain's controller. */
     void sendProbe(int boundaryPort, int routeLabel, long nonce);
 
-    /** Asks for the packet counters of all hops; each switch's answer goes to {@link Listener#onHopCounters}. */
-    void requestHopCounters();
+    /**
+     * Reads the counters of all hops and exit counters. Each switch's answer goes to {@link Listener#onHopCounters},
+     * with {@code round}. A switch that has not answered the previous round is skipped.
+     */
+    void requestHopCounters(long round);
 
+    /**
+     * The packets, probes included, that passed a hop's meter or an exit counter. The count restarts when the switch
+     * does and, on Open vSwitch, when the rate changes.
+     */
     record HopCounter(int boundaryPort, int routeLabel, long packetCount) {}
 
     interface Listener {
@@ -90,6 +106,6 @@ public interface DataPlane {
 
         void onProbe(long nonce);
 
-        void onHopCounters(List<HopCounter> counters);
+        void onHopCounters(long round, List<HopCounter> counters);
     }
 }

@@ -1,0 +1,85 @@
+package io.bulkhead.openflow.pipeline;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.projectfloodlight.openflow.types.EthType;
+import org.projectfloodlight.openflow.types.IPv4Address;
+import org.projectfloodlight.openflow.types.MacAddress;
+
+/** The Ethernet frames that controllers send and receive. Received frames come from other domains: none is trusted. */
+public final class Frames {
+    /** The next hop of every endpoint's host. Each switch answers ARP for it without a controller. */
+    public static final IPv4Address GATEWAY_IP = IPv4Address.of("169.254.1.1");
+
+    public static final MacAddress GATEWAY_MAC = MacAddress.of("06:42:48:00:00:01");
+
+    /** IEEE 802 Local Experimental EtherType 1. */
+    static final EthType NEIGHBOUR_ETHER_TYPE = EthType.of(0x88b5);
+
+    static final short DATA_TRAFFIC_CLASS = 0;
+    static final short PROBE_TRAFFIC_CLASS = 1;
+    static final int INITIAL_TTL = 255;
+
+    private static final int MAX_PAYLOAD_LENGTH = 1400;
+    private static final int MIN_FRAME_LENGTH = 60;
+    private static final int ETHER_TYPE_OFFSET = 12;
+    private static final int HEADER_LENGTH = 14;
+    private static final int PAYLOAD_OFFSET = HEADER_LENGTH + Short.BYTES;
+    private static final int NONCE_OFFSET = HEADER_LENGTH + Integer.BYTES;
+    private static final int BOTTOM_OF_STACK = 1 << 8;
+
+    private Frames() {}
+
+    /** The payload follows its length, since Ethernet pads short frames. */
+    public static byte[] encodeNeighbourMessage(byte[] payload) {
+        checkArgument(
+                payload.length <= MAX_PAYLOAD_LENGTH,
+                "payload has %s bytes; the limit is %s",
+                payload.length,
+                MAX_PAYLOAD_LENGTH);
+        return startFrame(NEIGHBOUR_ETHER_TYPE, PAYLOAD_OFFSET + payload.length)
+                .putShort((short) payload.length)
+                .put(payload)
+                .array();
+    }
+
+    public static Optional<byte[]> decodeNeighbourMessage(byte[] frame) {
+        if (!hasEtherType(frame, NEIGHBOUR_ETHER_TYPE, PAYLOAD_OFFSET)) {
+            return Optional.empty();
+        }
+        int length = Short.toUnsignedInt(ByteBuffer.wrap(frame).getShort(HEADER_LENGTH));
+        if (length > Math.min(MAX_PAYLOAD_LENGTH, frame.length - PAYLOAD_OFFSET)) {
+            return Optional.empty();
+        }
+        return Optional.of(Arrays.copyOfRange(frame, PAYLOAD_OFFSET, PAYLOAD_OFFSET + length));
+    }
+
+    public static byte[] encodeProbe(int routeLabel, long nonce) {
+        return startFrame(EthType.MPLS_UNICAST, NONCE_OFFSET + Long.BYTES)
+                .putInt(routeLabel << 12 | PROBE_TRAFFIC_CLASS << 9 | BOTTOM_OF_STACK | INITIAL_TTL)
+                .putLong(nonce)
+                .array();
+    }
+
+    public static OptionalLong decodeProbeNonce(byte[] frame) {
+        return hasEtherType(frame, EthType.MPLS_UNICAST, NONCE_OFFSET + Long.BYTES)
+                ? OptionalLong.of(ByteBuffer.wrap(frame).getLong(NONCE_OFFSET))
+                : OptionalLong.empty();
+    }
+
+    private static ByteBuffer startFrame(EthType etherType, int length) {
+        return ByteBuffer.allocate(Math.max(length, MIN_FRAME_LENGTH))
+                .put(GATEWAY_MAC.getBytes())
+                .put(GATEWAY_MAC.getBytes())
+                .putShort((short) etherType.getValue());
+    }
+
+    private static boolean hasEtherType(byte[] frame, EthType etherType, int minLength) {
+        return frame.length >= minLength
+                && Short.toUnsignedInt(ByteBuffer.wrap(frame).getShort(ETHER_TYPE_OFFSET)) == etherType.getValue();
+    }
+}

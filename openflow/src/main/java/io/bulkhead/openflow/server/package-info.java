@@ -1,0 +1,2 @@
+/** Accepts the switches' TLS connections. */
+package io.bulkhead.openflow.server;

@@ -1,0 +1,203 @@
+package io.bulkhead.openflow.session;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.pipeline.DesiredTables;
+import io.bulkhead.openflow.pipeline.Frames;
+import io.bulkhead.openflow.pipeline.SwitchLayout;
+import io.bulkhead.openflow.session.FlushQueue.Flush;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The data plane of one term: directs each call to the switch that it concerns. */
+final class DomainDataPlane implements DataPlane {
+    private final SwitchDriver driver;
+    private final List<SwitchLayout> layouts;
+    private final Int2ObjectMap<BoundaryPort> boundaryPorts = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<AccessPort> endpoints = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<DesiredTables> tablesBySwitch = new Int2ObjectOpenHashMap<>();
+
+    /** Empty before the start and after the end of the term. */
+    private final Int2ObjectMap<ManagedSwitch> switches = new Int2ObjectLinkedOpenHashMap<>();
+
+    private final IntSet changedSwitches = new IntLinkedOpenHashSet();
+    private final FlushQueue flushes;
+
+    /** The flush that {@link #start} stands for. Being first, it holds back all others. */
+    private final Flush initialFlush;
+
+    private @Nullable Term term;
+    private boolean isClosed;
+
+    DomainDataPlane(SwitchDriver driver, DomainInventory inventory) {
+        this.driver = driver;
+        layouts = SwitchLayout.fromInventory(inventory);
+        layouts.forEach(layout -> tablesBySwitch.put(layout.getEntry().getNumber(), new DesiredTables(layout)));
+        inventory.getPortsList().forEach(port -> boundaryPorts.put(port.getNumber(), port));
+        inventory.getEndpointsList().forEach(endpoint -> endpoints.put(endpoint.getNumber(), endpoint));
+        flushes = new FlushQueue(driver.getExecutor());
+        initialFlush = flushes.addFlush(() -> {});
+    }
+
+    @Override
+    public void start(long termNumber, Listener listener) {
+        checkState(term == null, "the data plane was started already");
+        if (isClosed) {
+            return;
+        }
+        term = new Term(termNumber, listener, new Takeover(tablesBySwitch.keySet()), this::resumeSynchronization);
+        for (SwitchLayout layout : layouts) {
+            int switchNumber = layout.getEntry().getNumber();
+            ManagedSwitch managedSwitch = new ManagedSwitch(layout, tablesBySwitch.get(switchNumber), term);
+            switches.put(switchNumber, managedSwitch);
+            managedSwitch.holdFlush(initialFlush);
+            SwitchSession session = driver.findSession(switchNumber);
+            if (session != null) {
+                managedSwitch.attachSession(session);
+            }
+        }
+        commitChanges(initialFlush);
+    }
+
+    @Override
+    public void putSegment(int switchNumber, int label, int nextLabel, int outPort) {
+        editTables(switchNumber).putSegment(label, nextLabel, outPort);
+    }
+
+    @Override
+    public void removeSegment(int switchNumber, int label) {
+        editTables(switchNumber).removeSegment(label);
+    }
+
+    @Override
+    public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
+        editBoundaryTables(boundaryPort).putHop(boundaryPort, routeLabel, meterId, rateKbps, start);
+    }
+
+    @Override
+    public void removeHop(int boundaryPort, int routeLabel) {
+        editBoundaryTables(boundaryPort).removeHop(boundaryPort, routeLabel);
+    }
+
+    @Override
+    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
+        editBoundaryTables(boundaryPort).putExitCounter(boundaryPort, routeLabel, meterId);
+    }
+
+    @Override
+    public void removeExitCounter(int boundaryPort, int routeLabel) {
+        editBoundaryTables(boundaryPort).removeExitCounter(boundaryPort, routeLabel);
+    }
+
+    @Override
+    public void putIngress(
+            FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        editIngressTables(match).putIngress(match, meterId, rateKbps, active, standby);
+    }
+
+    @Override
+    public void removeIngress(FlowMatch match) {
+        editIngressTables(match).removeIngress(match);
+    }
+
+    @Override
+    public void flush(Runnable onConfirmed) {
+        if (isRunning()) {
+            commitChanges(flushes.addFlush(onConfirmed));
+        } else if (!isClosed) {
+            flushes.addFlush(onConfirmed).release();
+        }
+    }
+
+    @Override
+    public void sendToNeighbour(int boundaryPort, byte[] payload) {
+        sendFrame(getBoundaryPort(boundaryPort), Frames.encodeNeighbourMessage(payload));
+    }
+
+    @Override
+    public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
+        BoundaryPort port = getBoundaryPort(boundaryPort);
+        if (sendFrame(port, Frames.encodeProbe(routeLabel, nonce))) {
+            tablesBySwitch.get(port.getSwitchNumber()).countSentProbe(boundaryPort, routeLabel);
+        }
+    }
+
+    @Override
+    public void requestHopCounters(long round) {
+        switches.values().forEach(managedSwitch -> managedSwitch.requestCounters(round));
+    }
+
+    boolean isRunning() {
+        return term != null && !isClosed;
+    }
+
+    void attachSession(int switchNumber, SwitchSession session) {
+        switches.get(switchNumber).attachSession(session);
+    }
+
+    void onTick() {
+        if (term != null) {
+            term.takeover().onTick();
+            List.copyOf(switches.values()).forEach(ManagedSwitch::onTick);
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        flushes.clear();
+        switches.values().forEach(ManagedSwitch::detachSession);
+        switches.clear();
+    }
+
+    /** Each switch's batch leaves as soon as it is compiled, so that the switches work while the rest is. */
+    private void commitChanges(Flush flush) {
+        changedSwitches.forEach(switchNumber -> {
+            switches.get(switchNumber).commitChanges(flush);
+            driver.flushOutput();
+        });
+        changedSwitches.clear();
+        flush.release();
+    }
+
+    private void resumeSynchronization() {
+        switches.values().forEach(ManagedSwitch::onSegmentsInstalled);
+    }
+
+    private boolean sendFrame(BoundaryPort port, byte[] frame) {
+        ManagedSwitch managedSwitch = switches.get(port.getSwitchNumber());
+        return managedSwitch != null && managedSwitch.sendFrame(port.getSwitchPort(), frame);
+    }
+
+    private DesiredTables editIngressTables(FlowMatch match) {
+        AccessPort source = endpoints.get(match.sourceEndpoint());
+        checkArgument(source != null, "endpoint %s is not in this domain", match.sourceEndpoint());
+        return editTables(source.getSwitchNumber());
+    }
+
+    private DesiredTables editBoundaryTables(int boundaryPort) {
+        return editTables(getBoundaryPort(boundaryPort).getSwitchNumber());
+    }
+
+    private DesiredTables editTables(int switchNumber) {
+        DesiredTables tables = tablesBySwitch.get(switchNumber);
+        checkArgument(tables != null, "switch %s is not in this domain", switchNumber);
+        changedSwitches.add(switchNumber);
+        return tables;
+    }
+
+    private BoundaryPort getBoundaryPort(int number) {
+        BoundaryPort port = boundaryPorts.get(number);
+        checkArgument(port != null, "boundary port %s is not in this domain", number);
+        return port;
+    }
+}

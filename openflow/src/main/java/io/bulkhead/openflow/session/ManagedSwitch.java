@@ -1,0 +1,335 @@
+package io.bulkhead.openflow.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.bulkhead.openflow.pipeline.ChangeSet;
+import io.bulkhead.openflow.pipeline.DesiredTables;
+import io.bulkhead.openflow.pipeline.Difference;
+import io.bulkhead.openflow.pipeline.SwitchLayout;
+import io.bulkhead.openflow.session.FlushQueue.Flush;
+import org.jspecify.annotations.Nullable;
+import org.projectfloodlight.openflow.protocol.OFBarrierReply;
+import org.projectfloodlight.openflow.protocol.OFControllerRole;
+import org.projectfloodlight.openflow.protocol.OFErrorMsg;
+import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFMeterStatsReply;
+import org.projectfloodlight.openflow.protocol.OFPacketIn;
+import org.projectfloodlight.openflow.protocol.OFPortReason;
+import org.projectfloodlight.openflow.protocol.OFPortStatus;
+import org.projectfloodlight.openflow.protocol.OFRoleReply;
+import org.projectfloodlight.openflow.protocol.OFStatsReply;
+import org.projectfloodlight.openflow.types.U64;
+
+/** Keeps one switch in its desired state during one term, across connections. */
+final class ManagedSwitch implements SessionHandler {
+    private enum Phase {
+        /** Disconnected or silent, or waiting to retry after a failed role request or read. */
+        SUSPENDED,
+        /** The master role fences earlier leaders, so that the tables do not change after they are read. */
+        CLAIMING_ROLE,
+        /** A restarted switch has forgotten the generation ID, and would accept a deposed leader. */
+        CONFIRMING_LEADERSHIP,
+        READING,
+        /** Only segments were written. The rest follows when the other switches have theirs: see {@link Takeover}. */
+        WAITING_FOR_SEGMENTS,
+        /** The difference has been sent, and each later change is sent at once. */
+        WRITING
+    }
+
+    /** What the listener was last told. */
+    private enum Availability {
+        UNKNOWN,
+        READY,
+        UNAVAILABLE
+    }
+
+    private static final int CONNECT_TIMEOUT_TICKS = 10;
+    private static final int MIN_RETRY_DELAY_TICKS = 5;
+    private static final int MAX_RETRY_DELAY_TICKS = 40;
+
+    private final int switchNumber;
+    private final DesiredTables tables;
+    private final Term term;
+    private final SwitchMonitor monitor;
+    private final BarrierQueue barriers = new BarrierQueue();
+    private @Nullable SwitchSession session;
+    private @Nullable TableRead read;
+    private Phase phase = Phase.SUSPENDED;
+    private Availability availability = Availability.UNKNOWN;
+    private String unavailableReason = "";
+
+    /** The role request or segment barrier of the current synchronization. */
+    private long stepXid = SwitchSession.NO_XID;
+
+    /** Increases with each synchronization, so that a late confirmation of leadership is ignored. */
+    private long attempt;
+
+    private boolean hasRejectedChange;
+    private boolean hasStaleSegments;
+    private int remainingConnectTicks = CONNECT_TIMEOUT_TICKS;
+    private int remainingRetryTicks;
+    private int retryDelayTicks = MIN_RETRY_DELAY_TICKS;
+
+    ManagedSwitch(SwitchLayout layout, DesiredTables tables, Term term) {
+        this.switchNumber = layout.getEntry().getNumber();
+        this.tables = tables;
+        this.term = term;
+        this.monitor = new SwitchMonitor(layout, tables, term.listener());
+    }
+
+    void attachSession(SwitchSession session) {
+        this.session = session;
+        session.setHandler(this);
+        startSynchronization();
+    }
+
+    /** Ends the term. */
+    void detachSession() {
+        suspend();
+        session = null;
+    }
+
+    /** Makes {@code flush} wait until the switch has confirmed the committed tables or is unavailable. */
+    void holdFlush(Flush flush) {
+        if (availability != Availability.UNAVAILABLE) {
+            barriers.holdFlush(flush);
+        }
+    }
+
+    /** Commits the staged changes. In any phase but WRITING, the coming comparison will find them. */
+    void commitChanges(Flush flush) {
+        ChangeSet changes = tables.commit();
+        if (!changes.isEmpty()) {
+            holdFlush(flush);
+            if (phase == Phase.WRITING) {
+                changes.forEachMessage(getSession()::send);
+                barriers.sendBarrier(getSession());
+            }
+        }
+    }
+
+    /** Returns whether the frame was sent. */
+    boolean sendFrame(int switchPort, byte[] frame) {
+        if (!isConfirmedMaster()) {
+            return false;
+        }
+        getSession().send(Requests.createPacketOut(switchPort, frame));
+        return true;
+    }
+
+    void requestCounters(long round) {
+        if (phase == Phase.WRITING) {
+            monitor.requestCounters(getSession(), round);
+        }
+    }
+
+    void onSegmentsInstalled() {
+        if (phase == Phase.WAITING_FOR_SEGMENTS) {
+            startRead();
+        }
+    }
+
+    void onTick() {
+        if (session == null) {
+            if (remainingConnectTicks > 0 && --remainingConnectTicks == 0) {
+                reportUnavailable("is not connected");
+            }
+        } else if (remainingRetryTicks > 0) {
+            if (--remainingRetryTicks == 0) {
+                startSynchronization();
+            }
+        } else if (hasStaleSegments && phase == Phase.WRITING && term.takeover().canDeleteSegments()) {
+            startSynchronization();
+        }
+    }
+
+    @Override
+    public void onMessage(OFMessage message) {
+        if (message instanceof OFErrorMsg error) {
+            onError(error);
+        } else if (message instanceof OFRoleReply reply) {
+            onRoleReply(reply);
+        } else if (message instanceof OFBarrierReply) {
+            onBarrierReply(message.getXid());
+        } else if (message instanceof OFMeterStatsReply reply) {
+            monitor.reportCounters(reply);
+        } else if (message instanceof OFStatsReply reply) {
+            onReadReply(reply);
+        } else if (message instanceof OFPortStatus status) {
+            onPortStatus(status);
+        } else if (message instanceof OFPacketIn packetIn) {
+            monitor.reportFrame(packetIn);
+        }
+    }
+
+    @Override
+    public void onSilent() {
+        suspend();
+        reportUnavailable("does not reply");
+    }
+
+    @Override
+    public void onResponsive() {
+        startSynchronization();
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        detachSession();
+        reportUnavailable("is disconnected: " + reason);
+    }
+
+    /** The barrier keeps earlier writes and their errors ahead of this synchronization. */
+    private void startSynchronization() {
+        suspend();
+        phase = Phase.CLAIMING_ROLE;
+        getSession().sendRequest(Requests.buildBarrierRequest());
+        stepXid = getSession()
+                .sendRequest(Requests.buildRoleRequest(OFControllerRole.ROLE_MASTER, U64.of(term.number())));
+    }
+
+    private void suspend() {
+        phase = Phase.SUSPENDED;
+        attempt++;
+        read = null;
+        stepXid = SwitchSession.NO_XID;
+        hasRejectedChange = false;
+        remainingRetryTicks = 0;
+        barriers.cancelBarriers();
+        monitor.cancelCounterRead();
+    }
+
+    private void onRoleReply(OFRoleReply reply) {
+        if (phase != Phase.CLAIMING_ROLE || reply.getXid() != stepXid) {
+            return;
+        }
+        if (reply.getRole() != OFControllerRole.ROLE_MASTER) {
+            abortSynchronization("granted " + reply.getRole() + " instead of the master role");
+            return;
+        }
+        phase = Phase.CONFIRMING_LEADERSHIP;
+        long confirmedAttempt = attempt;
+        term.listener().confirmLeadership(() -> {
+            if (attempt == confirmedAttempt) {
+                startRead();
+            }
+        });
+    }
+
+    private void startRead() {
+        phase = Phase.READING;
+        read = new TableRead(getSession());
+    }
+
+    private void onReadReply(OFStatsReply reply) {
+        TableRead currentRead = read;
+        if (currentRead == null) {
+            return;
+        }
+        currentRead.addReply(reply);
+        if (currentRead.isOversized()) {
+            getSession().close("the tables have more than " + TableRead.MAX_ITEM_COUNT + " items");
+        } else if (currentRead.isComplete()) {
+            read = null;
+            writeDifference(tables.compareWith(currentRead.entries, currentRead.meters));
+            monitor.reportPorts(currentRead.ports);
+        }
+    }
+
+    private void writeDifference(Difference difference) {
+        if (difference.startsLegs() && !term.takeover().canStartLegs()) {
+            phase = Phase.WAITING_FOR_SEGMENTS;
+            difference.toSegmentChanges().forEachMessage(getSession()::send);
+            stepXid = getSession().sendRequest(Requests.buildBarrierRequest());
+            return;
+        }
+        phase = Phase.WRITING;
+        boolean deletesSegments = term.takeover().canDeleteSegments();
+        hasStaleSegments = !deletesSegments && difference.hasStaleSegments();
+        difference.toChanges(deletesSegments).forEachMessage(getSession()::send);
+        barriers.sendBarrier(getSession());
+    }
+
+    private void onBarrierReply(long xid) {
+        if (xid == stepXid) {
+            settleSegments();
+        } else if (barriers.confirmBarrier(xid)) {
+            term.takeover().recordEntriesReplaced(switchNumber);
+            settleSegments();
+            // No flush waits for what is sent to an unavailable switch, so all of that must be confirmed first.
+            boolean isCurrent = availability == Availability.UNKNOWN || !barriers.hasBarriers();
+            if (availability != Availability.READY && isCurrent && !hasRejectedChange) {
+                availability = Availability.READY;
+                retryDelayTicks = MIN_RETRY_DELAY_TICKS;
+                term.listener().onSwitchReady(switchNumber);
+            }
+        }
+    }
+
+    private void onPortStatus(OFPortStatus status) {
+        boolean isDeleted = status.getReason() == OFPortReason.DELETE;
+        if (read != null) {
+            read.updatePort(status.getDesc(), isDeleted);
+        }
+        monitor.reportPort(status.getDesc(), isDeleted);
+    }
+
+    private void onError(OFErrorMsg error) {
+        String description = Errors.describeError(error);
+        if (phase == Phase.CLAIMING_ROLE && error.getXid() == stepXid) {
+            abortSynchronization("refused the master role for term " + term.number() + ": " + description);
+        } else if (!isConfirmedMaster()) {
+            // The error precedes the read that is to come, which will show its effect.
+            return;
+        } else if (Errors.isRoleLost(error)) {
+            abortSynchronization("has another master");
+        } else if (error.getXid() == ChangeSet.CHANGE_XID) {
+            // Later changes are still sent: other flows on this switch must be able to move.
+            hasRejectedChange = true;
+            scheduleRetry();
+            reportUnavailable("rejected a change: " + description);
+        } else if (error.getXid() != Requests.UNTRACKED_XID) {
+            abortSynchronization("failed a read: " + description);
+        }
+    }
+
+    private void abortSynchronization(String reason) {
+        suspend();
+        scheduleRetry();
+        reportUnavailable(reason);
+    }
+
+    private void scheduleRetry() {
+        if (remainingRetryTicks == 0) {
+            remainingRetryTicks = retryDelayTicks;
+            retryDelayTicks = Math.min(2 * retryDelayTicks, MAX_RETRY_DELAY_TICKS);
+        }
+    }
+
+    /** Repeats the report only for a new reason, such as a full table on a switch that was not connected. */
+    private void reportUnavailable(String reason) {
+        boolean isRepeated = availability == Availability.UNAVAILABLE && reason.equals(unavailableReason);
+        availability = Availability.UNAVAILABLE;
+        unavailableReason = reason;
+        remainingConnectTicks = 0;
+        barriers.releaseAllFlushes();
+        settleSegments();
+        if (!isRepeated) {
+            term.listener().onSwitchUnavailable(switchNumber, reason);
+        }
+    }
+
+    private void settleSegments() {
+        if (term.takeover().recordSegmentsSettled(switchNumber)) {
+            term.onSegmentsInstalled().run();
+        }
+    }
+
+    private boolean isConfirmedMaster() {
+        return phase == Phase.READING || phase == Phase.WAITING_FOR_SEGMENTS || phase == Phase.WRITING;
+    }
+
+    private SwitchSession getSession() {
+        return requireNonNull(session);
+    }
+}

@@ -1,0 +1,41 @@
+package io.bulkhead.openflow.session;
+
+import org.projectfloodlight.openflow.protocol.OFControllerRole;
+import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFRoleReply;
+import org.projectfloodlight.openflow.protocol.OFRoleRequestFailedCode;
+import org.projectfloodlight.openflow.protocol.errormsg.OFRoleRequestFailedErrorMsg;
+import org.projectfloodlight.openflow.types.U64;
+
+/**
+ * Puts a follower's connection in the slave role. The request needs a generation ID, and a higher one than the
+ * leader's would fence the leader, so it reads the switch's own and repeats it.
+ */
+final class SlaveRole implements SessionHandler {
+    private static final U64 UNDEFINED_GENERATION = U64.NO_MASK;
+
+    private final SwitchSession session;
+    private long readXid;
+    private long slaveXid = SwitchSession.NO_XID;
+
+    SlaveRole(SwitchSession session) {
+        this.session = session;
+        readXid = readGeneration(session);
+    }
+
+    @Override
+    public void onMessage(OFMessage message) {
+        if (message instanceof OFRoleReply reply && reply.getXid() == readXid) {
+            U64 generation = reply.getGenerationId().equals(UNDEFINED_GENERATION) ? U64.ZERO : reply.getGenerationId();
+            slaveXid = session.sendRequest(Requests.buildRoleRequest(OFControllerRole.ROLE_SLAVE, generation));
+        } else if (message instanceof OFRoleRequestFailedErrorMsg error
+                && error.getXid() == slaveXid
+                && error.getCode() == OFRoleRequestFailedCode.STALE) {
+            readXid = readGeneration(session);
+        }
+    }
+
+    private static long readGeneration(SwitchSession session) {
+        return session.sendRequest(Requests.buildRoleRequest(OFControllerRole.ROLE_NOCHANGE, U64.ZERO));
+    }
+}

@@ -1,0 +1,158 @@
+package io.bulkhead.openflow.session;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.openflow.DataPlane;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's connections to the switches of its domain. A follower keeps them open and idle, so that it starts
+ * warm when it is elected; a leader controls the switches through {@link #openDataPlane}.
+ *
+ * <p>One thread, the controller's, calls every method of the driver, its sessions and its data plane.
+ */
+public final class SwitchDriver {
+    /** The delay between the end of one {@link #tick} and the next. Missed ticks must not be made up. */
+    public static final long TICK_INTERVAL_MS = 100;
+
+    private final DomainInventory inventory;
+    private final Executor executor;
+    private final Long2ObjectMap<SwitchEntry> switchesByDatapathId = new Long2ObjectOpenHashMap<>();
+    private final Set<SwitchSession> sessions = new LinkedHashSet<>();
+    private final Int2ObjectMap<SwitchSession> sessionsBySwitch = new Int2ObjectLinkedOpenHashMap<>();
+    private final Queue<SwitchSession> sessionsWithOutput = new ArrayDeque<>();
+    private @Nullable DomainDataPlane dataPlane;
+    private long tick;
+    private long lastReplyTick;
+
+    /** {@code executor} runs tasks on the controller's thread, in order, each in a later event. */
+    public SwitchDriver(DomainInventory inventory, Executor executor) {
+        this.inventory = inventory;
+        this.executor = executor;
+        for (SwitchEntry entry : inventory.getSwitchesList()) {
+            switchesByDatapathId.put(entry.getDatapathId(), entry);
+        }
+    }
+
+    /** Starts the handshake on a new connection from an authenticated peer. */
+    public SwitchSession openSession(SwitchChannel channel) {
+        SwitchSession session = new SwitchSession(this, channel);
+        sessions.add(session);
+        session.startHandshake();
+        return session;
+    }
+
+    /** Returns an empty data plane for a new term of leadership. */
+    public DataPlane openDataPlane() {
+        checkState(dataPlane == null, "the data plane of the previous term is still open");
+        dataPlane = new DomainDataPlane(this, inventory);
+        return dataPlane;
+    }
+
+    /** Ends the term, if there is one. Its data plane sends nothing more and runs no callback; the rules stay. */
+    public void closeDataPlane() {
+        if (dataPlane == null) {
+            return;
+        }
+        dataPlane.close();
+        dataPlane = null;
+        for (SwitchSession session : sessionsBySwitch.values()) {
+            session.setHandler(new SlaveRole(session));
+        }
+    }
+
+    /** Advances the timeouts. */
+    public void tick() {
+        tick++;
+        for (SwitchSession session : List.copyOf(sessions)) {
+            session.onTick(tick);
+        }
+        if (dataPlane != null) {
+            dataPlane.onTick();
+        }
+    }
+
+    public int getConnectedSwitchCount() {
+        return sessionsBySwitch.size();
+    }
+
+    Executor getExecutor() {
+        return executor;
+    }
+
+    long getTick() {
+        return tick;
+    }
+
+    long getLastReplyTick() {
+        return lastReplyTick;
+    }
+
+    /** Notes that some switch has replied, and returns the current tick. */
+    long recordReply() {
+        lastReplyTick = tick;
+        return tick;
+    }
+
+    boolean isLeading() {
+        return dataPlane != null && dataPlane.isRunning();
+    }
+
+    @Nullable
+    SwitchSession findSession(int switchNumber) {
+        return sessionsBySwitch.get(switchNumber);
+    }
+
+    void identifySession(SwitchSession session, long datapathId) {
+        SwitchEntry entry = switchesByDatapathId.get(datapathId);
+        if (entry == null) {
+            session.close("datapath ID %016x is not in domain %s".formatted(datapathId, inventory.getId()));
+            return;
+        }
+        SwitchSession previous = sessionsBySwitch.get(entry.getNumber());
+        if (previous != null) {
+            previous.close("the switch opened another connection");
+        }
+        session.setSwitchEntry(entry);
+        sessionsBySwitch.put(entry.getNumber(), session);
+        session.send(Requests.createAsyncConfiguration());
+        if (dataPlane != null && dataPlane.isRunning()) {
+            dataPlane.attachSession(entry.getNumber(), session);
+        } else {
+            session.setHandler(new SlaveRole(session));
+        }
+    }
+
+    void removeSession(SwitchSession session) {
+        sessions.remove(session);
+        SwitchEntry entry = session.getSwitchEntry();
+        if (entry != null) {
+            sessionsBySwitch.remove(entry.getNumber(), session);
+        }
+    }
+
+    void scheduleOutput(SwitchSession session) {
+        if (sessionsWithOutput.isEmpty()) {
+            executor.execute(this::flushOutput);
+        }
+        sessionsWithOutput.add(session);
+    }
+
+    void flushOutput() {
+        while (!sessionsWithOutput.isEmpty()) {
+            sessionsWithOutput.remove().flushOutput();
+        }
+    }
+}

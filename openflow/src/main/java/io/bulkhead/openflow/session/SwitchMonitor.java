@@ -1,0 +1,98 @@
+package io.bulkhead.openflow.session;
+
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.DataPlane.HopCounter;
+import io.bulkhead.openflow.pipeline.DesiredTables;
+import io.bulkhead.openflow.pipeline.Frames;
+import io.bulkhead.openflow.pipeline.SwitchLayout;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.projectfloodlight.openflow.protocol.OFMeterStatsReply;
+import org.projectfloodlight.openflow.protocol.OFPacketIn;
+import org.projectfloodlight.openflow.protocol.OFPortConfig;
+import org.projectfloodlight.openflow.protocol.OFPortDesc;
+import org.projectfloodlight.openflow.protocol.OFPortState;
+import org.projectfloodlight.openflow.protocol.match.MatchField;
+import org.projectfloodlight.openflow.types.OFPort;
+
+/** Passes what one switch observes to the listener: port states, frames for the controller, and counters. */
+final class SwitchMonitor {
+    private final SwitchLayout layout;
+    private final DesiredTables tables;
+    private final DataPlane.Listener listener;
+    private long counterXid = SwitchSession.NO_XID;
+    private long counterRound;
+    private List<HopCounter> counters = new ArrayList<>();
+
+    SwitchMonitor(SwitchLayout layout, DesiredTables tables, DataPlane.Listener listener) {
+        this.layout = layout;
+        this.tables = tables;
+        this.listener = listener;
+    }
+
+    /** Reports every port of the inventory. One that the switch lacks is down. */
+    void reportPorts(List<OFPortDesc> ports) {
+        IntSet upPorts = new IntOpenHashSet();
+        for (OFPortDesc port : ports) {
+            if (isUp(port)) {
+                upPorts.add(port.getPortNo().getPortNumber());
+            }
+        }
+        for (int port : layout.getPorts()) {
+            listener.onPortStatus(layout.getEntry().getNumber(), port, upPorts.contains(port));
+        }
+    }
+
+    void reportPort(OFPortDesc port, boolean isDeleted) {
+        int portNumber = port.getPortNo().getPortNumber();
+        if (layout.getPorts().contains(portNumber)) {
+            listener.onPortStatus(layout.getEntry().getNumber(), portNumber, !isDeleted && isUp(port));
+        }
+    }
+
+    void reportFrame(OFPacketIn packetIn) {
+        Frames.decodeProbeNonce(packetIn.getData()).ifPresent(listener::onProbe);
+        OFPort inPort = packetIn.getMatch().get(MatchField.IN_PORT);
+        BoundaryPort boundaryPort = inPort == null ? null : layout.findBoundaryPortAt(inPort.getPortNumber());
+        if (boundaryPort != null) {
+            Frames.decodeNeighbourMessage(packetIn.getData())
+                    .ifPresent(payload -> listener.onNeighbourMessage(boundaryPort.getNumber(), payload));
+        }
+    }
+
+    void requestCounters(SwitchSession session, long round) {
+        if (counterXid == SwitchSession.NO_XID && tables.hasCounters()) {
+            counterXid = session.sendRequest(Requests.buildCounterRead());
+            counterRound = round;
+        }
+    }
+
+    void reportCounters(OFMeterStatsReply reply) {
+        if (reply.getXid() != counterXid) {
+            return;
+        }
+        tables.collectCounters(reply.getEntries(), counters);
+        if (counters.size() > TableRead.MAX_ITEM_COUNT) {
+            cancelCounterRead();
+        } else if (SwitchSession.isLastPart(reply)) {
+            List<HopCounter> result = counters;
+            cancelCounterRead();
+            listener.onHopCounters(counterRound, result);
+        }
+    }
+
+    void cancelCounterRead() {
+        counterXid = SwitchSession.NO_XID;
+        counters = new ArrayList<>();
+    }
+
+    /** A switch clears LIVE when BFD fails on a port that still has a signal. */
+    private static boolean isUp(OFPortDesc port) {
+        return !port.getConfig().contains(OFPortConfig.PORT_DOWN)
+                && !port.getState().contains(OFPortState.LINK_DOWN)
+                && port.getState().contains(OFPortState.LIVE);
+    }
+}
