@@ -27,12 +27,12 @@ public final class SwitchDriver {
     /** The delay between the end of one {@link #tick} and the next. Missed ticks must not be made up. */
     public static final long TICK_INTERVAL_MS = 100;
 
-    private final DomainInventory inventory;
     private final Executor executor;
     private final Long2ObjectMap<SwitchEntry> switchesByDatapathId = new Long2ObjectOpenHashMap<>();
     private final Set<SwitchSession> sessions = new LinkedHashSet<>();
     private final Int2ObjectMap<SwitchSession> sessionsBySwitch = new Int2ObjectLinkedOpenHashMap<>();
     private final Queue<SwitchSession> sessionsWithOutput = new ArrayDeque<>();
+    private DomainInventory inventory;
     private @Nullable DomainDataPlane dataPlane;
     private long tick;
     private long lastReplyTick;
@@ -41,8 +41,19 @@ public final class SwitchDriver {
     public SwitchDriver(DomainInventory inventory, Executor executor) {
         this.inventory = inventory;
         this.executor = executor;
-        for (SwitchEntry entry : inventory.getSwitchesList()) {
-            switchesByDatapathId.put(entry.getDatapathId(), entry);
+        indexSwitches();
+    }
+
+    /** Replaces the inventory between two terms. Switches that it removes or renumbers are disconnected. */
+    public void setInventory(DomainInventory inventory) {
+        checkState(dataPlane == null, "the inventory cannot change while a data plane is open");
+        this.inventory = inventory;
+        indexSwitches();
+        for (SwitchSession session : List.copyOf(sessions)) {
+            SwitchEntry entry = session.getSwitchEntry();
+            if (entry != null && !entry.equals(switchesByDatapathId.get(entry.getDatapathId()))) {
+                session.close("its inventory entry changed");
+            }
         }
     }
 
@@ -153,6 +164,13 @@ public final class SwitchDriver {
     void flushOutput() {
         while (!sessionsWithOutput.isEmpty()) {
             sessionsWithOutput.remove().flushOutput();
+        }
+    }
+
+    private void indexSwitches() {
+        switchesByDatapathId.clear();
+        for (SwitchEntry entry : inventory.getSwitchesList()) {
+            switchesByDatapathId.put(entry.getDatapathId(), entry);
         }
     }
 }
