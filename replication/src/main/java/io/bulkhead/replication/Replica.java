@@ -8,14 +8,18 @@ public interface Replica extends AutoCloseable {
     /**
      * Starts a replica, without waiting for its peers.
      *
-     * @param executor runs the calls to {@code listener} and all commit callbacks, one at a time and in order
+     * @param executor runs the calls to {@code listener} and all commit callbacks, one at a time, in order, and
+     *     never on the submitting thread
      */
     static Replica start(ReplicaConfig config, ReplicaListener listener, Executor executor) throws IOException {
-        throw new IOException("the Ratis replica lands in the next commit");
+        return RatisReplica.start(config, Tuning.DEFAULT, listener, executor);
     }
 
     /** Returns the current state, without blocking. */
     ReplicaStatus getStatus();
+
+    /** Ends this replica's term as leader, if any, without blocking. Any replica may be elected next. */
+    void stepDown();
 
     /** Stops the replica. If it leads, the listener is told that it is deposed. */
     @Override

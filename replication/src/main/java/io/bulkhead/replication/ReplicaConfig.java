@@ -24,7 +24,12 @@ public record ReplicaConfig(
         SSLContext sslContext) {
     public ReplicaConfig {
         peers = List.copyOf(peers);
-        if (peers.stream().map(Member::id).filter(id -> !id.equals(replicaId)).distinct().count() != peers.size()) {
+        if (peers.stream()
+                        .map(Member::id)
+                        .filter(id -> !id.equals(replicaId))
+                        .distinct()
+                        .count()
+                != peers.size()) {
             throw new IllegalArgumentException(
                     "peers must have distinct IDs other than replicaId " + replicaId + ", but are " + peers);
         }

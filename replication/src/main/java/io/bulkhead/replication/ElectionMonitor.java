@@ -1,0 +1,217 @@
+package io.bulkhead.replication;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ElectionControl;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that opens the vote gate, starts elections, and makes a leader without a quorum step down. It replaces
+ * Ratis's timers, which cannot react to a closed connection or adapt to an overloaded machine.
+ *
+ * <p>A replica stands for election only after a majority has told it that they have no leader and would vote for it,
+ * and it defers to a peer with a longer log or, at equal length, a lower ID. So votes are rarely split, and a replica
+ * that was cut off never deposes a healthy leader.
+ */
+final class ElectionMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ElectionMonitor.class);
+    private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long RECOVERY_WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
+
+    /** In election timeouts. Terms fence a leader that was cut off, so it need not hurry, and slow disks are common. */
+    private static final int STEP_DOWN_FACTOR = 4;
+
+    private final RaftServer.Division division;
+    private final DivisionInfo info;
+    private final String ownId;
+    private final Collection<PeerClient> clients;
+    private final int majority;
+    private final VoteGate gate;
+    private final FailureDetector failureDetector;
+    private final ReplicaDirectory directory;
+    private final PeerPoller poller;
+    private final Semaphore wakeSignal = new Semaphore(0);
+    private final long startNs = System.nanoTime();
+    private volatile boolean closed;
+
+    /** When this replica last had a leader or was a candidate. Older answers say nothing about the present. */
+    private long searchStartNs = startNs;
+
+    private long nextPollNs = startNs;
+    private long nextWarningNs = startNs + RECOVERY_WARNING_INTERVAL_NS;
+
+    /** When this replica last lacked the support of a majority. */
+    private long unsupportedNs = startNs;
+
+    ElectionMonitor(
+            RaftServer.Division division,
+            Collection<PeerClient> clients,
+            VoteGate gate,
+            FailureDetector failureDetector,
+            ReplicaDirectory directory,
+            Executor executor) {
+        this.division = division;
+        this.info = division.getInfo();
+        this.ownId = division.getId().toString();
+        this.clients = clients;
+        this.majority = (clients.size() + 1) / 2 + 1;
+        this.gate = gate;
+        this.failureDetector = failureDetector;
+        this.directory = directory;
+        this.poller = new PeerPoller(clients, executor, this::wake);
+    }
+
+    /** Runs until {@link #close}. */
+    void run() throws IOException, InterruptedException {
+        while (!closed) {
+            if (!info.isAlive()) {
+                throw new IOException("Ratis stopped after an error, which the log shows");
+            }
+            clients.forEach(PeerClient::abortOverdueCall);
+            sleep(step(System.nanoTime()));
+        }
+    }
+
+    void wake() {
+        wakeSignal.release();
+    }
+
+    void close() {
+        closed = true;
+        wake();
+    }
+
+    PeerState getOwnState() {
+        TermIndex lastEntry = getLastEntry();
+        String leaderId = info.isFollower() ? failureDetector.getLiveLeaderId(System.nanoTime()) : ownId;
+        return new PeerState(
+                info.getCurrentTerm(), lastEntry, leaderId, gate.getRequiredEntry(lastEntry), directory.isDamaged());
+    }
+
+    /** Returns the time until the next step. */
+    private long step(long nowNs) throws IOException {
+        if (!gate.isOpen()) {
+            recover(nowNs);
+        }
+        if (info.isLeader()) {
+            checkQuorum(nowNs);
+        }
+        long term = info.getCurrentTerm();
+        if (!info.isFollower() || !failureDetector.getLiveLeaderId(nowNs).isEmpty()) {
+            searchStartNs = nowNs;
+            if (gate.isOpen()) {
+                nextPollNs = nowNs;
+                return TICK_NS;
+            }
+        } else if (gate.isOpen()) {
+            seekElection(nowNs, term);
+        }
+        if (nowNs - nextPollNs >= 0) {
+            poller.poll();
+            nextPollNs = nowNs + Math.max(MIN_POLL_INTERVAL_NS, Math.min((nowNs - searchStartNs) / 4, TICK_NS));
+        }
+        return nextPollNs - nowNs;
+    }
+
+    private void recover(long nowNs) throws IOException {
+        List<PeerState> states = new ArrayList<>(poller.getStates(startNs).values());
+        states.add(getOwnState());
+        long damagedCount = states.stream().filter(PeerState::damaged).count();
+        boolean proven = states.size() == clients.size() + 1 && damagedCount < majority;
+        if (proven || (states.size() >= majority && directory.isRecoveryForced())) {
+            adoptHighestTerm(states);
+            gate.setBounds(states);
+        }
+        if (gate.tryOpen(getLastEntry())) {
+            directory.finishRecovery();
+            LOGGER.info("Recovered at {} in term {}", getLastEntry(), info.getCurrentTerm());
+        } else if (nowNs - nextWarningNs >= 0) {
+            nextWarningNs = nowNs + RECOVERY_WARNING_INTERVAL_NS;
+            LOGGER.warn(
+                    "Not voting until this replica has heard from all peers and caught up. Unreachable: {}. Replicas"
+                            + " with a corrupt disk: {}. Start or replace the missing replicas, or force recovery.",
+                    poller.getErrors(),
+                    damagedCount);
+        }
+    }
+
+    private void seekElection(long nowNs, long ownTerm) throws IOException {
+        long timeoutNs = failureDetector.getTimeoutNs();
+        long searchTimeNs = nowNs - searchStartNs;
+        Map<String, PeerState> states = poller.getStates(nowNs - Math.min(searchTimeNs, timeoutNs));
+        TermIndex lastEntry = getLastEntry();
+        int voteCount = 1;
+        boolean betterCandidate = false;
+        for (Map.Entry<String, PeerState> peer : states.entrySet()) {
+            PeerState state = peer.getValue();
+            if (!state.leaderId().isEmpty() && !state.leaderId().equals(ownId)) {
+                unsupportedNs = nowNs;
+                return;
+            }
+            voteCount += state.wouldVoteFor(lastEntry) ? 1 : 0;
+            int order = state.lastEntry().compareTo(lastEntry);
+            betterCandidate |= order > 0 || (order == 0 && peer.getKey().compareTo(ownId) < 0);
+        }
+        if (voteCount < majority) {
+            unsupportedNs = nowNs;
+            return;
+        }
+        // The other candidate may be unable to reach a majority, so it gets one timeout to try.
+        if (betterCandidate && nowNs - Math.max(unsupportedNs, searchStartNs) < timeoutNs) {
+            return;
+        }
+        long term = Math.max(ownTerm, adoptHighestTerm(states.values()));
+        LOGGER.info("Standing for election in term {}", term + 1);
+        searchStartNs = nowNs;
+        ElectionControl.startElection(division, term);
+    }
+
+    private void checkQuorum(long nowNs) throws IOException {
+        long timeoutNs = STEP_DOWN_FACTOR * failureDetector.getTimeoutNs();
+        long liveCount = 1
+                + clients.stream()
+                        .filter(client -> nowNs - client.getLastReplyNs() < timeoutNs)
+                        .count();
+        if (liveCount < majority) {
+            LOGGER.warn("Stepping down in term {}: no majority has answered", info.getCurrentTerm());
+            ElectionControl.becomeFollower(division, info.getCurrentTerm());
+        }
+    }
+
+    private long adoptHighestTerm(Collection<PeerState> states) throws IOException {
+        long term = states.stream().mapToLong(PeerState::term).max().orElse(0);
+        if (term > info.getCurrentTerm()) {
+            ElectionControl.becomeFollower(division, term);
+        }
+        return term;
+    }
+
+    private TermIndex getLastEntry() {
+        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+        if (lastEntry != null) {
+            return lastEntry;
+        }
+        return snapshot == null ? PeerState.EMPTY_LOG : snapshot.getTermIndex();
+    }
+
+    private void sleep(long durationNs) throws InterruptedException {
+        long sleepStartNs = System.nanoTime();
+        if (wakeSignal.tryAcquire(durationNs, TimeUnit.NANOSECONDS)) {
+            wakeSignal.drainPermits();
+        }
+        failureDetector.recordSleep(durationNs, System.nanoTime() - sleepStartNs);
+    }
+}

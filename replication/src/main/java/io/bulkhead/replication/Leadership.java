@@ -1,0 +1,68 @@
+package io.bulkhead.replication;
+
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/** Turns Ratis's role changes, which come from several threads, into strictly alternating calls of the listener. */
+final class Leadership {
+    private final ReplicaListener listener;
+    private final Executor listenerExecutor;
+    private final Executor backgroundExecutor;
+    private final Consumer<Exception> onFailure;
+    private volatile @Nullable TermLog log;
+    private boolean closed;
+
+    Leadership(
+            ReplicaListener listener,
+            Executor listenerExecutor,
+            Executor backgroundExecutor,
+            Consumer<Exception> onFailure) {
+        this.listener = listener;
+        this.listenerExecutor = listenerExecutor;
+        this.backgroundExecutor = backgroundExecutor;
+        this.onFailure = onFailure;
+    }
+
+    /** Returns the log of the current term, if this replica leads. */
+    @Nullable
+    TermLog getLog() {
+        return log;
+    }
+
+    synchronized void startTermIfLeader(RaftServer.Division division, long term, Tables tables) {
+        DivisionInfo info = division.getInfo();
+        if (closed || log != null || !info.isLeader() || info.getCurrentTerm() != term) {
+            return;
+        }
+        TermLog newLog = new TermLog(division, term, listenerExecutor, onFailure);
+        Tables contents = tables.copy();
+        log = newLog;
+        listenerExecutor.execute(() -> listener.onElected(newLog, contents));
+        backgroundExecutor.execute(newLog::runWriter);
+    }
+
+    void onCommitted(TermIndex position) {
+        TermLog currentLog = log;
+        if (currentLog != null) {
+            currentLog.onCommitted(position);
+        }
+    }
+
+    synchronized void endTerm() {
+        if (log != null) {
+            log.close();
+            log = null;
+            listenerExecutor.execute(listener::onDeposed);
+        }
+    }
+
+    /** Ends the current term and starts no other. */
+    synchronized void close() {
+        closed = true;
+        endTerm();
+    }
+}

@@ -1,0 +1,154 @@
+package io.bulkhead.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bulkhead.replication.PeerConnection.Frame;
+import io.bulkhead.replication.PeerConnection.FrameType;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import javax.net.ssl.SSLContext;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one call at a time to one peer, on the caller's thread, over a connection that it opens when needed. */
+final class PeerClient {
+    /** In election timeouts. Generous, since a call may include a handshake in a cold JVM and an fsync. */
+    private static final int CALL_TIMEOUT_FACTOR = 5;
+
+    /** In election timeouts. A candidate that lacks a majority waits this long for a silent peer. */
+    private static final int VOTE_TIMEOUT_FACTOR = 2;
+
+    private record Call(Thread thread, long deadlineNs) {}
+
+    private final Member peer;
+    private final SSLContext sslContext;
+    private final FailureDetector failureDetector;
+    private final ReentrantLock callLock = new ReentrantLock(true);
+
+    /** Guarded by callLock. */
+    private @Nullable PeerConnection connection;
+
+    // Guarded by this.
+    private Socket socket = new Socket();
+    private @Nullable Call currentCall;
+    private boolean closed;
+
+    private volatile long lastReplyNs = System.nanoTime();
+
+    PeerClient(Member peer, SSLContext sslContext, FailureDetector failureDetector) {
+        this.peer = peer;
+        this.sslContext = sslContext;
+        this.failureDetector = failureDetector;
+    }
+
+    String getPeerId() {
+        return peer.id();
+    }
+
+    long getLastReplyNs() {
+        return lastReplyNs;
+    }
+
+    PeerState getState() throws IOException {
+        return PeerState.parse(call(FrameType.GET_STATE, new byte[0], CALL_TIMEOUT_FACTOR));
+    }
+
+    RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        return RequestVoteReplyProto.parseFrom(
+                call(FrameType.REQUEST_VOTE, request.toByteArray(), VOTE_TIMEOUT_FACTOR));
+    }
+
+    AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        return AppendEntriesReplyProto.parseFrom(
+                call(FrameType.APPEND_ENTRIES, request.toByteArray(), CALL_TIMEOUT_FACTOR));
+    }
+
+    InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(
+                call(FrameType.INSTALL_SNAPSHOT, request.toByteArray(), CALL_TIMEOUT_FACTOR));
+    }
+
+    /** Enforces the timeout of the current call. A socket's own timeout would not cover a blocked write. */
+    synchronized void abortOverdueCall() {
+        if (currentCall != null && System.nanoTime() - currentCall.deadlineNs() > 0) {
+            PeerConnection.abort(socket);
+        }
+    }
+
+    synchronized void abortCallBy(@Nullable Thread thread) {
+        if (currentCall != null && currentCall.thread().equals(thread)) {
+            PeerConnection.abort(socket);
+        }
+    }
+
+    synchronized void close() {
+        closed = true;
+        PeerConnection.abort(socket);
+    }
+
+    private byte[] call(FrameType type, byte[] body, int timeoutFactor) throws IOException {
+        long timeoutNs = timeoutFactor * failureDetector.getTimeoutNs();
+        Call call = new Call(Thread.currentThread(), System.nanoTime() + timeoutNs);
+        try {
+            if (!callLock.tryLock(timeoutNs, TimeUnit.NANOSECONDS)) {
+                throw new SocketTimeoutException(peer.id() + " has not answered an earlier request");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting to call " + peer.id());
+        }
+        Frame reply;
+        try {
+            reply = exchange(startCall(call), type, body);
+        } finally {
+            synchronized (this) {
+                currentCall = null;
+            }
+            callLock.unlock();
+        }
+        if (reply.type() != FrameType.REPLY) {
+            throw new IOException(peer.id() + " refused " + type + ": " + new String(reply.body(), UTF_8));
+        }
+        lastReplyNs = System.nanoTime();
+        return reply.body();
+    }
+
+    private synchronized Socket startCall(Call call) throws IOException {
+        if (closed) {
+            throw new IOException("the replica has stopped");
+        }
+        if (socket.isClosed()) {
+            socket = new Socket();
+            connection = null;
+        }
+        currentCall = call;
+        return socket;
+    }
+
+    private Frame exchange(Socket callSocket, FrameType type, byte[] body) throws IOException {
+        try {
+            if (connection == null) {
+                // Resolved on each attempt, since a replacement may have the same name and a new address.
+                callSocket.connect(new InetSocketAddress(
+                        peer.address().getHostString(), peer.address().getPort()));
+                connection = new PeerConnection(callSocket, sslContext, true, Set.of(peer.id()));
+            }
+            connection.write(type, body);
+            return connection.read();
+        } catch (IOException | RuntimeException e) {
+            PeerConnection.abort(callSocket);
+            throw e;
+        }
+    }
+}

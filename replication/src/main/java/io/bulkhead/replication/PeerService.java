@@ -1,0 +1,115 @@
+package io.bulkhead.replication;
+
+import io.bulkhead.replication.PeerConnection.Frame;
+import java.io.IOException;
+import java.net.ProtocolException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.util.function.CheckedSupplier;
+
+/** Answers the requests of authenticated peers, and passes to Ratis those that the vote gate permits. */
+final class PeerService {
+    private final RaftServer.Division division;
+    private final RaftServerProtocol ratis;
+    private final SnapshotStore snapshots;
+    private final VoteGate gate;
+    private final FailureDetector failureDetector;
+    private final ElectionMonitor monitor;
+
+    /** Held until a leader's request is on disk, so that no reply vouches for an entry that is only in memory. */
+    private final Object logLock = new Object();
+
+    PeerService(
+            RaftServer.Division division,
+            SnapshotStore snapshots,
+            VoteGate gate,
+            FailureDetector failureDetector,
+            ElectionMonitor monitor) {
+        this.division = division;
+        // The division runs a request on the calling thread, while the server would hand it to a pool.
+        this.ratis = (RaftServerProtocol) division;
+        this.snapshots = snapshots;
+        this.gate = gate;
+        this.failureDetector = failureDetector;
+        this.monitor = monitor;
+    }
+
+    byte[] handle(String peerId, Frame request) throws IOException {
+        byte[] body = request.body();
+        return switch (request.type()) {
+            case GET_STATE -> monitor.getOwnState().toByteArray();
+            case REQUEST_VOTE ->
+                requestVote(peerId, RequestVoteRequestProto.parseFrom(body)).toByteArray();
+            case APPEND_ENTRIES ->
+                appendEntries(peerId, AppendEntriesRequestProto.parseFrom(body)).toByteArray();
+            case INSTALL_SNAPSHOT ->
+                installSnapshot(peerId, InstallSnapshotRequestProto.parseFrom(body))
+                        .toByteArray();
+            case REPLY, REFUSAL -> throw new ProtocolException(request.type() + " is not a request");
+        };
+    }
+
+    void onDisconnected(String peerId) {
+        failureDetector.recordDisconnection(peerId);
+        monitor.wake();
+    }
+
+    private RequestVoteReplyProto requestVote(String peerId, RequestVoteRequestProto request) throws IOException {
+        checkSender(peerId, request.getServerRequest());
+        gate.checkVote(request);
+        RequestVoteReplyProto reply = ratis.requestVote(request);
+        if (reply.getServerReply().getSuccess()) {
+            failureDetector.recordContact(peerId, System.nanoTime());
+        }
+        // Ratis ignores a voter that reports an empty log. The gate is the stronger rule, and lets one survivor lead.
+        return reply.toBuilder().clearLastEntry().build();
+    }
+
+    private AppendEntriesReplyProto appendEntries(String peerId, AppendEntriesRequestProto request) throws IOException {
+        checkSender(peerId, request.getServerRequest());
+        return serveLeader(peerId, request.getLeaderTerm(), () -> ratis.appendEntries(request));
+    }
+
+    private InstallSnapshotReplyProto installSnapshot(String peerId, InstallSnapshotRequestProto request)
+            throws IOException {
+        checkSender(peerId, request.getServerRequest());
+        return serveLeader(peerId, request.getLeaderTerm(), () -> {
+            InstallSnapshotReplyProto reply = ratis.installSnapshot(request);
+            if (request.getSnapshotChunk().getDone()) {
+                snapshots.refresh();
+            }
+            return reply;
+        });
+    }
+
+    private <T> T serveLeader(String peerId, long term, CheckedSupplier<T, IOException> handler) throws IOException {
+        gate.checkLeader(term);
+        synchronized (logLock) {
+            if (term < division.getInfo().getCurrentTerm()) {
+                return handler.get();
+            }
+            failureDetector.recordContact(peerId, System.nanoTime());
+            failureDetector.setRequestRunning(true);
+            try {
+                return handler.get();
+            } finally {
+                failureDetector.recordContact(peerId, System.nanoTime());
+                failureDetector.setRequestRunning(false);
+            }
+        }
+    }
+
+    private static void checkSender(String peerId, RaftRpcRequestProto header) throws ProtocolException {
+        String senderId = header.getRequestorId().toStringUtf8();
+        if (!senderId.equals(peerId)) {
+            throw new ProtocolException("the request names " + senderId + ", but the certificate names " + peerId);
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package io.bulkhead.replication;
+
+import io.bulkhead.replication.ReplicaStatus.Role;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ElectionControl;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import org.apache.ratis.util.ConcurrentUtils;
+import org.apache.ratis.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles a replica around Apache Ratis, and stops it when any part fails. */
+final class RatisReplica implements Replica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RatisReplica.class);
+
+    /** Several times the writes of the largest reroute, and about a second of work. */
+    private static final long BACKLOG_WRITE_COUNT = 500_000;
+
+    /** Switches and other groups fence terms that they have seen, which may be later than those in a backup. */
+    private static final long RESTORE_TERM_INCREMENT = 1_000_000;
+
+    private final ReplicaConfig config;
+    private final Tuning tuning;
+    private final ReplicaListener listener;
+    private final Executor listenerExecutor;
+    private final ExecutorService threads;
+    private final ReplicaDirectory directory;
+    private final FailureDetector failureDetector;
+    private final VoteGate gate = new VoteGate();
+    private final Map<String, PeerClient> clients = new LinkedHashMap<>();
+    private final Leadership leadership;
+    private final PeerServer peerServer;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ElectionMonitor monitor;
+    private final AtomicBoolean stopped = new AtomicBoolean();
+
+    static Replica start(ReplicaConfig config, Tuning tuning, ReplicaListener listener, Executor executor)
+            throws IOException {
+        ReplicaDirectory directory = new ReplicaDirectory(config);
+        try {
+            RatisReplica replica = new RatisReplica(config, tuning, listener, executor, directory);
+            replica.threads.execute(replica::runMonitor);
+            return replica;
+        } catch (IOException | RuntimeException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
+    private RatisReplica(
+            ReplicaConfig config,
+            Tuning tuning,
+            ReplicaListener listener,
+            Executor listenerExecutor,
+            ReplicaDirectory directory)
+            throws IOException {
+        this.config = config;
+        this.tuning = tuning;
+        this.listener = listener;
+        this.listenerExecutor = listenerExecutor;
+        this.directory = directory;
+        // The pool is unbounded, so it rejects a task only after close.
+        threads = new ThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                10,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                ConcurrentUtils.newThreadFactory("replica-" + config.replicaId()),
+                new ThreadPoolExecutor.DiscardPolicy());
+        failureDetector = new FailureDetector(tuning);
+        for (Member peer : config.peers()) {
+            clients.put(peer.id(), new PeerClient(peer, config.sslContext(), failureDetector));
+        }
+        leadership = new Leadership(listener, listenerExecutor, threads, this::fail);
+        peerServer = new PeerServer(config, threads);
+        try {
+            server = startRatisRepairingCorruption();
+            division = server.getDivision(RaftGroupId.valueOf(directory.getGroupUuid()));
+        } catch (IOException e) {
+            peerServer.close();
+            throw e;
+        }
+        monitor = new ElectionMonitor(division, clients.values(), gate, failureDetector, directory, threads);
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        DivisionInfo info = division.getInfo();
+        TermLog log = leadership.getLog();
+        long writeCount = log == null ? 0 : log.getUncommittedWriteCount();
+        String leaderId = log == null ? failureDetector.getLiveLeaderId(System.nanoTime()) : config.replicaId();
+        return new ReplicaStatus(
+                getRole(log != null),
+                info.getCurrentTerm(),
+                leaderId.isEmpty() ? null : leaderId,
+                info.getLastAppliedIndex(),
+                writeCount,
+                writeCount >= BACKLOG_WRITE_COUNT);
+    }
+
+    @Override
+    public void stepDown() {
+        TermLog log = leadership.getLog();
+        if (log != null) {
+            threads.execute(() -> {
+                try {
+                    ElectionControl.becomeFollower(division, log.getTerm());
+                } catch (IOException e) {
+                    fail(e);
+                }
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        stopped.set(true);
+        disconnect();
+        monitor.close();
+        threads.shutdown();
+        try {
+            if (!threads.awaitTermination(10, TimeUnit.SECONDS)) {
+                LOGGER.warn("Some threads of replica {} have not stopped", config.replicaId());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        IOUtils.cleanup(LOGGER, server, directory);
+    }
+
+    private Role getRole(boolean elected) {
+        if (stopped.get()) {
+            return Role.STOPPED;
+        } else if (elected) {
+            return Role.LEADER;
+        } else if (!gate.isOpen()) {
+            return Role.RECOVERING;
+        }
+        return division.getInfo().isFollower() ? Role.FOLLOWER : Role.CANDIDATE;
+    }
+
+    private void runMonitor() {
+        try {
+            if (directory.isRestored()) {
+                ElectionControl.becomeFollower(division, division.getInfo().getCurrentTerm() + RESTORE_TERM_INCREMENT);
+            }
+            SnapshotStore snapshots = (SnapshotStore) division.getStateMachine().getStateMachineStorage();
+            peerServer.start(new PeerService(division, snapshots, gate, failureDetector, monitor));
+            monitor.run();
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private RaftServer startRatisRepairingCorruption() throws IOException {
+        try {
+            return startRatis();
+        } catch (IOException | RuntimeException e) {
+            boolean corrupt = !config.peers().isEmpty()
+                    && Throwables.getCausalChain(e).stream()
+                            .noneMatch(cause -> cause instanceof UnsupportedFormatException
+                                    || cause instanceof AccessDeniedException
+                                    || cause instanceof Error);
+            if (!corrupt) {
+                throw new IOException("cannot load directory " + config.directory() + ": " + getRootMessage(e), e);
+            }
+            Path quarantine = directory.quarantine();
+            LOGGER.error("Moved unreadable files to {}, and will copy the data from a peer", quarantine, e);
+            return startRatis();
+        }
+    }
+
+    private RaftServer startRatis() throws IOException {
+        List<RaftPeer> members = Stream.concat(Stream.of(config.replicaId()), clients.keySet().stream())
+                .map(id -> RaftPeer.newBuilder().setId(id).build())
+                .toList();
+        PeerTransport transport =
+                new PeerTransport(config.listenAddress(), clients, gate, leadership, tuning, this::fail);
+        RaftServer newServer = RaftServer.newBuilder()
+                .setServerId(members.get(0).getId())
+                .setGroup(RaftGroup.valueOf(RaftGroupId.valueOf(directory.getGroupUuid()), members))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.create(directory.getRaftDirectory(), tuning, !clients.isEmpty()))
+                .setParameters(transport.toParameters())
+                .setStateMachine(
+                        new StoreStateMachine(new SnapshotStore(directory), leadership, tuning, threads, this::fail))
+                .build();
+        try {
+            newServer.start();
+            return newServer;
+        } catch (IOException | RuntimeException e) {
+            newServer.close();
+            throw e;
+        }
+    }
+
+    /** May run on any thread, with Ratis's locks held, so it leaves Ratis itself to {@link #close}. */
+    private void fail(Exception cause) {
+        if (stopped.compareAndSet(false, true)) {
+            IOException failure = new IOException(
+                    "replica " + config.replicaId() + " in directory " + config.directory() + " failed: "
+                            + getRootMessage(cause),
+                    cause);
+            disconnect();
+            listenerExecutor.execute(() -> listener.onFailed(failure));
+        }
+    }
+
+    private void disconnect() {
+        leadership.close();
+        peerServer.close();
+        clients.values().forEach(PeerClient::close);
+    }
+
+    private static String getRootMessage(Exception exception) {
+        return String.valueOf(Throwables.getRootCause(exception).getMessage());
+    }
+}

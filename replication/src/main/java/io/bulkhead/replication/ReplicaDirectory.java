@@ -1,0 +1,171 @@
+package io.bulkhead.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.util.FileUtils;
+
+/** The files of one running replica, which it locks against other processes. docs/replication.md has the layout. */
+final class ReplicaDirectory implements Closeable {
+    static final String IDENTITY_FILE = "identity";
+    static final String RAFT_DIRECTORY = "raft";
+    static final String FORCE_RECOVERY_MARKER = "force-recovery";
+    static final String RECOVERING_MARKER = "recovering";
+    static final String RESTORED_MARKER = "restored";
+
+    private static final String DAMAGED_MARKER = "damaged";
+    private static final int FORMAT_VERSION = 1;
+
+    /** More than Ratis writes while it starts, so that a full disk is never mistaken for a corrupt one. */
+    private static final int WRITE_PROBE_BYTES = 64 << 10;
+
+    private final Path root;
+    private final UUID groupUuid;
+    private final FileChannel lockFile;
+    private volatile boolean damaged;
+
+    ReplicaDirectory(ReplicaConfig config) throws IOException {
+        root = config.directory().toAbsolutePath().normalize();
+        groupUuid = UUID.nameUUIDFromBytes(config.groupId().getBytes(UTF_8));
+        Files.createDirectories(root);
+        lockFile = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            lock();
+            checkWritable();
+            checkIdentity(config);
+            // An operator's override applies only to the run that the operator saw.
+            Files.deleteIfExists(root.resolve(FORCE_RECOVERY_MARKER));
+            Files.write(root.resolve(RECOVERING_MARKER), new byte[0]);
+            // Ratis never removes the part of a snapshot that it was receiving.
+            FileUtils.deleteFully(getGroupDirectory().resolve("tmp"));
+            damaged = Files.exists(root.resolve(DAMAGED_MARKER));
+        } catch (IOException e) {
+            lockFile.close();
+            throw e;
+        }
+    }
+
+    UUID getGroupUuid() {
+        return groupUuid;
+    }
+
+    Path getRaftDirectory() {
+        return root.resolve(RAFT_DIRECTORY);
+    }
+
+    Path getSnapshotDirectory() {
+        return getGroupDirectory().resolve("sm");
+    }
+
+    Path getTemporaryFile() {
+        return root.resolve("temporary");
+    }
+
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    boolean isRecoveryForced() {
+        return Files.exists(root.resolve(FORCE_RECOVERY_MARKER));
+    }
+
+    boolean isRestored() {
+        return Files.exists(root.resolve(RESTORED_MARKER));
+    }
+
+    void finishRecovery() throws IOException {
+        for (String marker : List.of(RECOVERING_MARKER, FORCE_RECOVERY_MARKER, RESTORED_MARKER, DAMAGED_MARKER)) {
+            Files.deleteIfExists(root.resolve(marker));
+        }
+        damaged = false;
+    }
+
+    /** Moves the unreadable log and snapshot aside, and returns where they are. */
+    Path quarantine() throws IOException {
+        Path destination = root.resolve("corrupt");
+        if (damaged && Files.exists(destination)) {
+            // The replica has not caught up since the last time, so the older files are the more complete ones.
+            FileUtils.deleteFully(getRaftDirectory());
+            return destination;
+        }
+        Files.write(root.resolve(DAMAGED_MARKER), new byte[0]);
+        sync(root);
+        damaged = true;
+        FileUtils.deleteFully(destination);
+        return Files.move(getRaftDirectory(), destination);
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+
+    /** Flushes a file or a directory to the disk. */
+    static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    private Path getGroupDirectory() {
+        return getRaftDirectory().resolve(groupUuid.toString());
+    }
+
+    private void lock() throws IOException {
+        try {
+            if (lockFile.tryLock() == null) {
+                throw new IOException("directory " + root + " is in use by another process");
+            }
+        } catch (OverlappingFileLockException e) {
+            throw new IOException("directory " + root + " is in use by another replica", e);
+        }
+    }
+
+    private void checkWritable() throws IOException {
+        try {
+            Files.write(getTemporaryFile(), new byte[WRITE_PROBE_BYTES]);
+        } catch (IOException e) {
+            throw new IOException("cannot write to directory " + root + ": " + e.getMessage(), e);
+        } finally {
+            Files.deleteIfExists(getTemporaryFile());
+        }
+    }
+
+    /** A file that is not an identity at all is corrupt, and is rewritten. The log then shows its own condition. */
+    private void checkIdentity(ReplicaConfig config) throws IOException {
+        String memberIds = Stream.concat(
+                        Stream.of(config.replicaId()), config.peers().stream().map(Member::id))
+                .sorted()
+                .collect(Collectors.joining(","));
+        String expected = "format=" + FORMAT_VERSION + " group=" + config.groupId() + " replicas=" + memberIds;
+        Path file = root.resolve(IDENTITY_FILE);
+        String actual = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+        if (actual.equals(addChecksum(expected))) {
+            return;
+        }
+        String description = actual.lines().findFirst().orElse("");
+        if (actual.equals(addChecksum(description))) {
+            throw new IOException("directory " + root + " holds \"" + description + "\", not \"" + expected + "\"");
+        }
+        sync(Files.writeString(getTemporaryFile(), addChecksum(expected)));
+        Files.move(getTemporaryFile(), file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static String addChecksum(String line) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(line.getBytes(UTF_8));
+        return line + "\n" + Long.toHexString(checksum.getValue()) + "\n";
+    }
+}

@@ -1,0 +1,152 @@
+package io.bulkhead.replication;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.IOUtils;
+
+/** An operator's actions on the directory of a replica, from another process. */
+public final class ReplicaStorage {
+    private static final int MAX_OPEN_ATTEMPTS = 10;
+
+    private ReplicaStorage() {}
+
+    /**
+     * Tells the replica that is recovering in {@code directory} to settle for the state of a majority, instead of
+     * waiting for all its peers. Acknowledged writes are lost if only the absent peers have them.
+     */
+    public static void forceRecovery(Path directory) throws IOException {
+        if (!Files.exists(directory.resolve(ReplicaDirectory.RECOVERING_MARKER))) {
+            throw new IOException("no replica is recovering in directory " + directory + "; start it first");
+        }
+        Files.write(directory.resolve(ReplicaDirectory.FORCE_RECOVERY_MARKER), new byte[0]);
+    }
+
+    /** Copies the log and snapshot of a running or stopped replica to the new ZIP file {@code backupFile}. */
+    public static void backUp(Path directory, Path backupFile) throws IOException {
+        if (!Files.exists(directory.resolve(ReplicaDirectory.IDENTITY_FILE))) {
+            throw new IOException("directory " + directory + " does not belong to a replica");
+        }
+        if (Files.exists(backupFile)) {
+            throw new IOException("backup file " + backupFile + " already exists");
+        }
+        Map<Path, InputStream> files = openFiles(directory);
+        Path partialFile = Path.of(backupFile + ".partial");
+        try {
+            try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partialFile))) {
+                for (Map.Entry<Path, InputStream> file : files.entrySet()) {
+                    zip.putNextEntry(
+                            new ZipEntry(directory.relativize(file.getKey()).toString()));
+                    file.getValue().transferTo(zip);
+                }
+            }
+            ReplicaDirectory.sync(partialFile);
+            Files.move(partialFile, backupFile, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            closeAll(files);
+            Files.deleteIfExists(partialFile);
+        }
+    }
+
+    /**
+     * Creates {@code directory}, which must be absent or empty, from a backup of any replica of the same group. The
+     * other replicas start with empty directories and copy the data from this one.
+     */
+    public static void restore(Path backupFile, Path directory) throws IOException {
+        Path destination = directory.toAbsolutePath().normalize();
+        Files.createDirectories(destination);
+        if (!listFiles(destination).isEmpty()) {
+            throw new IOException("directory " + directory + " is not empty");
+        }
+        Path staging = destination.resolve("restoring");
+        try (ZipFile zip = new ZipFile(backupFile.toFile())) {
+            if (zip.getEntry(ReplicaDirectory.IDENTITY_FILE) == null) {
+                throw new IOException("file " + backupFile + " is not a backup of a replica");
+            }
+            for (ZipEntry entry : Collections.list(zip.entries())) {
+                extract(zip, entry, staging);
+            }
+            Files.write(destination.resolve(ReplicaDirectory.RESTORED_MARKER), new byte[0]);
+            for (String name : List.of(ReplicaDirectory.IDENTITY_FILE, ReplicaDirectory.RAFT_DIRECTORY)) {
+                Files.move(staging.resolve(name), destination.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            }
+            ReplicaDirectory.sync(destination);
+        } finally {
+            FileUtils.deleteFully(staging);
+        }
+    }
+
+    private static void extract(ZipFile zip, ZipEntry entry, Path directory) throws IOException {
+        Path file = directory.resolve(entry.getName()).normalize();
+        if (!file.startsWith(directory)) {
+            throw new IOException("backup entry " + entry.getName() + " is outside the replica's directory");
+        }
+        Files.createDirectories(file.resolve("..").normalize());
+        try (CheckedInputStream input = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
+            Files.copy(input, file);
+            if (input.getChecksum().getValue() != entry.getCrc()) {
+                throw new IOException("backup entry " + entry.getName() + " is corrupt: its checksum does not match");
+            }
+        }
+        ReplicaDirectory.sync(file);
+    }
+
+    /** Opens a set of files that existed together. An open file stays readable when the replica purges it. */
+    private static Map<Path, InputStream> openFiles(Path directory) throws IOException {
+        for (int attempt = 0; attempt < MAX_OPEN_ATTEMPTS; attempt++) {
+            Map<Path, InputStream> files = new LinkedHashMap<>();
+            boolean complete = false;
+            try {
+                List<Path> paths = listBackupFiles(directory);
+                for (Path path : paths) {
+                    files.put(path, Files.newInputStream(path));
+                }
+                complete = paths.equals(listBackupFiles(directory));
+            } catch (NoSuchFileException | UncheckedIOException e) {
+                continue; // The replica renamed or purged a file meanwhile.
+            } finally {
+                if (!complete) {
+                    closeAll(files);
+                }
+            }
+            if (complete) {
+                return files;
+            }
+        }
+        throw new IOException("the files in directory " + directory + " changed during each of " + MAX_OPEN_ATTEMPTS
+                + " attempts to open them");
+    }
+
+    private static List<Path> listBackupFiles(Path directory) throws IOException {
+        List<Path> files = new ArrayList<>(listFiles(directory.resolve(ReplicaDirectory.RAFT_DIRECTORY)));
+        files.removeIf(file -> file.endsWith("in_use.lock"));
+        files.add(directory.resolve(ReplicaDirectory.IDENTITY_FILE));
+        return files;
+    }
+
+    private static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(Files::isRegularFile).sorted().toList();
+        }
+    }
+
+    private static void closeAll(Map<Path, InputStream> files) {
+        files.values().forEach(input -> IOUtils.cleanup(null, input));
+    }
+}

@@ -1,0 +1,163 @@
+package io.bulkhead.replication;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** Applies committed entries to the store, on Ratis's updater thread, and takes snapshots on another thread. */
+final class StoreStateMachine extends BaseStateMachine {
+    /** Ratis's header and in-memory index for one entry, so that many empty entries also cause a snapshot. */
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+    private static final CompletableFuture<Message> EMPTY_REPLY = CompletableFuture.completedFuture(Message.EMPTY);
+
+    private final SnapshotStore snapshots;
+    private final Leadership leadership;
+    private final Tuning tuning;
+    private final Executor backgroundExecutor;
+    private final Consumer<Exception> onFailure;
+    private final AtomicBoolean snapshotRunning = new AtomicBoolean();
+    private volatile LifeCycle.State state = LifeCycle.State.RUNNING;
+    private volatile long snapshotBytes;
+    private Tables tables = new Tables();
+    private EntryCodec codec = new EntryCodec();
+    private long logBytesSinceSnapshot;
+
+    StoreStateMachine(
+            SnapshotStore snapshots,
+            Leadership leadership,
+            Tuning tuning,
+            Executor backgroundExecutor,
+            Consumer<Exception> onFailure) {
+        this.snapshots = snapshots;
+        this.leadership = leadership;
+        this.tuning = tuning;
+        this.backgroundExecutor = backgroundExecutor;
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
+        super.initialize(server, groupId, storage);
+        reinitialize();
+    }
+
+    @Override
+    public void pause() {
+        state = LifeCycle.State.PAUSED;
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        snapshots.refresh();
+        SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
+        if (snapshot != null) {
+            tables = SnapshotStore.read(snapshot.getFile().getPath());
+            codec = new EntryCodec();
+            snapshotBytes = snapshot.getFile().getFileSize();
+            logBytesSinceSnapshot = 0;
+            setLastAppliedTermIndex(snapshot.getTermIndex());
+        }
+        state = LifeCycle.State.RUNNING;
+    }
+
+    @Override
+    public LifeCycle.State getLifeCycleState() {
+        return state;
+    }
+
+    @Override
+    public SnapshotStore getStateMachineStorage() {
+        return snapshots;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        TermIndex position = TermIndex.valueOf(entry);
+        ByteString data = entry.getStateMachineLogEntry().getLogData();
+        leadership.onCommitted(position);
+        logBytesSinceSnapshot += ENTRY_OVERHEAD_BYTES + data.size();
+        try {
+            if (codec.apply(entry.getTerm(), data, tables)) {
+                startSnapshotIfDue(position);
+            }
+        } catch (IOException e) {
+            onFailure.accept(e);
+            throw new UncheckedIOException(e);
+        }
+        updateLastAppliedTermIndex(position);
+        return EMPTY_REPLY;
+    }
+
+    /** Called for the entry that starts each term, so all entries of earlier terms have been applied. */
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        super.notifyTermIndexUpdated(term, index);
+        try {
+            leadership.startTermIfLeader(getDivision(), term, tables);
+        } catch (IOException e) {
+            onFailure.accept(e);
+        }
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+        leadership.endTerm();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+        onFailure.accept(new IOException("cannot write the log", cause));
+    }
+
+    /** Waiting for as many log bytes as the snapshot has keeps the cost of snapshots linear in the writes. */
+    private void startSnapshotIfDue(TermIndex position) {
+        if (logBytesSinceSnapshot >= Math.max(tuning.snapshotLogBytes(), snapshotBytes)
+                && snapshotRunning.compareAndSet(false, true)) {
+            logBytesSinceSnapshot = 0;
+            Tables copy = tables.copy();
+            backgroundExecutor.execute(() -> saveSnapshot(copy, position));
+        }
+    }
+
+    private void saveSnapshot(Tables contents, TermIndex position) {
+        try {
+            snapshotBytes = snapshots.write(contents);
+            RaftServer.Division division = getDivision();
+            SingleFileSnapshotInfo previous;
+            // Ratis holds this lock while it replaces the snapshot directory with one from the leader.
+            synchronized (division) {
+                previous = snapshots.getLatestSnapshot();
+                snapshots.publish(position);
+                if (previous != null) {
+                    // The entries between the two snapshots stay, so that a slow follower rarely needs a snapshot.
+                    var unused = division.getRaftLog().purge(previous.getIndex());
+                }
+            }
+            snapshotRunning.set(false);
+        } catch (IOException | RuntimeException e) {
+            onFailure.accept(new IOException("cannot write the snapshot at index " + position.getIndex(), e));
+        }
+    }
+
+    private RaftServer.Division getDivision() throws IOException {
+        return getServer().join().getDivision(getGroupId());
+    }
+}

@@ -1,0 +1,15 @@
+package io.bulkhead.replication;
+
+import java.time.Duration;
+
+/**
+ * The timeouts and sizes of a replica.
+ *
+ * @param heartbeatInterval how often an idle leader contacts each follower
+ * @param electionTimeout how long followers tolerate a silent leader on a machine that is not overloaded
+ * @param snapshotLogBytes the least growth of the log between two snapshots
+ * @param segmentBytes the size of a log file, which is the unit of purging
+ */
+record Tuning(Duration heartbeatInterval, Duration electionTimeout, long snapshotLogBytes, long segmentBytes) {
+    static final Tuning DEFAULT = new Tuning(Duration.ofMillis(200), Duration.ofMillis(1000), 16 << 20, 4 << 20);
+}

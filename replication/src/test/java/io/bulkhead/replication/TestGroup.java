@@ -1,0 +1,180 @@
+package io.bulkhead.replication;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.bulkhead.replication.TestReplica.Term;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.awaitility.core.ConditionFactory;
+
+/** Replicas in this process, with real disks and TLS, and a proxy between each pair. */
+final class TestGroup {
+    /** Small sizes, so that a few writes cause snapshots and purges. */
+    static final Tuning TUNING = new Tuning(Duration.ofMillis(40), Duration.ofMillis(250), 64 << 10, 16 << 10);
+
+    private final TestAuthority authority = new TestAuthority();
+    private final List<TestReplica> replicas = new ArrayList<>();
+    private final Map<List<Integer>, TestLink> links = new HashMap<>();
+    private final Map<Long, String> committedValues = new TreeMap<>();
+
+    TestGroup(Path directory, int size, Tuning tuning) throws Exception {
+        List<InetSocketAddress> addresses = new ArrayList<>();
+        for (int i = 0; i < size; i++) {
+            addresses.add(findFreeAddress());
+        }
+        for (int i = 0; i < size; i++) {
+            List<Member> peers = new ArrayList<>();
+            for (int j = 0; j < size; j++) {
+                if (j != i) {
+                    TestLink link = new TestLink(addresses.get(j));
+                    links.put(List.of(i, j), link);
+                    peers.add(new Member("replica-" + j, link.getAddress()));
+                }
+            }
+            String id = "replica-" + i;
+            replicas.add(new TestReplica(
+                    new ReplicaConfig(
+                            "group", id, addresses.get(i), peers, directory.resolve(id), authority.createContext(id)),
+                    tuning));
+        }
+    }
+
+    static ConditionFactory awaitCondition() {
+        return await().pollInSameThread().pollInterval(Duration.ofMillis(2)).atMost(Duration.ofSeconds(30));
+    }
+
+    static void waitUntil(Callable<Boolean> condition) {
+        awaitCondition().until(condition);
+    }
+
+    TestAuthority getAuthority() {
+        return authority;
+    }
+
+    TestReplica get(int index) {
+        return replicas.get(index);
+    }
+
+    List<TestReplica> getReplicas() {
+        return replicas;
+    }
+
+    List<TestReplica> getOthers(TestReplica replica) {
+        return replicas.stream().filter(other -> !other.equals(replica)).toList();
+    }
+
+    /** Starts the replicas that are not running, and waits until all vote. */
+    void startAll() throws IOException {
+        for (TestReplica replica : replicas) {
+            if (!replica.isRunning()) {
+                replica.start();
+            }
+        }
+        waitUntil(
+                () -> replicas.stream().allMatch(replica -> replica.getStatus().isReady()));
+    }
+
+    void stopAll() throws Exception {
+        for (TestReplica replica : replicas) {
+            replica.stop();
+        }
+    }
+
+    void setIsolated(TestReplica replica, boolean isolated) {
+        links.forEach((ends, link) -> {
+            if (ends.contains(replicas.indexOf(replica))) {
+                link.setBlocked(isolated);
+            }
+        });
+    }
+
+    TestReplica awaitLeader() {
+        Term term = awaitTermAfter(0);
+        return replicas.stream()
+                .filter(replica -> term.equals(replica.getTerm()))
+                .findFirst()
+                .orElseGet(this::awaitLeader);
+    }
+
+    Term awaitTermAfter(long previousTerm) {
+        return awaitCondition()
+                .until(
+                        () -> replicas.stream()
+                                .map(TestReplica::getTerm)
+                                .filter(Objects::nonNull)
+                                .filter(term -> term.log().getTerm() > previousTerm)
+                                .max(Comparator.comparingLong(term -> term.log().getTerm())),
+                        Optional::isPresent)
+                .orElseThrow();
+    }
+
+    /** Commits {@code count} new values of about 1 KB, one at a time. */
+    void commitValues(int count) throws Exception {
+        Term term = awaitTermAfter(0);
+        for (int i = 0; i < count; i++) {
+            long key = committedValues.size();
+            String value = key + "x".repeat(1000);
+            term.commit(List.of(TestReplica.put(key, value)));
+            committedValues.put(key, value);
+        }
+    }
+
+    Map<Long, String> getCommittedValues() {
+        return committedValues;
+    }
+
+    /** Makes {@code replica} the only one with a disk, and checks that the group still has all committed values. */
+    void assertHoldsAllValues(TestReplica replica) throws Exception {
+        awaitCaughtUp(replica);
+        stopAll();
+        for (TestReplica other : getOthers(replica)) {
+            other.eraseDisk();
+        }
+        startAll();
+        assertThat(requireNonNull(replica.getTerm()).getValues()).isEqualTo(committedValues);
+    }
+
+    void awaitCaughtUp(TestReplica replica) {
+        waitUntil(() -> replica.getStatus().isReady()
+                && replica.getStatus().appliedIndex()
+                        == awaitLeader().getStatus().appliedIndex());
+    }
+
+    void close() throws Exception {
+        for (TestReplica replica : replicas) {
+            replica.shutDown();
+        }
+        for (TestLink link : links.values()) {
+            link.close();
+        }
+    }
+
+    /** Picks a port below the ephemeral range, so that no outgoing connection takes it while its replica is down. */
+    private static InetSocketAddress findFreeAddress() throws IOException {
+        while (true) {
+            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return (InetSocketAddress) socket.getLocalSocketAddress();
+            } catch (BindException e) {
+                continue;
+            }
+        }
+    }
+}

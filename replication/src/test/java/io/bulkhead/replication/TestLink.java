@@ -1,0 +1,81 @@
+package io.bulkhead.replication;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A TCP proxy from one replica to another, which can stop passing bytes without closing anything. */
+final class TestLink implements AutoCloseable {
+    private final ServerSocket serverSocket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private volatile boolean blocked;
+
+    TestLink(InetSocketAddress target) throws IOException {
+        threads.execute(() -> {
+            try {
+                while (true) {
+                    Socket client = serverSocket.accept();
+                    threads.execute(() -> connect(client, target));
+                }
+            } catch (IOException e) {
+                sockets.forEach(PeerConnection::abort);
+            }
+        });
+    }
+
+    InetSocketAddress getAddress() {
+        return (InetSocketAddress) serverSocket.getLocalSocketAddress();
+    }
+
+    /** Unblocking closes the connections, since their bytes were dropped. */
+    void setBlocked(boolean blocked) {
+        if (this.blocked && !blocked) {
+            sockets.forEach(PeerConnection::abort);
+        }
+        this.blocked = blocked;
+    }
+
+    @Override
+    public void close() throws IOException {
+        serverSocket.close();
+        threads.shutdownNow();
+    }
+
+    private void connect(Socket client, InetSocketAddress target) {
+        sockets.add(client);
+        try {
+            Socket server = new Socket(target.getAddress(), target.getPort());
+            threads.execute(() -> copy(server, client));
+            copy(client, server);
+        } catch (IOException e) {
+            PeerConnection.abort(client);
+        } finally {
+            sockets.remove(client);
+        }
+    }
+
+    private void copy(Socket source, Socket destination) {
+        byte[] buffer = new byte[1 << 16];
+        try {
+            destination.setTcpNoDelay(true);
+            int length;
+            while ((length = source.getInputStream().read(buffer)) >= 0) {
+                if (!blocked) {
+                    destination.getOutputStream().write(buffer, 0, length);
+                }
+            }
+        } catch (IOException e) {
+            // Either side has closed, which closes the other below.
+        } finally {
+            PeerConnection.abort(source);
+            PeerConnection.abort(destination);
+        }
+    }
+}
