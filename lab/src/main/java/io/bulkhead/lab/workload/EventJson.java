@@ -101,6 +101,15 @@ public final class EventJson {
         return json;
     }
 
+    /** Returns one line, such as {@code kill controller=parent replica=leader}. */
+    public static String describeAction(Action action) {
+        ObjectNode json = formatAction(action);
+        StringBuilder description = new StringBuilder(json.remove("action").asText());
+        json.forEachEntry((name, value) ->
+                description.append(' ').append(name).append('=').append(value.toString().replace("\"", "")));
+        return description.toString();
+    }
+
     private static Target parseTarget(JsonFields fields) {
         List<String> present =
                 Stream.of("srlg", "links", "switch").filter(fields::has).toList();

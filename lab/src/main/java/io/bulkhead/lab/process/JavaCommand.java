@@ -1,0 +1,29 @@
+package io.bulkhead.lab.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A JVM to start with this JVM's runtime and class path. */
+public record JavaCommand(List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
+    ProcessBuilder createProcessBuilder() {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(jvmOptions);
+        command.add(mainClass.getName());
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command);
+        // The environment keeps the long class path out of process listings.
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder;
+    }
+
+    /** Starts the JVM, and appends its standard output and standard error to {@code logFile}. */
+    public Process start(Path logFile) throws IOException {
+        return createProcessBuilder()
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+                .start();
+    }
+}

@@ -1,0 +1,82 @@
+package io.bulkhead.lab.process;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Allocates loopback ports that stay free until a child binds them, or binds them again after a restart.
+ *
+ * <p>The ports are below the ephemeral range, so no outgoing connection takes one. Concurrent labs exclude each other
+ * by blocks: a lab owns a block while it listens on the block's first port, which the kernel releases however the lab
+ * exits. Not thread-safe.
+ */
+public final class PortAllocator implements AutoCloseable {
+    private static final int FIRST_PORT = 16_384;
+
+    /** The start of Linux's default ephemeral range. */
+    private static final int END_PORT = 32_768;
+
+    private static final int BLOCK_SIZE = 64;
+
+    private static final int PORT_COUNT = END_PORT - FIRST_PORT;
+
+    private final List<ServerSocket> blockLocks = new ArrayList<>();
+
+    /** A random start makes it unlikely that a new lab takes the ports of a stopped one. */
+    private final int startOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT / BLOCK_SIZE) * BLOCK_SIZE;
+
+    private int visitedCount;
+
+    /** Returns a port that is free for both TCP and UDP. */
+    public int allocatePort() {
+        try {
+            while (visitedCount < PORT_COUNT) {
+                int port = FIRST_PORT + (startOffset + visitedCount) % PORT_COUNT;
+                if (port % BLOCK_SIZE == 0) {
+                    visitedCount += tryLockBlock(port) ? 1 : BLOCK_SIZE;
+                } else {
+                    visitedCount++;
+                    if (isFree(port)) {
+                        return port;
+                    }
+                }
+            }
+            throw new IOException("no free loopback port from " + FIRST_PORT + " to " + (END_PORT - 1));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (ServerSocket lock : blockLocks) {
+            lock.close();
+        }
+    }
+
+    private boolean tryLockBlock(int port) throws IOException {
+        try {
+            return blockLocks.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+        } catch (BindException inUse) {
+            return false;
+        }
+    }
+
+    private static boolean isFree(int port) throws IOException {
+        try {
+            new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+            new DatagramSocket(new InetSocketAddress(InetAddress.getLoopbackAddress(), port)).close();
+            return true;
+        } catch (BindException inUse) {
+            return false;
+        }
+    }
+}
