@@ -4,7 +4,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the switch tables do with a flow from {@code timeUs} on. */
-public record PathRecord(long timeUs, String flowId, @Nullable TablePath active, @Nullable TablePath standby) {
+public record PathRecord(
+        long timeUs,
+        String flowId,
+        @Nullable TablePath active,
+        @Nullable TablePath standby) {
     /**
      * The links that the tables send packets over, whether or not those links are up.
      *

@@ -11,4 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param revision null without an acknowledgement
  */
 public record RequestRecord(
-        String flowId, @Nullable FlowSpec flow, long sentUs, @Nullable Long ackedUs, @Nullable Long revision) {}
+        String flowId,
+        @Nullable FlowSpec flow,
+        long sentUs,
+        @Nullable Long ackedUs,
+        @Nullable Long revision) {}

@@ -27,7 +27,8 @@ public sealed interface Action {
     record Restore(String controller, Failure failure, Disk disk) implements GroupAction {}
 
     /** A null {@code replica} means all replicas together. */
-    record Compromise(String controller, Behavior behavior, @Nullable ReplicaSelector replica, boolean hasHonestCosts)
+    record Compromise(
+            String controller, Behavior behavior, @Nullable ReplicaSelector replica, boolean hasHonestCosts)
             implements GroupAction {}
 
     record Recover(String controller) implements GroupAction {}

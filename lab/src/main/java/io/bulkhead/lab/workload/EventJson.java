@@ -105,8 +105,11 @@ public final class EventJson {
     public static String describeAction(Action action) {
         ObjectNode json = formatAction(action);
         StringBuilder description = new StringBuilder(json.remove("action").asText());
-        json.forEachEntry((name, value) ->
-                description.append(' ').append(name).append('=').append(value.toString().replace("\"", "")));
+        json.forEachEntry((name, value) -> description
+                .append(' ')
+                .append(name)
+                .append('=')
+                .append(value.toString().replace("\"", "")));
         return description.toString();
     }
 

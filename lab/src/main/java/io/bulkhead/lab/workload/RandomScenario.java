@@ -118,7 +118,8 @@ public final class RandomScenario {
         if (random.nextBoolean()) {
             builder.setBandwidthKbps(flow.getBandwidthKbps() / 2 + 1);
         } else {
-            builder.clearExcludeDomains().addExcludeDomains(choose(network.domains()).id());
+            builder.clearExcludeDomains()
+                    .addExcludeDomains(choose(network.domains()).id());
         }
         return builder.build();
     }

@@ -48,13 +48,12 @@ class IsolationProxyTest {
         byte[] payload = new byte[8 << 20];
         new Random(1).nextBytes(payload);
         proxy.isolate(List.of("another-replica"));
-        FutureTask<Boolean> sender = new FutureTask<>(
-                () -> {
-                    try (Socket client = connectClient()) {
-                        client.getOutputStream().write(payload);
-                    }
-                    return true;
-                });
+        FutureTask<Boolean> sender = new FutureTask<>(() -> {
+            try (Socket client = connectClient()) {
+                client.getOutputStream().write(payload);
+            }
+            return true;
+        });
         new Thread(sender).start();
 
         try (Socket accepted = server.accept()) {

@@ -7,4 +7,5 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind {@code substation} or {@code carrier}
  */
-public record Domain(String id, @Nullable String region, @Nullable String kind) {}
+public record Domain(
+        String id, @Nullable String region, @Nullable String kind) {}

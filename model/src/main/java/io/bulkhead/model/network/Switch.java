@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param datapathId {@link Network#UNASSIGNED} lets the network assign one
  */
-public record Switch(String id, String domain, long datapathId, @Nullable Location location) {
+public record Switch(
+        String id, String domain, long datapathId, @Nullable Location location) {
     public Switch(String id, String domain) {
         this(id, domain, Network.UNASSIGNED, null);
     }
