@@ -25,5 +25,5 @@ public record Flow(
         long changedAtMs) {
 
     /** An end-to-end path, as the parent sees it. {@code role} is {@code active} or {@code standby}. */
-    public record Path(String role, long version, List<String> domains, List<String> boundaryLinks, int latencyUs) {}
+    public record Path(String role, List<String> domains, List<String> boundaryLinks, int latencyUs) {}
 }

@@ -1,0 +1,74 @@
+package io.bulkhead.gateway;
+
+import io.bulkhead.deployment.GatewayConfig;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Transport;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import java.io.IOException;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One gateway process. It stores nothing: after a restart it mirrors the parent again. */
+public final class Gateway implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+
+    /** Covers several elections, so that a client sees a failover only as a delay. */
+    private static final Duration PARENT_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final int WORKER_THREAD_COUNT = 4;
+
+    private final Credentials credentials;
+    private final Transport transport;
+    private final Vertx vertx;
+    private final ApiServer server;
+
+    Gateway(GatewayConfig config, Credentials credentials, Clock clock, Duration parentTimeout) throws IOException {
+        this.credentials = credentials;
+        transport = new Transport(credentials, 1);
+        vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(1)
+                .setWorkerPoolSize(WORKER_THREAD_COUNT)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        server = new ApiServer(config, credentials, transport, clock, parentTimeout);
+        try {
+            vertx.deployVerticle(server)
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        } catch (CompletionException e) {
+            close();
+            throw new IOException("cannot serve the API on " + config.listen() + ": " + e.getMessage(), e);
+        }
+        LOG.info(
+                "Gateway {} listens on https://{}:{}",
+                config.name(),
+                config.listen().host(),
+                getPort());
+    }
+
+    /** Returns once the API listens. It answers 503 until the parent group has a leader. */
+    public static Gateway start(ProcessDirectory directory) throws IOException {
+        return new Gateway(
+                directory.readConfig(GatewayConfig.class),
+                directory.loadCredentials(),
+                Clock.systemUTC(),
+                PARENT_TIMEOUT);
+    }
+
+    public int getPort() {
+        return server.getPort();
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+        vertx.close().await();
+        credentials.close();
+    }
+}

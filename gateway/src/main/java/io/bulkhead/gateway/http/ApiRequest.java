@@ -1,0 +1,132 @@
+package io.bulkhead.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.protocol.Caller;
+import io.bulkhead.protocol.TokenRecord;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.RoutingContext;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A request whose caller is authorized and whose body has arrived. */
+public final class ApiRequest {
+    private final RoutingContext context;
+    private final TokenRecord token;
+    private final byte[] body;
+
+    ApiRequest(RoutingContext context, TokenRecord token, byte[] body) {
+        this.context = context;
+        this.token = token;
+        this.body = body;
+    }
+
+    /** Returns the caller's token, or the default instance for an operation that needs none. */
+    public TokenRecord getToken() {
+        return token;
+    }
+
+    public String getPathId(String name) {
+        return FlowSpecs.validateId(name, Objects.requireNonNull(context.pathParam(name)));
+    }
+
+    public @Nullable String findHeader(String name) {
+        return context.request().getHeader(name);
+    }
+
+    public @Nullable String findParameter(String name) {
+        return context.queryParams().get(name);
+    }
+
+    public long getLongParameter(String name, long minimum, long maximum, long defaultValue) {
+        String text = findParameter(name);
+        return text == null ? defaultValue : parseLong(name, text, minimum, maximum);
+    }
+
+    public boolean getFlagParameter(String name) {
+        String text = Objects.requireNonNullElse(findParameter(name), "false");
+        if (!text.equals("true") && !text.equals("false")) {
+            throw new InvalidFieldException(name, text, "must be true or false");
+        }
+        return text.equals("true");
+    }
+
+    /** May be called on any thread. */
+    public JsonNode parseBody() {
+        return Json.parseBody(body);
+    }
+
+    public RequestObject parseObject(String... fieldNames) {
+        return new RequestObject("body", parseBody(), fieldNames);
+    }
+
+    public HttpServerResponse getResponse() {
+        return context.response();
+    }
+
+    /** Runs {@code action} on the event loop when the response has ended or the client has disconnected. */
+    public void addEndHandler(Runnable action) {
+        context.addEndHandler(unused -> action.run());
+    }
+
+    public Future<Void> sendJson(int status, Object value) {
+        return sendBody(status, "application/json", Json.encodeValue(value));
+    }
+
+    /** Encodes a large response on a worker thread, so that it delays no event. */
+    public Future<Void> sendLargeJson(Supplier<Object> valueSupplier) {
+        return runOnWorker(() -> Json.encodeValue(valueSupplier.get()))
+                .compose(encoded -> sendBody(200, "application/json", encoded));
+    }
+
+    public Future<Void> sendBody(int status, String contentType, Buffer content) {
+        return getResponse()
+                .setStatusCode(status)
+                .putHeader("Content-Type", contentType)
+                .end(content);
+    }
+
+    public <T> Future<T> runOnWorker(Callable<T> task) {
+        return context.vertx().executeBlocking(task, false);
+    }
+
+    public static long parseLong(String name, String text, long minimum, long maximum) {
+        if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < minimum || Long.parseLong(text) > maximum) {
+            throw new InvalidFieldException(name, text, "must be an integer between " + minimum + " and " + maximum);
+        }
+        return Long.parseLong(text);
+    }
+
+    /** Identifies this request to the parent, which audits it and executes it once per idempotency key. */
+    Caller.Builder createCaller(String idempotencyKey) {
+        HttpServerRequest request = context.request();
+        String target = String.join(
+                "\n", request.method().name(), request.uri(), findHeader("If-Match"), findHeader("If-None-Match"));
+        return Caller.newBuilder()
+                .setName(token.getName())
+                .setAddress(request.remoteAddress().hostAddress())
+                .setIdempotencyKey(computeHash(token.getName(), idempotencyKey.getBytes(UTF_8)))
+                .setRequestHash(computeHash(target, body));
+    }
+
+    private static long computeHash(String prefix, byte[] content) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update((prefix + "\n").getBytes(UTF_8));
+            return ByteBuffer.wrap(digest.digest(content)).getLong();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK does not support SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.bulkhead.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.gateway.parent.ParentUnavailableException;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.protocol.AccessRole;
+import io.bulkhead.protocol.TokenRecord;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.Future;
+import io.vertx.core.MultiMap;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.Map;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the operations of an OpenAPI document. To add one, describe it there and {@link #bindOperation} a handler.
+ * Before a handler runs, the caller's role, the names of the query parameters and the size of the body are checked.
+ */
+public final class ApiRouter {
+    private static final Logger LOG = LoggerFactory.getLogger(ApiRouter.class);
+    private static final String RETRY_AFTER_SECONDS = "1";
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'; form-action 'none'";
+
+    private final Router router;
+    private final Map<String, Operation> unboundOperations;
+    private final Authorizer authorizer;
+    private final Admission admission = new Admission();
+    private final Histogram durations;
+
+    public ApiRouter(Vertx vertx, JsonNode document, Authorizer authorizer, PrometheusRegistry registry) {
+        this.router = Router.router(vertx);
+        this.unboundOperations = Operation.parseOperations(document);
+        this.authorizer = authorizer;
+        this.durations = Histogram.builder()
+                .name("bulkhead_gateway_request_duration_seconds")
+                .help("Time from the head of an API request to the end of its response")
+                .labelNames("operation", "status")
+                .classicOnly()
+                .register(registry);
+        router.route().handler(ApiRouter::addSecurityHeaders).failureHandler(ApiRouter::handleFailure);
+        for (int status : new int[] {400, 404, 405}) {
+            router.errorHandler(status, context -> sendProblem(context, describeRoutingError(context, status)));
+        }
+    }
+
+    /** {@code handler} runs on the event loop. It reports an error by throwing or by failing its future. */
+    public void bindOperation(String operationId, Function<ApiRequest, Future<?>> handler) {
+        Operation operation = unboundOperations.remove(operationId);
+        if (operation == null) {
+            throw new IllegalStateException("operation " + operationId + " is not in the document, or is bound twice");
+        }
+        router.routeWithRegex(operation.method(), operation.getPathPattern())
+                .handler(context -> serveRequest(context, operation, handler));
+    }
+
+    /** Returns the finished router, to which routes outside the API can be added. */
+    public Router buildRouter() {
+        if (!unboundOperations.isEmpty()) {
+            throw new IllegalStateException("operations " + unboundOperations.keySet() + " have no handler");
+        }
+        return router;
+    }
+
+    private void serveRequest(RoutingContext context, Operation operation, Function<ApiRequest, Future<?>> handler) {
+        long startNs = System.nanoTime();
+        context.addEndHandler(unused -> durations
+                .labelValues(operation.id(), Integer.toString(context.response().getStatusCode()))
+                .observe((System.nanoTime() - startNs) / 1e9));
+        AccessRole role = operation.requiredRole();
+        TokenRecord token = role == null
+                ? TokenRecord.getDefaultInstance()
+                : authorizer.authorizeRequest(context.request(), operation.id(), role);
+        validateParameterNames(context.queryParams(), operation);
+        Future<byte[]> body = role == null
+                ? Future.succeededFuture(new byte[0])
+                : admission.admitRequest(context, operation.maxBodyBytes());
+        body.compose(bytes -> handler.apply(new ApiRequest(context, token, bytes)))
+                .onFailure(context::fail);
+    }
+
+    private static void validateParameterNames(MultiMap parameters, Operation operation) {
+        for (String name : parameters.names()) {
+            String value = String.join(",", parameters.getAll(name));
+            if (!operation.queryParameters().contains(name)) {
+                throw new InvalidFieldException(
+                        name, value, "is not one of the parameters " + operation.queryParameters());
+            }
+            if (parameters.getAll(name).size() > 1) {
+                throw new InvalidFieldException(name, value, "must be given once");
+            }
+        }
+    }
+
+    private static void addSecurityHeaders(RoutingContext context) {
+        context.response()
+                .putHeader("Cache-Control", "no-store")
+                .putHeader("X-Content-Type-Options", "nosniff")
+                .putHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+        context.next();
+    }
+
+    private static void handleFailure(RoutingContext context) {
+        if (context.response().closed() || context.response().headWritten()) {
+            return;
+        }
+        Throwable failure = context.failure();
+        if (failure instanceof ProblemException problem) {
+            sendProblem(context, problem);
+        } else if (failure instanceof InvalidFieldException invalidField) {
+            sendProblem(context, new ProblemException(400, invalidField));
+        } else if (failure instanceof ParentUnavailableException unavailable) {
+            sendProblem(context, new ProblemException(503, String.valueOf(unavailable.getMessage())));
+        } else if (context.statusCode() >= 400 && context.statusCode() < 500) {
+            sendProblem(context, describeRoutingError(context, context.statusCode()));
+        } else {
+            LOG.error("A request failed", failure);
+            sendProblem(context, new ProblemException(500, "internal error; the gateway's log has the cause"));
+        }
+    }
+
+    private static ProblemException describeRoutingError(RoutingContext context, int status) {
+        String uri = context.request().uri();
+        return switch (status) {
+            case 404 -> ProblemException.forField(status, "path", uri, "no such resource; see /openapi.json");
+            case 405 ->
+                ProblemException.forField(
+                        status, "method", context.request().method().name(), "is not allowed for this path");
+            default -> ProblemException.forField(status, "uri", uri, "is malformed");
+        };
+    }
+
+    private static void sendProblem(RoutingContext context, ProblemException exception) {
+        int status = exception.getProblem().status();
+        HttpServerResponse response = context.response().setStatusCode(status);
+        if (status == 429 || status == 503) {
+            response.putHeader("Retry-After", RETRY_AFTER_SECONDS);
+        } else if (status == 401) {
+            response.putHeader("WWW-Authenticate", "Bearer");
+        }
+        response.putHeader("Content-Type", "application/problem+json").end(Json.encodeValue(exception.getProblem()));
+    }
+}

@@ -1,0 +1,61 @@
+package io.bulkhead.gateway.http;
+
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.protocol.Outcome;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Ends a request with an RFC 9457 problem. */
+public final class ProblemException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    /** The response body. {@code field} and {@code value} are extension members. */
+    public record Problem(
+            String type,
+            String title,
+            int status,
+            String detail,
+            @Nullable String field,
+            @Nullable String value) {}
+
+    private final transient Problem problem;
+
+    public ProblemException(int status, String detail) {
+        this(status, detail, null, null);
+    }
+
+    public ProblemException(int status, InvalidFieldException cause) {
+        this(status, cause.getMessage(), cause.getField(), cause.getValue());
+    }
+
+    private ProblemException(int status, String detail, @Nullable String field, @Nullable String value) {
+        super(detail, null, false, false);
+        problem = new Problem(
+                "about:blank", HttpResponseStatus.valueOf(status).reasonPhrase(), status, detail, field, value);
+    }
+
+    public static ProblemException forField(int status, String field, String value, String detail) {
+        return new ProblemException(status, new InvalidFieldException(field, value, detail));
+    }
+
+    /** Translates the parent's rejection of a request. */
+    public static ProblemException forOutcome(Outcome outcome) {
+        int status = switch (outcome.getCode()) {
+            case INVALID -> 400;
+            case TOKEN_REVOKED -> 401;
+            case NOT_FOUND -> 404;
+            case DUPLICATE_MATCH, ALREADY_EXISTS -> 409;
+            case REVISION_MISMATCH -> 412;
+            case IDEMPOTENCY_KEY_REUSED -> 422;
+            case OVERLOADED -> 429;
+            case ACCEPTED, UNRECOGNIZED -> 500;
+        };
+        return outcome.getField().isEmpty()
+                ? new ProblemException(status, outcome.getDetail())
+                : forField(status, outcome.getField(), outcome.getValue(), outcome.getDetail());
+    }
+
+    public Problem getProblem() {
+        return problem;
+    }
+}

@@ -1,0 +1,91 @@
+package io.bulkhead.gateway.http;
+
+import com.google.protobuf.ByteString;
+import io.bulkhead.deployment.ApiToken;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.protocol.AccessRole;
+import io.bulkhead.protocol.TokenRecord;
+import io.bulkhead.protocol.TokenSet;
+import java.time.Clock;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The tokens of the gateway's configuration and those that the parent stores, which override them by name. */
+public final class Tokens {
+    public enum State {
+        ACTIVE,
+        EXPIRED,
+        REVOKED
+    }
+
+    private final List<TokenRecord> configuredTokens;
+    private final ParentLink parent;
+    private final Clock clock;
+    private final Map<String, TokenRecord> tokensByName = new TreeMap<>();
+    private final Map<ByteString, TokenRecord> tokensByHash = new HashMap<>();
+    private @Nullable TokenSet indexedSet;
+
+    public Tokens(List<ApiToken> configuredTokens, ParentLink parent, Clock clock) {
+        this.configuredTokens = configuredTokens.stream()
+                .map(token -> TokenRecord.newBuilder()
+                        .setName(token.name())
+                        .setRole(EnumNames.parseName(AccessRole.class, "role", token.role()))
+                        .setSecretHash(ByteString.fromHex(token.sha256()))
+                        .build())
+                .toList();
+        this.parent = parent;
+        this.clock = clock;
+    }
+
+    public static ByteString hashSecret(String secret) {
+        return ByteString.fromHex(ApiToken.hashSecret(secret));
+    }
+
+    public Collection<TokenRecord> listTokens() {
+        updateIndexes();
+        return tokensByName.values();
+    }
+
+    public @Nullable TokenRecord findByName(String name) {
+        updateIndexes();
+        return tokensByName.get(name);
+    }
+
+    /** Compares hashes, so the time of the lookup reveals nothing about a secret. */
+    @Nullable
+    TokenRecord findBySecret(String secret) {
+        updateIndexes();
+        return tokensByHash.get(hashSecret(secret));
+    }
+
+    /** Returns the present state of {@code token}, which may be an earlier copy. */
+    public State getState(TokenRecord token) {
+        TokenRecord current = findByName(token.getName());
+        if (current == null || current.getRevoked()) {
+            return State.REVOKED;
+        }
+        return current.getExpiresAtMs() != 0 && current.getExpiresAtMs() <= clock.millis()
+                ? State.EXPIRED
+                : State.ACTIVE;
+    }
+
+    private void updateIndexes() {
+        TokenSet storedSet = parent.getTokenSet();
+        if (storedSet == null) {
+            throw new ProblemException(503, "the gateway has not reached the parent group's leader yet");
+        }
+        if (!storedSet.equals(indexedSet)) {
+            tokensByName.clear();
+            tokensByHash.clear();
+            configuredTokens.forEach(token -> tokensByName.put(token.getName(), token));
+            storedSet.getTokensList().forEach(token -> tokensByName.put(token.getName(), token));
+            tokensByName.values().forEach(token -> tokensByHash.put(token.getSecretHash(), token));
+        }
+        indexedSet = storedSet;
+    }
+}

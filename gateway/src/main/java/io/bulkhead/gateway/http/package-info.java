@@ -1,0 +1,2 @@
+/** What all operations share: routing, authentication, limits, JSON and errors. */
+package io.bulkhead.gateway.http;

@@ -1,0 +1,178 @@
+package io.bulkhead.gateway.parent;
+
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowFeed;
+import io.bulkhead.protocol.FlowRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The latest record of every flow, indexed by ID and by sequence. Only the gateway's event loop uses it. */
+public final class FlowMirror {
+    public interface Listener {
+        /** Follows the application of {@code flows}. */
+        void onFlowsChanged(List<FlowRecord> flows);
+
+        /** A reader that has not reached {@code sequence} has missed a change that the mirror no longer has. */
+        default void onChangesLost(long sequence) {}
+    }
+
+    private static final int MIN_COMPACTION_SIZE = 1024;
+
+    /** The indexes share one slot per flow, so that a change to a known flow costs one hash lookup. */
+    private static final class Slot {
+        FlowRecord record;
+        boolean isPurged;
+
+        Slot(FlowRecord record) {
+            this.record = record;
+        }
+    }
+
+    private record LogEntry(long sequence, Slot slot) {
+        boolean isCurrent() {
+            return !slot.isPurged && slot.record.getSequence() == sequence;
+        }
+    }
+
+    private final Map<String, Slot> slots = new HashMap<>();
+    private final NavigableMap<String, Slot> sortedSlots = new TreeMap<>();
+    private final List<LogEntry> log = new ArrayList<>();
+    private final Deque<LogEntry> deletions = new ArrayDeque<>();
+    private final int[] stateCounts = new int[FlowState.values().length];
+    private final List<Listener> listeners = new ArrayList<>();
+    private long sequence;
+    private long purgedSequence;
+
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    public long getSequence() {
+        return sequence;
+    }
+
+    /** Returns whether the records after {@code afterSequence} bring a reader at that sequence up to date. */
+    public boolean canResume(long afterSequence) {
+        return afterSequence == 0 || (afterSequence >= purgedSequence && afterSequence <= sequence);
+    }
+
+    public int getFlowCount(FlowState state) {
+        return stateCounts[state.ordinal()];
+    }
+
+    public @Nullable FlowRecord findFlow(String id) {
+        Slot slot = slots.get(id);
+        return slot == null ? null : slot.record;
+    }
+
+    /** Returns the first {@code limit} flows after {@code afterId} that pass {@code filter}, in order of ID. */
+    public List<FlowRecord> listFlows(String afterId, Predicate<FlowRecord> filter, int limit) {
+        List<FlowRecord> flows = new ArrayList<>();
+        for (Slot slot : sortedSlots.tailMap(afterId, false).values()) {
+            if (flows.size() == limit) {
+                break;
+            }
+            if (filter.test(slot.record)) {
+                flows.add(slot.record);
+            }
+        }
+        return flows;
+    }
+
+    /** Returns the first {@code limit} flows that last changed after {@code afterSequence}, in order of sequence. */
+    public List<FlowRecord> listChanges(long afterSequence, int limit) {
+        List<FlowRecord> flows = new ArrayList<>();
+        for (int index = findLogIndexAfter(afterSequence); index < log.size() && flows.size() < limit; index++) {
+            LogEntry entry = log.get(index);
+            if (entry.isCurrent()) {
+                flows.add(entry.slot().record);
+            }
+        }
+        return flows;
+    }
+
+    void applyFeed(FlowFeed feed) {
+        if (feed.getReset()) {
+            clear();
+        }
+        feed.getFlowsList().forEach(this::applyRecord);
+        sequence = Math.max(sequence, feed.getSequence());
+        listeners.forEach(listener -> listener.onFlowsChanged(feed.getFlowsList()));
+        purgeDeletions(feed.getPurgedSequence());
+        if (log.size() > 2 * slots.size() + MIN_COMPACTION_SIZE) {
+            log.removeIf(entry -> !entry.isCurrent());
+        }
+    }
+
+    void clear() {
+        slots.clear();
+        sortedSlots.clear();
+        log.clear();
+        deletions.clear();
+        Arrays.fill(stateCounts, 0);
+        sequence = 0;
+        purgedSequence = 0;
+        listeners.forEach(listener -> listener.onChangesLost(Long.MAX_VALUE));
+    }
+
+    private void applyRecord(FlowRecord record) {
+        if (record.getSequence() <= sequence) {
+            return;
+        }
+        String id = record.getSpec().getId();
+        Slot slot = slots.get(id);
+        if (slot == null) {
+            slot = new Slot(record);
+            slots.put(id, slot);
+            sortedSlots.put(id, slot);
+        } else {
+            stateCounts[slot.record.getState().ordinal()]--;
+            slot.record = record;
+        }
+        stateCounts[record.getState().ordinal()]++;
+        sequence = record.getSequence();
+        LogEntry entry = new LogEntry(sequence, slot);
+        log.add(entry);
+        if (record.getState() == FlowState.DELETED) {
+            deletions.add(entry);
+        }
+    }
+
+    private void purgeDeletions(long throughSequence) {
+        purgedSequence = Math.max(purgedSequence, throughSequence);
+        while (!deletions.isEmpty() && deletions.getFirst().sequence() <= purgedSequence) {
+            LogEntry entry = deletions.removeFirst();
+            if (entry.isCurrent()) {
+                String id = entry.slot().record.getSpec().getId();
+                entry.slot().isPurged = true;
+                slots.remove(id);
+                sortedSlots.remove(id);
+                stateCounts[FlowState.DELETED.ordinal()]--;
+                listeners.forEach(listener -> listener.onChangesLost(entry.sequence()));
+            }
+        }
+    }
+
+    private int findLogIndexAfter(long afterSequence) {
+        int low = 0;
+        int high = log.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (log.get(middle).sequence() <= afterSequence) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

@@ -1,0 +1,82 @@
+package io.bulkhead.gateway.parent;
+
+import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.SharedSrlg;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Translates the parent's numbers into IDs. Immutable. A number that the inventory no longer has, which an old history
+ * entry may use, becomes {@code #number}.
+ */
+public final class InventoryIndex {
+    private final ParentInventory inventory;
+    private final Int2ObjectMap<String> domainIds = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<String> srlgIds = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<String> linkIds = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<String> enteredDomainIds = new Int2ObjectOpenHashMap<>();
+    private final Map<String, String> endpointDomainIds = new HashMap<>();
+
+    InventoryIndex(ParentInventory inventory) {
+        this.inventory = inventory;
+        for (DomainEntry domain : inventory.getDomainsList()) {
+            domainIds.put(domain.getNumber(), domain.getId());
+        }
+        for (SharedSrlg srlg : inventory.getSharedSrlgsList()) {
+            srlgIds.put(srlg.getNumber(), srlg.getId());
+        }
+        for (BoundaryLink link : inventory.getBoundaryLinksList()) {
+            linkIds.put(link.getNumber(), link.getId());
+            enteredDomainIds.put(2 * link.getNumber(), getDomainId(link.getDomainB()));
+            enteredDomainIds.put(2 * link.getNumber() + 1, getDomainId(link.getDomainA()));
+        }
+        for (EndpointEntry endpoint : inventory.getEndpointsList()) {
+            endpointDomainIds.put(endpoint.getId(), getDomainId(endpoint.getDomain()));
+        }
+    }
+
+    public ParentInventory getInventory() {
+        return inventory;
+    }
+
+    public String getDomainId(int number) {
+        return getId(domainIds, number);
+    }
+
+    public String getSrlgId(int number) {
+        return getId(srlgIds, number);
+    }
+
+    public String getEndpointDomainId(String endpoint) {
+        return endpointDomainIds.getOrDefault(endpoint, "#" + endpoint);
+    }
+
+    public List<String> listLinkIds(List<Integer> directedLinks) {
+        List<String> ids = new ArrayList<>(directedLinks.size());
+        directedLinks.forEach(link -> ids.add(getId(linkIds, link / 2)));
+        return ids;
+    }
+
+    /** Returns the domains of the path that starts at {@code source} and follows {@code directedLinks}. */
+    public List<String> listDomainIds(String source, List<Integer> directedLinks) {
+        List<String> ids = new ArrayList<>(directedLinks.size() + 1);
+        ids.add(
+                directedLinks.isEmpty()
+                        ? getEndpointDomainId(source)
+                        : getId(enteredDomainIds, directedLinks.get(0) ^ 1));
+        directedLinks.forEach(link -> ids.add(getId(enteredDomainIds, link)));
+        return ids;
+    }
+
+    private static String getId(Int2ObjectMap<String> ids, int number) {
+        String id = ids.get(number);
+        return id != null ? id : "#" + number;
+    }
+}

@@ -1,0 +1,197 @@
+package io.bulkhead.gateway.parent;
+
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.GetSequence;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.Leadership;
+import io.bulkhead.protocol.Subscribe;
+import io.bulkhead.protocol.TokenSet;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.transport.Identity;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the parent's leader, sends it requests and mirrors its state. A request that is unanswered when the leader
+ * changes is sent again; its idempotency key makes that safe. Only the gateway's event loop uses this class.
+ */
+public final class ParentLink implements ConnectionListener<LeaderMessage, GatewayMessage> {
+    private static final Logger LOG = LoggerFactory.getLogger(ParentLink.class);
+
+    private record PendingRequest(GatewayMessage message, Promise<LeaderMessage> reply) {}
+
+    private record SequenceWaiter(long sequence, Promise<Void> promise) {}
+
+    /** An announcement below the highest term seen, and the request that tests whether it is current. */
+    private record Claim(Leadership leadership, long requestId) {}
+
+    private final Vertx vertx;
+    private final Duration timeout;
+    private final FlowMirror mirror = new FlowMirror();
+    private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+    private final List<SequenceWaiter> sequenceWaiters = new ArrayList<>();
+    private final Map<Connection<GatewayMessage>, Claim> claims = new IdentityHashMap<>();
+    private InventoryIndex inventory = new InventoryIndex(ParentInventory.getDefaultInstance());
+    private @Nullable TokenSet tokenSet;
+    private @Nullable Connection<GatewayMessage> leader;
+    private long leaderLostAtNs = System.nanoTime();
+    private long term;
+    private long lastRequestId;
+
+    /** @param timeout how long a request waits for a leader and its answer */
+    public ParentLink(Vertx vertx, Duration timeout) {
+        this.vertx = vertx;
+        this.timeout = timeout;
+    }
+
+    public FlowMirror getMirror() {
+        return mirror;
+    }
+
+    public InventoryIndex getInventory() {
+        return inventory;
+    }
+
+    /** Returns null until a leader has said which tokens are revoked. */
+    public @Nullable TokenSet getTokenSet() {
+        return tokenSet;
+    }
+
+    public long getTerm() {
+        return term;
+    }
+
+    public boolean hasLeader() {
+        return leader != null;
+    }
+
+    /** Fails with {@link ParentUnavailableException} after the timeout, or at once during a longer outage. */
+    public Future<LeaderMessage> sendRequest(GatewayMessage.Builder request) {
+        if (leader == null && System.nanoTime() - leaderLostAtNs > timeout.toNanos()) {
+            return Future.failedFuture(new ParentUnavailableException("the parent group has no reachable leader"));
+        }
+        long requestId = ++lastRequestId;
+        PendingRequest pending =
+                new PendingRequest(request.setRequestId(requestId).build(), Promise.promise());
+        pendingRequests.put(requestId, pending);
+        if (leader != null) {
+            leader.send(pending.message());
+        }
+        return applyTimeout(pending.reply(), () -> pendingRequests.remove(requestId));
+    }
+
+    /** Completes once the mirror has every change that was acknowledged, by any gateway, before this call. */
+    public Future<Void> awaitCurrentMirror() {
+        return sendRequest(createSequenceRequest()).compose(reply -> {
+            SequenceWaiter waiter = new SequenceWaiter(reply.getSequenceReply().getSequence(), Promise.promise());
+            if (waiter.sequence() <= mirror.getSequence()) {
+                return Future.succeededFuture();
+            }
+            sequenceWaiters.add(waiter);
+            return applyTimeout(waiter.promise(), () -> sequenceWaiters.remove(waiter));
+        });
+    }
+
+    @Override
+    public void onConnected(Connection<GatewayMessage> connection, Identity peer) {
+        LOG.debug("Connected to {}", peer.name());
+    }
+
+    @Override
+    public void onMessage(Connection<GatewayMessage> connection, LeaderMessage message) {
+        if (message.hasLeadership()) {
+            onLeadership(connection, message.getLeadership());
+        } else if (connection == leader) {
+            onLeaderMessage(message);
+        } else {
+            Claim claim = claims.get(connection);
+            if (claim != null && claim.requestId() == message.getRequestId()) {
+                mirror.clear();
+                followLeader(connection, claim.leadership());
+            }
+        }
+    }
+
+    @Override
+    public void onDisconnected(Connection<GatewayMessage> connection) {
+        claims.remove(connection);
+        if (connection == leader) {
+            LOG.info("Lost the connection to the parent's leader of term {}", term);
+            leader = null;
+            leaderLostAtNs = System.nanoTime();
+        }
+    }
+
+    /**
+     * A lower term comes from a deposed leader, or from a group that was restored from a backup. Only the latter can
+     * answer GetSequence, which needs a majority.
+     */
+    private void onLeadership(Connection<GatewayMessage> connection, Leadership leadership) {
+        if (leadership.getTerm() >= term) {
+            followLeader(connection, leadership);
+        } else {
+            Claim claim = new Claim(leadership, ++lastRequestId);
+            claims.put(connection, claim);
+            connection.send(
+                    createSequenceRequest().setRequestId(claim.requestId()).build());
+        }
+    }
+
+    private void followLeader(Connection<GatewayMessage> connection, Leadership leadership) {
+        LOG.info("Following the parent's leader of term {}", leadership.getTerm());
+        claims.clear();
+        leader = connection;
+        term = leadership.getTerm();
+        tokenSet = leadership.getTokenSet();
+        if (!leadership.getInventory().equals(inventory.getInventory())) {
+            inventory = new InventoryIndex(leadership.getInventory());
+        }
+        connection.send(GatewayMessage.newBuilder()
+                .setSubscribe(Subscribe.newBuilder().setAfterSequence(mirror.getSequence()))
+                .build());
+        pendingRequests.values().forEach(pending -> connection.send(pending.message()));
+    }
+
+    private void onLeaderMessage(LeaderMessage message) {
+        if (message.hasFeed()) {
+            mirror.applyFeed(message.getFeed());
+            List<SequenceWaiter> satisfied = sequenceWaiters.stream()
+                    .filter(waiter -> waiter.sequence() <= mirror.getSequence())
+                    .toList();
+            sequenceWaiters.removeIf(waiter -> waiter.sequence() <= mirror.getSequence());
+            satisfied.forEach(waiter -> waiter.promise().tryComplete());
+        } else if (message.hasTokenSet()) {
+            tokenSet = message.getTokenSet();
+        } else {
+            PendingRequest pending = pendingRequests.remove(message.getRequestId());
+            if (pending != null) {
+                pending.reply().tryComplete(message);
+            }
+        }
+    }
+
+    private <T> Future<T> applyTimeout(Promise<T> promise, Runnable onTimeout) {
+        long timerId = vertx.setTimer(timeout.toMillis(), unused -> {
+            onTimeout.run();
+            promise.tryFail(new ParentUnavailableException(
+                    "the parent group did not answer within " + timeout.toMillis() + " ms"));
+        });
+        return promise.future().andThen(unused -> vertx.cancelTimer(timerId));
+    }
+
+    private static GatewayMessage.Builder createSequenceRequest() {
+        return GatewayMessage.newBuilder().setGetSequence(GetSequence.getDefaultInstance());
+    }
+}

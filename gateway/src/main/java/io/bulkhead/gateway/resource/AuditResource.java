@@ -1,0 +1,116 @@
+package io.bulkhead.gateway.resource;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.AuditItem;
+import io.bulkhead.protocol.AuditPage;
+import io.bulkhead.protocol.AuditRecord;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.ReadAudit;
+import io.vertx.core.Future;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Searches the audit log, from the newest entry backwards. */
+public final class AuditResource {
+    private static final int DEFAULT_PAGE_SIZE = 100;
+    private static final int MAX_PAGE_SIZE = 10_000;
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record Entry(
+            long sequence,
+            long timeMs,
+            String actor,
+            String address,
+            String action,
+            String subject,
+            String detail,
+            @Nullable Long revision,
+            @Nullable FlowSpec spec) {}
+
+    private record Page(List<Entry> entries, @Nullable String nextCursor) {}
+
+    private final ParentLink parent;
+
+    public AuditResource(ParentLink parent) {
+        this.parent = parent;
+    }
+
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("listAuditEntries", request -> new Search(request).readNextPage());
+    }
+
+    /** One request's scan. The parent sends raw pages; a worker thread decodes and filters them. */
+    private final class Search {
+        private final ApiRequest request;
+        private final int limit;
+        private final @Nullable String actor;
+        private final @Nullable String action;
+        private final @Nullable String subject;
+        private final List<Entry> entries = new ArrayList<>();
+        private long cursor;
+
+        Search(ApiRequest request) {
+            this.request = request;
+            limit = (int) request.getLongParameter("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
+            cursor = request.getLongParameter("cursor", 1, Long.MAX_VALUE, Long.MAX_VALUE);
+            actor = request.findParameter("actor");
+            action = request.findParameter("action");
+            subject = request.findParameter("subject");
+        }
+
+        Future<Void> readNextPage() {
+            return parent.sendRequest(GatewayMessage.newBuilder()
+                            .setReadAudit(ReadAudit.newBuilder().setBeforeSequence(cursor)))
+                    .compose(reply -> reply.getAuditPage().getEntriesCount() == 0
+                            ? request.sendLargeJson(() -> new Page(entries, null))
+                            : request.runOnWorker(() -> scanPage(reply.getAuditPage()))
+                                    .compose(isFull -> isFull
+                                            ? request.sendLargeJson(() -> new Page(entries, Long.toString(cursor)))
+                                            : readNextPage()));
+        }
+
+        /** Returns true if a matching entry remains beyond the limit. */
+        private boolean scanPage(AuditPage page) throws InvalidProtocolBufferException {
+            for (AuditPage.Entry stored : page.getEntriesList()) {
+                AuditRecord record = AuditRecord.parseFrom(stored.getRecord());
+                int itemCount = (int) Math.min(record.getItemsCount(), cursor - stored.getSequence());
+                for (int index = itemCount - 1; index >= 0; index--) {
+                    AuditItem item = record.getItems(index);
+                    if (isMatch(record, item)) {
+                        if (entries.size() == limit) {
+                            return true;
+                        }
+                        entries.add(describeItem(stored.getSequence() + index, record, item));
+                    }
+                    cursor = stored.getSequence() + index;
+                }
+            }
+            return false;
+        }
+
+        private boolean isMatch(AuditRecord record, AuditItem item) {
+            return (actor == null || actor.equals(record.getActor()))
+                    && (action == null || item.getAction().startsWith(action))
+                    && (subject == null || subject.equals(item.getSubject()));
+        }
+    }
+
+    private static Entry describeItem(long sequence, AuditRecord record, AuditItem item) {
+        return new Entry(
+                sequence,
+                record.getTimeMs(),
+                record.getActor(),
+                record.getAddress(),
+                item.getAction(),
+                item.getSubject(),
+                item.getDetail(),
+                item.getRevision() == 0 ? null : item.getRevision(),
+                item.hasSpec() ? item.getSpec() : null);
+    }
+}

@@ -1,0 +1,170 @@
+package io.bulkhead.gateway.resource;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.Json;
+import io.bulkhead.gateway.http.ProblemException;
+import io.bulkhead.gateway.http.Tokens;
+import io.bulkhead.gateway.parent.FlowMirror;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.FlowRecord;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Serves Server-Sent Events. A subscriber is only a position in the mirror, so a slow one uses no queue: it skips to
+ * the latest event of each flow.
+ */
+public final class EventStreams implements FlowMirror.Listener {
+    private static final int MAX_SUBSCRIBER_COUNT = 128;
+    private static final int EVENTS_PER_WRITE = 1_024;
+    private static final int EVENT_BYTES = 192;
+    private static final long TICK_MS = 1_000;
+    private static final int MAX_BLOCKED_TICK_COUNT = 30;
+
+    /** Longer than an election. After that, the subscribers should try a gateway that can reach the leader. */
+    private static final int MAX_LEADERLESS_TICK_COUNT = 5;
+
+    private final ParentLink parent;
+    private final FlowMirror mirror;
+    private final Tokens tokens;
+    private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
+    private int leaderlessTickCount;
+
+    public EventStreams(Vertx vertx, ParentLink parent, Tokens tokens) {
+        this.parent = parent;
+        this.mirror = parent.getMirror();
+        this.tokens = tokens;
+        mirror.addListener(this);
+        vertx.setPeriodic(TICK_MS, unused -> onTick());
+    }
+
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("streamEvents", this::streamEvents);
+    }
+
+    public int getSubscriberCount() {
+        return subscribers.size();
+    }
+
+    @Override
+    public void onFlowsChanged(List<FlowRecord> flows) {
+        subscribers.forEach(Subscriber::sendEvents);
+    }
+
+    @Override
+    public void onChangesLost(long sequence) {
+        subscribers.stream()
+                .filter(subscriber -> subscriber.sequence < sequence)
+                .forEach(Subscriber::close);
+    }
+
+    private Future<?> streamEvents(ApiRequest request) {
+        String lastEventId = request.findHeader("Last-Event-ID");
+        long requestedSequence = lastEventId != null
+                ? ApiRequest.parseLong("Last-Event-ID", lastEventId, 0, Long.MAX_VALUE)
+                : request.getLongParameter("after", 0, Long.MAX_VALUE, -1);
+        return parent.awaitCurrentMirror().map(unused -> {
+            if (subscribers.size() >= MAX_SUBSCRIBER_COUNT) {
+                throw new ProblemException(429, "the gateway has " + MAX_SUBSCRIBER_COUNT + " event streams open");
+            }
+            if (!request.getResponse().closed()) {
+                new Subscriber(request).start(requestedSequence < 0 ? mirror.getSequence() : requestedSequence);
+            }
+            return null;
+        });
+    }
+
+    private void onTick() {
+        leaderlessTickCount = parent.hasLeader() ? 0 : leaderlessTickCount + 1;
+        subscribers.forEach(leaderlessTickCount > MAX_LEADERLESS_TICK_COUNT ? Subscriber::close : Subscriber::onTick);
+    }
+
+    private static Buffer encodeEvents(List<FlowRecord> flows) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream(flows.size() * EVENT_BYTES);
+        try (JsonGenerator json = Json.MAPPER.createGenerator(output).setRootValueSeparator(null)) {
+            for (FlowRecord flow : flows) {
+                RefusalReason reason = FlowView.findReason(flow);
+                json.writeRaw("id: " + flow.getSequence() + "\nevent: flow\ndata: ");
+                json.writeStartObject();
+                json.writeNumberField("sequence", flow.getSequence());
+                json.writeStringField("id", flow.getSpec().getId());
+                json.writeNumberField("revision", flow.getRevision());
+                json.writeStringField("state", EnumNames.formatName(flow.getState()));
+                json.writeStringField("reason", reason == null ? null : EnumNames.formatName(reason));
+                json.writeBooleanField("forwarding", flow.getPathsCount() > 0);
+                json.writeStringField("cause", EnumNames.formatName(flow.getCause()));
+                json.writeEndObject();
+                json.writeRaw("\n\n");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Buffer.buffer(output.toByteArray());
+    }
+
+    private final class Subscriber {
+        private final ApiRequest request;
+        private final HttpServerResponse response;
+        private long sequence;
+        private int blockedTickCount;
+
+        Subscriber(ApiRequest request) {
+            this.request = request;
+            this.response = request.getResponse();
+        }
+
+        void start(long afterSequence) {
+            subscribers.add(this);
+            request.addEndHandler(() -> subscribers.remove(this));
+            response.setChunked(true).putHeader("Content-Type", "text/event-stream");
+            response.drainHandler(unused -> sendEvents());
+            if (mirror.canResume(afterSequence)) {
+                sequence = afterSequence;
+                response.write(": subscribed\n\n");
+            } else {
+                response.write("id: 0\nevent: reset\ndata: {}\n\n");
+            }
+            sendEvents();
+        }
+
+        void sendEvents() {
+            while (subscribers.contains(this) && !response.writeQueueFull()) {
+                List<FlowRecord> flows = mirror.listChanges(sequence, EVENTS_PER_WRITE);
+                if (flows.isEmpty()) {
+                    return;
+                }
+                blockedTickCount = 0;
+                sequence = flows.get(flows.size() - 1).getSequence();
+                response.write(encodeEvents(flows));
+            }
+        }
+
+        void onTick() {
+            if (tokens.getState(request.getToken()) != Tokens.State.ACTIVE) {
+                close();
+            } else if (!response.writeQueueFull()) {
+                blockedTickCount = 0;
+                response.write(": keep-alive\n\n");
+            } else if (++blockedTickCount > MAX_BLOCKED_TICK_COUNT) {
+                subscribers.remove(this);
+                response.reset();
+            }
+        }
+
+        void close() {
+            subscribers.remove(this);
+            response.end();
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package io.bulkhead.gateway.resource;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.http.ProblemException;
+import io.bulkhead.gateway.http.ProblemException.Problem;
+import io.bulkhead.gateway.http.RequestObject;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecJson;
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Submit;
+import io.vertx.core.Future;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, replaces and deletes flows, singly and in batches. */
+public final class FlowChanges {
+    private static final int MAX_BATCH_SIZE = 5_000;
+    private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)([0-9]{1,18})\\1");
+
+    private record Acknowledgement(String id, long revision) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record Result(
+            String id,
+            int status,
+            @Nullable Long revision,
+            @Nullable Problem problem) {
+        static Result createRejection(String id, ProblemException exception) {
+            return new Result(id, exception.getProblem().status(), null, exception.getProblem());
+        }
+    }
+
+    private record BatchResponse(List<Result> results) {}
+
+    /** A request of a batch. Without a {@code rejection} by the gateway, it is part of the Submit. */
+    private record BatchItem(String id, @Nullable ProblemException rejection) {}
+
+    private record Batch(List<BatchItem> items, Submit submit) {}
+
+    private final ParentLink parent;
+    private final ChangeSender sender;
+
+    public FlowChanges(ParentLink parent, ChangeSender sender) {
+        this.parent = parent;
+        this.sender = sender;
+    }
+
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("putFlow", this::putFlow);
+        router.bindOperation("deleteFlow", this::deleteFlow);
+        router.bindOperation("submitBatch", this::submitBatch);
+    }
+
+    static String formatEntityTag(long revision) {
+        return "\"" + revision + "\"";
+    }
+
+    private Future<?> putFlow(ApiRequest request) {
+        String id = request.getPathId("id");
+        return submitChange(request, id, FlowChange.newBuilder().setPut(parseSpec(id, request.parseBody())));
+    }
+
+    private Future<?> deleteFlow(ApiRequest request) {
+        String id = request.getPathId("id");
+        return submitChange(request, id, FlowChange.newBuilder().setDelete(id));
+    }
+
+    private Future<?> submitChange(ApiRequest request, String id, FlowChange.Builder change) {
+        return addPrecondition(request, id, change)
+                .compose(conditional -> sender.submitFlowChanges(
+                        request, Submit.newBuilder().addChanges(conditional).build()))
+                .compose(outcomes -> {
+                    Outcome outcome = outcomes.get(0);
+                    if (outcome.getCode() != Outcome.Code.ACCEPTED) {
+                        throw ProblemException.forOutcome(outcome);
+                    }
+                    request.getResponse()
+                            .putHeader("ETag", formatEntityTag(outcome.getRevision()))
+                            .putHeader("Location", "/v1/flows/" + id);
+                    return request.sendJson(202, new Acknowledgement(id, outcome.getRevision()));
+                });
+    }
+
+    private Future<FlowChange.Builder> addPrecondition(ApiRequest request, String id, FlowChange.Builder change) {
+        String ifMatch = request.findHeader("If-Match");
+        String ifNoneMatch = request.findHeader("If-None-Match");
+        if (ifNoneMatch != null) {
+            if (!ifNoneMatch.equals("*") || ifMatch != null) {
+                throw new InvalidFieldException("If-None-Match", ifNoneMatch, "must be * and excludes If-Match");
+            }
+            change.setExpectedRevision(0);
+        } else if ("*".equals(ifMatch)) {
+            // The parent decides even for an unknown flow, because the request may be a retry.
+            return parent.awaitCurrentMirror().map(unused -> {
+                FlowRecord flow = parent.getMirror().findFlow(id);
+                return change.setExpectedRevision(flow == null ? Long.MAX_VALUE : flow.getRevision());
+            });
+        } else if (ifMatch != null) {
+            Matcher tag = ENTITY_TAG.matcher(ifMatch);
+            if (!tag.matches()) {
+                throw new InvalidFieldException("If-Match", ifMatch, "must be * or one revision, such as \"42\"");
+            }
+            change.setExpectedRevision(Long.parseLong(tag.group(2)));
+        }
+        return Future.succeededFuture(change);
+    }
+
+    private Future<?> submitBatch(ApiRequest request) {
+        return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run")))
+                .compose(batch -> sender.submitFlowChanges(request, batch.submit())
+                        .compose(outcomes -> request.sendLargeJson(() -> mergeResults(batch, outcomes.iterator()))));
+    }
+
+    private static Batch parseBatch(RequestObject body) {
+        JsonNode requests = body.getNode("requests");
+        if (!requests.isArray()) {
+            throw body.createError("requests", "must be an array");
+        }
+        if (requests.size() > MAX_BATCH_SIZE) {
+            throw ProblemException.forField(
+                    413, "requests", requests.size() + " entries", "must have at most " + MAX_BATCH_SIZE + " entries");
+        }
+        Submit.Builder submit = Submit.newBuilder().setDryRun(body.getFlag("dry_run"));
+        List<BatchItem> items = new ArrayList<>();
+        for (JsonNode entry : requests) {
+            String id = (entry.hasNonNull("id") ? entry : entry.path("flow"))
+                    .path("id")
+                    .asText();
+            try {
+                submit.addChanges(parseChange(
+                        id,
+                        new RequestObject("requests[" + items.size() + "]", entry, "op", "id", "flow", "if_revision")));
+                items.add(new BatchItem(id, null));
+            } catch (InvalidFieldException e) {
+                items.add(new BatchItem(id, new ProblemException(400, e)));
+            }
+        }
+        return new Batch(items, submit.build());
+    }
+
+    private static FlowChange parseChange(String id, RequestObject entry) {
+        FlowChange.Builder change = FlowChange.newBuilder();
+        switch (entry.getText("op")) {
+            case "put" -> change.setPut(parseSpec(id, entry.getNode("flow")));
+            case "delete" -> change.setDelete(FlowSpecs.validateId("id", entry.getText("id")));
+            default -> throw entry.createError("op", "must be put or delete");
+        }
+        if (entry.hasField("if_revision")) {
+            change.setExpectedRevision(entry.getLong("if_revision", 0, Long.MAX_VALUE));
+        }
+        return change.build();
+    }
+
+    /** {@code node} may omit the ID. */
+    private static FlowSpec parseSpec(String id, JsonNode node) {
+        if (node instanceof ObjectNode object && !object.hasNonNull("id")) {
+            object.put("id", id);
+        }
+        FlowSpec spec = FlowSpecJson.parseSpec(node);
+        if (!spec.getId().equals(id)) {
+            throw new InvalidFieldException("id", spec.getId(), "differs from the ID that the request addresses");
+        }
+        return spec;
+    }
+
+    private static BatchResponse mergeResults(Batch batch, Iterator<Outcome> outcomes) {
+        List<Result> results = new ArrayList<>();
+        for (BatchItem item : batch.items()) {
+            ProblemException rejection = item.rejection();
+            if (rejection != null) {
+                results.add(Result.createRejection(item.id(), rejection));
+                continue;
+            }
+            Outcome outcome = outcomes.next();
+            if (outcome.getCode() != Outcome.Code.ACCEPTED) {
+                results.add(Result.createRejection(item.id(), ProblemException.forOutcome(outcome)));
+            } else if (batch.submit().getDryRun()) {
+                results.add(new Result(item.id(), 200, null, null));
+            } else {
+                results.add(new Result(item.id(), 202, outcome.getRevision(), null));
+            }
+        }
+        return new BatchResponse(results);
+    }
+}

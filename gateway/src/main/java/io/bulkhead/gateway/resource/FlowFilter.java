@@ -1,0 +1,112 @@
+package io.bulkhead.gateway.resource;
+
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.parent.InventoryIndex;
+import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
+import java.util.BitSet;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The query parameters that select flows. */
+final class FlowFilter {
+    private final ApiRequest request;
+    private final InventoryIndex inventory;
+    private Predicate<FlowRecord> predicate = flow -> true;
+
+    private FlowFilter(ApiRequest request, InventoryIndex inventory) {
+        this.request = request;
+        this.inventory = inventory;
+    }
+
+    static Predicate<FlowRecord> parseFilter(ApiRequest request, InventoryIndex inventory) {
+        FlowFilter filter = new FlowFilter(request, inventory);
+        if (!request.getFlagParameter("include_deleted") && request.findParameter("state") == null) {
+            filter.predicate = flow -> flow.getState() != FlowState.DELETED;
+        }
+        filter.addCondition("state", text -> {
+            FlowState state = EnumNames.parseName(FlowState.class, "state", text);
+            return flow -> flow.getState() == state;
+        });
+        filter.addCondition("reason", text -> {
+            RefusalReason reason = EnumNames.parseName(RefusalReason.class, "reason", text);
+            return flow -> FlowView.findReason(flow) == reason;
+        });
+        filter.addCondition("source", id -> flow -> flow.getSpec().getSource().equals(id));
+        filter.addCondition(
+                "destination", id -> flow -> flow.getSpec().getDestination().equals(id));
+        filter.addCondition("search", FlowFilter::createSearchCondition);
+        filter.addCondition("domain", filter::createDomainCondition);
+        filter.addCondition("link", filter::createLinkCondition);
+        return filter.predicate;
+    }
+
+    private void addCondition(String parameter, Function<String, Predicate<FlowRecord>> parser) {
+        String text = request.findParameter(parameter);
+        if (text != null) {
+            predicate = predicate.and(parser.apply(text));
+        }
+    }
+
+    private static Predicate<FlowRecord> createSearchCondition(String text) {
+        String term = text.toLowerCase(Locale.ROOT);
+        Predicate<String> containsTerm = id -> id.toLowerCase(Locale.ROOT).contains(term);
+        return flow -> {
+            FlowSpec spec = flow.getSpec();
+            return containsTerm.test(spec.getId())
+                    || containsTerm.test(spec.getSource())
+                    || containsTerm.test(spec.getDestination());
+        };
+    }
+
+    private Predicate<FlowRecord> createDomainCondition(String id) {
+        if (inventory.getInventory().getDomainsList().stream()
+                .noneMatch(domain -> domain.getId().equals(id))) {
+            throw new InvalidFieldException("domain", id, "no such domain");
+        }
+        BitSet links =
+                selectLinks(link -> inventory.getDomainId(link.getDomainA()).equals(id)
+                        || inventory.getDomainId(link.getDomainB()).equals(id));
+        return flow -> usesAnyLink(flow, links)
+                || inventory.getEndpointDomainId(flow.getSpec().getSource()).equals(id)
+                || inventory
+                        .getEndpointDomainId(flow.getSpec().getDestination())
+                        .equals(id);
+    }
+
+    private Predicate<FlowRecord> createLinkCondition(String id) {
+        BitSet links = selectLinks(link -> link.getId().equals(id));
+        if (links.isEmpty()) {
+            throw new InvalidFieldException("link", id, "no such boundary link");
+        }
+        return flow -> usesAnyLink(flow, links);
+    }
+
+    private BitSet selectLinks(Predicate<BoundaryLink> selector) {
+        BitSet numbers = new BitSet();
+        inventory.getInventory().getBoundaryLinksList().stream()
+                .filter(selector)
+                .forEach(link -> numbers.set(link.getNumber()));
+        return numbers;
+    }
+
+    private static boolean usesAnyLink(FlowRecord flow, BitSet numbers) {
+        for (PathRecord path : flow.getPathsList()) {
+            RouteRecord route = path.getRoute();
+            for (int index = 0; index < route.getLinksCount(); index++) {
+                if (numbers.get(route.getLinks(index) / 2)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

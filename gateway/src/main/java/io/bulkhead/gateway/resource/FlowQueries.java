@@ -1,0 +1,153 @@
+package io.bulkhead.gateway.resource;
+
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.ProblemException;
+import io.bulkhead.gateway.parent.FlowMirror;
+import io.bulkhead.gateway.parent.InventoryIndex;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowHistory;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.GetHistory;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads flows from the mirror, once it is as new as the leader. */
+public final class FlowQueries {
+    private static final int DEFAULT_PAGE_SIZE = 1_000;
+    private static final int MAX_PAGE_SIZE = 10_000;
+    private static final long MAX_WAIT_MS = 60_000;
+    private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,3})?)(ms|s|m)");
+
+    private record Page(List<FlowView> flows, @Nullable String nextCursor, long sequence) {}
+
+    private record History(String id, List<HistoryEntry> entries) {}
+
+    private record HistoryEntry(
+            long changedAtMs,
+            long revision,
+            FlowState state,
+            ChangeCause cause,
+            @Nullable RefusalReason reason,
+            @Nullable String detail,
+            List<FlowView.Path> paths) {}
+
+    private final ParentLink parent;
+    private final FlowMirror mirror;
+    private final FlowWaiters waiters;
+
+    public FlowQueries(Vertx vertx, ParentLink parent) {
+        this.parent = parent;
+        this.mirror = parent.getMirror();
+        this.waiters = new FlowWaiters(vertx);
+        mirror.addListener(waiters);
+    }
+
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("getFlow", this::getFlow);
+        router.bindOperation("listFlows", this::listFlows);
+        router.bindOperation("getFlowHistory", this::getFlowHistory);
+    }
+
+    private Future<?> getFlow(ApiRequest request) {
+        String id = request.getPathId("id");
+        long waitMs = parseWaitMs(Objects.requireNonNullElse(request.findParameter("wait"), "0s"));
+        boolean includeDeleted = request.getFlagParameter("include_deleted");
+        return parent.awaitCurrentMirror()
+                .compose(unused -> waitMs > 0 && requireFlow(id).getState() == FlowState.PENDING
+                        ? waiters.awaitResolution(id, waitMs)
+                        : Future.succeededFuture())
+                .compose(unused -> {
+                    FlowRecord flow = requireFlow(id);
+                    if (flow.getState() == FlowState.DELETED && !includeDeleted) {
+                        throw ProblemException.forField(404, "id", id, "was deleted at revision " + flow.getRevision());
+                    }
+                    request.getResponse().putHeader("ETag", FlowChanges.formatEntityTag(flow.getRevision()));
+                    return request.sendJson(200, FlowView.create(flow, parent.getInventory()));
+                });
+    }
+
+    private Future<?> listFlows(ApiRequest request) {
+        int limit = (int) request.getLongParameter("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
+        String cursor = Objects.requireNonNullElse(request.findParameter("cursor"), "");
+        return parent.awaitCurrentMirror().compose(unused -> {
+            InventoryIndex inventory = parent.getInventory();
+            List<FlowRecord> flows = mirror.listFlows(cursor, FlowFilter.parseFilter(request, inventory), limit + 1);
+            String nextCursor =
+                    flows.size() > limit ? flows.get(limit - 1).getSpec().getId() : null;
+            long sequence = mirror.getSequence();
+            return request.sendLargeJson(() -> new Page(
+                    flows.stream()
+                            .limit(limit)
+                            .map(flow -> FlowView.create(flow, inventory))
+                            .toList(),
+                    nextCursor,
+                    sequence));
+        });
+    }
+
+    private Future<?> getFlowHistory(ApiRequest request) {
+        String id = request.getPathId("id");
+        return parent.awaitCurrentMirror().compose(unused -> {
+            String source = requireFlow(id).getSpec().getSource();
+            return parent.sendRequest(GatewayMessage.newBuilder()
+                            .setGetHistory(GetHistory.newBuilder().setFlowId(id)))
+                    .map(reply -> reply.getFlowHistory().getEntriesList().stream()
+                            .map(entry -> describeEntry(source, entry))
+                            .toList())
+                    .compose(entries -> request.sendJson(200, new History(id, entries)));
+        });
+    }
+
+    private HistoryEntry describeEntry(String source, FlowHistory.Entry entry) {
+        List<FlowView.Path> paths = new ArrayList<>();
+        for (FlowHistory.Path path : entry.getPathsList()) {
+            paths.add(FlowView.Path.create(
+                    parent.getInventory(), source, paths.size(), path.getLinksList(), path.getLatencyUs()));
+        }
+        boolean isRefused = entry.getState() == FlowState.REFUSED;
+        return new HistoryEntry(
+                entry.getChangedAtMs(),
+                entry.getRevision(),
+                entry.getState(),
+                entry.getCause(),
+                isRefused ? entry.getRefusal().getReason() : null,
+                isRefused ? entry.getRefusal().getDetail() : null,
+                paths);
+    }
+
+    private FlowRecord requireFlow(String id) {
+        FlowRecord flow = mirror.findFlow(id);
+        if (flow == null) {
+            throw ProblemException.forField(404, "id", id, "no such flow");
+        }
+        return flow;
+    }
+
+    private static long parseWaitMs(String text) {
+        Matcher matcher = DURATION.matcher(text);
+        if (matcher.matches()) {
+            int unitMs = switch (matcher.group(2)) {
+                case "ms" -> 1;
+                case "s" -> 1_000;
+                default -> 60_000;
+            };
+            long waitMs = Math.round(Double.parseDouble(matcher.group(1)) * unitMs);
+            if (waitMs <= MAX_WAIT_MS) {
+                return waitMs;
+            }
+        }
+        throw new InvalidFieldException("wait", text, "must be a duration of at most 60s, such as 500ms or 5s");
+    }
+}

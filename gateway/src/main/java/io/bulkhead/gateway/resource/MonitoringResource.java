@@ -1,0 +1,84 @@
+package io.bulkhead.gateway.resource;
+
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.ProblemException;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.FlowState;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Probes and metrics. They need no token, and name no flow, domain or user. */
+public final class MonitoringResource {
+    private final ParentLink parent;
+    private final PrometheusRegistry registry;
+    private @Nullable Future<Void> readinessCheck;
+
+    public MonitoringResource(ParentLink parent, EventStreams events, PrometheusRegistry registry) {
+        this.parent = parent;
+        this.registry = registry;
+        JvmMemoryMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+        ProcessMetrics.builder().register(registry);
+        addGauge("parent_connected", "1 if connected to the parent's leader", () -> parent.hasLeader() ? 1 : 0);
+        addGauge("parent_term", "The term of the parent's last known leader", parent::getTerm);
+        addGauge("feed_sequence", "The ID of the latest flow event", parent.getMirror()::getSequence);
+        addGauge("event_streams", "Open event streams", events::getSubscriberCount);
+        GaugeWithCallback.builder()
+                .name("bulkhead_gateway_flows")
+                .help("Flows in the gateway's mirror")
+                .labelNames("state")
+                .callback(callback -> List.of(FlowState.PENDING, FlowState.INSTALLED, FlowState.REFUSED)
+                        .forEach(state ->
+                                callback.call(parent.getMirror().getFlowCount(state), EnumNames.formatName(state))))
+                .register(registry);
+    }
+
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("getHealth", request -> request.sendJson(200, Map.of("healthy", true)));
+        router.bindOperation("getReadiness", this::getReadiness);
+        router.bindOperation("getMetrics", this::getMetrics);
+    }
+
+    /** Concurrent probes share one check, so anonymous callers put at most one request on the parent. */
+    private Future<?> getReadiness(ApiRequest request) {
+        if (!parent.hasLeader()) {
+            throw new ProblemException(503, "the parent group has no reachable leader");
+        }
+        if (readinessCheck == null || readinessCheck.isComplete()) {
+            readinessCheck = parent.awaitCurrentMirror();
+        }
+        return readinessCheck.compose(unused -> request.sendJson(200, Map.of("ready", true)));
+    }
+
+    private Future<?> getMetrics(ApiRequest request) {
+        MetricSnapshots snapshots = registry.scrape();
+        return request.runOnWorker(() -> {
+                    ByteArrayOutputStream output = new ByteArrayOutputStream();
+                    PrometheusTextFormatWriter.create().write(output, snapshots);
+                    return Buffer.buffer(output.toByteArray());
+                })
+                .compose(text -> request.sendBody(200, PrometheusTextFormatWriter.CONTENT_TYPE, text));
+    }
+
+    private void addGauge(String name, String help, DoubleSupplier value) {
+        GaugeWithCallback.builder()
+                .name("bulkhead_gateway_" + name)
+                .help(help)
+                .callback(callback -> callback.call(value.getAsDouble()))
+                .register(registry);
+    }
+}

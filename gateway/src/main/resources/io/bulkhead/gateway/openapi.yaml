@@ -1,0 +1,697 @@
+# The gateway routes by this document and serves it as /openapi.json. It takes each operation's least role from
+# x-role, its body limit from x-max-body-bytes (default 65536), and rejects query parameters that are not listed.
+openapi: 3.0.3
+info:
+  title: Bulkhead northbound API
+  version: "1"
+  description: Requests flows across domains, and reports their state. Times named `*_at_ms` are Unix milliseconds.
+  license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
+servers:
+  - url: /
+security:
+  - bearer: []
+tags:
+  - {name: flows, description: Flows and their events}
+  - {name: network, description: "Domains, boundary links and alarms"}
+  - {name: access, description: Tokens and the audit log}
+  - {name: monitoring, description: "Probes, metrics and this document"}
+
+paths:
+  /v1/flows/{id}:
+    put:
+      operationId: putFlow
+      tags: [flows]
+      x-role: operator
+      summary: Create or replace a flow
+      description: The request is durable once acknowledged, and ends installed or refused.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - {name: If-None-Match, in: header, schema: {type: string}, description: "`*` creates, and never replaces."}
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FlowSpec"}}}
+      responses:
+        "202": {$ref: "#/components/responses/Acknowledgement"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteFlow
+      tags: [flows]
+      x-role: operator
+      summary: Delete a flow
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "202": {$ref: "#/components/responses/Acknowledgement"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getFlow
+      tags: [flows]
+      x-role: viewer
+      summary: Get a flow
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - name: wait
+          in: query
+          schema: {type: string, example: 5s}
+          description: Waits up to this long (at most 60s) while the flow is pending.
+        - $ref: "#/components/parameters/IncludeDeleted"
+      responses:
+        "200":
+          description: The flow.
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Flow"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/flows/{id}/history:
+    get:
+      operationId: getFlowHistory
+      tags: [flows]
+      x-role: viewer
+      summary: Get the last 12 changes of a flow, oldest first
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The history.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FlowHistory"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/flows:
+    get:
+      operationId: listFlows
+      tags: [flows]
+      x-role: viewer
+      summary: List flows in order of ID
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - $ref: "#/components/parameters/Cursor"
+        - {name: state, in: query, schema: {$ref: "#/components/schemas/FlowState"}}
+        - {name: reason, in: query, schema: {type: string}, description: A refusal reason.}
+        - {name: source, in: query, schema: {type: string}}
+        - {name: destination, in: query, schema: {type: string}}
+        - {name: domain, in: query, schema: {type: string}, description: "Flows that start in, end in or cross it."}
+        - {name: link, in: query, schema: {type: string}, description: Flows with a path over this boundary link.}
+        - {name: search, in: query, schema: {type: string}, description: "Part of the ID, source or destination."}
+        - $ref: "#/components/parameters/IncludeDeleted"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FlowPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/flows:batch:
+    post:
+      operationId: submitBatch
+      tags: [flows]
+      x-role: operator
+      x-max-body-bytes: 8388608
+      summary: Apply many puts and deletes in order
+      description: A rejected request changes nothing and does not stop the others.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}
+      responses:
+        "200":
+          description: A result for each request, in order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BatchResults"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events:
+    get:
+      operationId: streamEvents
+      tags: [flows]
+      x-role: viewer
+      summary: Follow flow changes as Server-Sent Events
+      description: >-
+        The data of a `flow` event is a FlowEvent. A client that is behind gets only the latest event of each flow.
+        A `reset` event means that the stream could not resume; the latest event of every flow follows.
+      parameters:
+        - {name: Last-Event-ID, in: header, schema: {type: string}, description: Overrides `after`.}
+        - name: after
+          in: query
+          schema: {type: integer, format: int64, minimum: 0}
+          description: Starts after this event, instead of now. 0 starts with the latest event of every flow.
+      responses:
+        "200":
+          description: The stream.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [network]
+      x-role: viewer
+      summary: Count flows, domains, boundary links and alarms
+      responses:
+        "200":
+          description: The counts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/topology:
+    get:
+      operationId: getTopology
+      tags: [network]
+      x-role: viewer
+      summary: Get the domains and boundary links, with their state and load
+      responses:
+        "200":
+          description: The abstract topology.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Topology"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/endpoints:
+    get:
+      operationId: listEndpoints
+      tags: [network]
+      x-role: viewer
+      summary: List the endpoints that flows can name
+      responses:
+        "200":
+          description: The endpoints.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EndpointList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/domains:
+    get:
+      operationId: listDomains
+      tags: [network]
+      x-role: viewer
+      summary: List the domains, with their trust state and its evidence
+      responses:
+        "200":
+          description: The domains.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DomainList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/domains/{id}/quarantine:
+    put:
+      operationId: quarantineDomain
+      tags: [network]
+      x-role: operator
+      summary: Give a domain no new transit
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/QuarantineRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Quarantine"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: releaseDomain
+      tags: [network]
+      x-role: operator
+      summary: Lift a domain's quarantine, and clear its suspicion and evidence
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200": {$ref: "#/components/responses/Quarantine"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/alarms:
+    get:
+      operationId: listAlarms
+      tags: [network]
+      x-role: viewer
+      summary: List alarms, newest first
+      parameters:
+        - {name: include_cleared, in: query, schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The alarms.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlarmList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/alarms/{id}/acknowledgement:
+    put:
+      operationId: acknowledgeAlarm
+      tags: [network]
+      x-role: operator
+      summary: Acknowledge an alarm
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "204": {description: The alarm is acknowledged.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/caller:
+    get:
+      operationId: getCaller
+      tags: [access]
+      x-role: viewer
+      summary: Describe the caller's token
+      responses:
+        "200":
+          description: The token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      tags: [access]
+      x-role: admin
+      summary: List tokens, without their secrets
+      responses:
+        "200":
+          description: The tokens.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: createToken
+      tags: [access]
+      x-role: admin
+      summary: Create a token
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "201":
+          description: The token. No other response has its secret.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      tags: [access]
+      x-role: admin
+      summary: Revoke a token
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "204": {description: The token is revoked.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/audit:
+    get:
+      operationId: listAuditEntries
+      tags: [access]
+      x-role: admin
+      summary: Search the audit log, newest first
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - $ref: "#/components/parameters/Cursor"
+        - {name: actor, in: query, schema: {type: string}, description: The name of a token.}
+        - {name: action, in: query, schema: {type: string}, description: "An action, or its start, such as `flow`."}
+        - {name: subject, in: query, schema: {type: string}, description: "The ID of a flow, domain, alarm or token."}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      tags: [monitoring]
+      x-role: anonymous
+      security: []
+      summary: Check that the gateway runs
+      responses:
+        "200": {description: The gateway runs.}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      tags: [monitoring]
+      x-role: anonymous
+      security: []
+      summary: Check that the gateway can serve requests
+      responses:
+        "200": {description: The gateway reaches the parent's leader and has its flows.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [monitoring]
+      x-role: anonymous
+      security: []
+      summary: Get the gateway's Prometheus metrics
+      responses:
+        "200":
+          description: The metrics.
+          content: {text/plain: {schema: {type: string}}}
+
+  /openapi.json:
+    get:
+      operationId: getOpenApiDocument
+      tags: [monitoring]
+      x-role: anonymous
+      security: []
+      summary: Get this document
+      responses:
+        "200":
+          description: The document.
+          content: {application/json: {schema: {type: object}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+
+  headers:
+    ETag: {schema: {type: string}, description: The revision in double quotes.}
+
+  parameters:
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+    Cursor: {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
+    IncludeDeleted: {name: include_deleted, in: query, schema: {type: boolean, default: false}}
+    IfMatch:
+      name: If-Match
+      in: header
+      schema: {type: string}
+      description: Applies the change only if this is the flow's revision; otherwise 412.
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      schema: {type: string}
+      description: A unique value, repeated on each retry. The change then takes effect once, on any gateway.
+
+  responses:
+    Problem:
+      description: >-
+        400 invalid, 401 no valid token, 403 role too low, 404 unknown, 409 duplicate, 412 other revision,
+        413 too large, 422 reused idempotency key, 429 overloaded, 503 no leader. Retry 429 and 503.
+      headers:
+        Retry-After: {schema: {type: integer}, description: "Seconds, on 429 and 503."}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Acknowledgement:
+      description: A majority of the parent group has the request on disk.
+      headers: {ETag: {$ref: "#/components/headers/ETag"}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgement"}}}
+    Quarantine:
+      description: The change is durable.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Quarantine"}}}
+
+  schemas:
+    Problem:
+      type: object
+      description: RFC 9457 problem details.
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        field: {type: string, description: "The rejected field, parameter or header."}
+        value: {type: string, description: Its value.}
+
+    FlowSpec:
+      type: object
+      required: [source, destination, protocol, port, bandwidth_kbps, max_latency_us]
+      properties:
+        id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$", description: Defaults to the ID in the path.}
+        source: {type: string, description: An endpoint.}
+        destination: {type: string, description: Another endpoint.}
+        protocol: {type: string, enum: [udp, tcp]}
+        port: {type: integer, minimum: 1, maximum: 65535, description: The destination port.}
+        bandwidth_kbps: {type: integer, minimum: 1, maximum: 1000000000}
+        max_latency_us: {type: integer, minimum: 1, maximum: 1000000000}
+        priority: {type: integer, minimum: 0, maximum: 7, default: 0, description: 7 is restored first.}
+        diversity:
+          type: array
+          description: If not empty, the flow gets two paths that share no link, and nothing of the kinds listed.
+          items: {type: string, enum: [link, node, srlg, domain]}
+        exclude_domains: {type: array, maxItems: 256, items: {type: string}}
+
+    FlowState: {type: string, enum: [pending, installed, refused, deleted]}
+
+    RefusalReason:
+      type: string
+      nullable: true
+      description: >-
+        Null unless the flow is refused; otherwise `no_path`, `latency_bound`, `no_capacity`, `no_diverse_path`,
+        `domain_unavailable` or `search_limit`.
+
+    ChangeCause: {type: string, enum: [request, path_failure, retry, maintenance, reoptimization]}
+
+    Acknowledgement:
+      type: object
+      required: [id, revision]
+      properties:
+        id: {type: string}
+        revision: {type: integer, format: int64, description: Increases with each change of the flow.}
+
+    Flow:
+      type: object
+      required: [id, revision, spec, state, forwarding, paths, changed_at_ms]
+      properties:
+        id: {type: string}
+        revision: {type: integer, format: int64}
+        spec: {$ref: "#/components/schemas/FlowSpec"}
+        state: {$ref: "#/components/schemas/FlowState"}
+        reason: {$ref: "#/components/schemas/RefusalReason"}
+        detail: {type: string, nullable: true, description: Explains the refusal.}
+        forwarding: {type: boolean, description: The ingress switch has a path. A refused flow may still have one.}
+        paths: {type: array, items: {$ref: "#/components/schemas/FlowPath"}}
+        changed_at_ms: {type: integer, format: int64}
+
+    FlowPath:
+      type: object
+      required: [role, domains, boundary_links, latency_us]
+      properties:
+        role: {type: string, enum: [active, standby]}
+        domains: {type: array, items: {type: string}}
+        boundary_links: {type: array, items: {type: string}}
+        latency_us: {type: integer}
+
+    FlowPage:
+      type: object
+      required: [flows, sequence]
+      properties:
+        flows: {type: array, items: {$ref: "#/components/schemas/Flow"}}
+        next_cursor: {type: string, nullable: true}
+        sequence: {type: integer, format: int64, description: The ID of the last event that the page reflects.}
+
+    FlowEvent:
+      type: object
+      required: [sequence, id, revision, state, forwarding, cause]
+      properties:
+        sequence: {type: integer, format: int64, description: The event ID. It is the same on every gateway.}
+        id: {type: string}
+        revision: {type: integer, format: int64}
+        state: {$ref: "#/components/schemas/FlowState"}
+        reason: {$ref: "#/components/schemas/RefusalReason"}
+        forwarding: {type: boolean}
+        cause: {$ref: "#/components/schemas/ChangeCause"}
+
+    FlowHistory:
+      type: object
+      required: [id, entries]
+      properties:
+        id: {type: string}
+        entries: {type: array, items: {$ref: "#/components/schemas/FlowHistoryEntry"}}
+
+    FlowHistoryEntry:
+      type: object
+      required: [changed_at_ms, revision, state, cause, paths]
+      properties:
+        changed_at_ms: {type: integer, format: int64}
+        revision: {type: integer, format: int64}
+        state: {$ref: "#/components/schemas/FlowState"}
+        cause: {$ref: "#/components/schemas/ChangeCause"}
+        reason: {$ref: "#/components/schemas/RefusalReason"}
+        detail: {type: string, nullable: true}
+        paths: {type: array, items: {$ref: "#/components/schemas/FlowPath"}}
+
+    Batch:
+      type: object
+      required: [requests]
+      properties:
+        requests: {type: array, maxItems: 5000, items: {$ref: "#/components/schemas/BatchRequest"}}
+        dry_run: {type: boolean, default: false, description: Only validates the requests.}
+
+    BatchRequest:
+      type: object
+      required: [op]
+      properties:
+        op: {type: string, enum: [put, delete]}
+        id: {type: string, description: Required unless `flow` has it.}
+        flow: {$ref: "#/components/schemas/FlowSpec"}
+        if_revision: {type: integer, format: int64, description: As If-Match. 0 means that there must be no such flow.}
+
+    BatchResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
+
+    BatchResult:
+      type: object
+      required: [id, status]
+      properties:
+        id: {type: string}
+        status: {type: integer, description: "202 if durable, 200 if valid in a dry run, or the problem's status."}
+        revision: {type: integer, format: int64}
+        problem: {$ref: "#/components/schemas/Problem"}
+
+    Status:
+      type: object
+      required: [term, sequence, flows, domains, boundary_links, active_update_count, route_count, alarm_count]
+      properties:
+        term: {type: integer, format: int64, description: The term of the parent's leader.}
+        sequence: {type: integer, format: int64, description: The ID of the latest event.}
+        flows: {$ref: "#/components/schemas/CountsByState"}
+        domains: {$ref: "#/components/schemas/CountsByState"}
+        boundary_links: {$ref: "#/components/schemas/CountsByState"}
+        active_update_count: {type: integer, description: Flows that are queued or in an update.}
+        route_count: {type: integer}
+        alarm_count: {type: integer}
+
+    CountsByState: {type: object, additionalProperties: {type: integer}}
+
+    Topology:
+      type: object
+      required: [domains, boundary_links]
+      properties:
+        domains: {type: array, items: {$ref: "#/components/schemas/Domain"}}
+        boundary_links: {type: array, items: {$ref: "#/components/schemas/BoundaryLink"}}
+
+    DomainList:
+      type: object
+      required: [domains]
+      properties:
+        domains: {type: array, items: {$ref: "#/components/schemas/Domain"}}
+
+    Domain:
+      type: object
+      required: [id, kind, state, evidence]
+      properties:
+        id: {type: string}
+        kind: {type: string}
+        state: {type: string, enum: [healthy, suspect, quarantined, unreachable]}
+        evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
+
+    Evidence:
+      type: object
+      required: [kind, detail, observed_at_ms]
+      properties:
+        kind: {type: string}
+        detail: {type: string}
+        observed_at_ms: {type: integer, format: int64}
+
+    BoundaryLink:
+      type: object
+      required: [id, a, b, state, latency_us, capacity_kbps, srlgs]
+      properties:
+        id: {type: string}
+        a: {$ref: "#/components/schemas/LinkEnd"}
+        b: {$ref: "#/components/schemas/LinkEnd"}
+        state: {type: string, enum: [unconfirmed, up, down]}
+        latency_us: {type: integer}
+        capacity_kbps: {type: integer, format: int64, description: In each direction.}
+        srlgs: {type: array, items: {type: string}}
+
+    LinkEnd:
+      type: object
+      required: [domain, reserved_kbps]
+      properties:
+        domain: {type: string}
+        reserved_kbps: {type: integer, format: int64, description: In the direction that leaves this end.}
+        latitude: {type: number, format: double, nullable: true}
+        longitude: {type: number, format: double, nullable: true}
+
+    EndpointList:
+      type: object
+      required: [endpoints]
+      properties:
+        endpoints: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
+
+    Endpoint:
+      type: object
+      required: [id, domain]
+      properties:
+        id: {type: string}
+        domain: {type: string}
+
+    QuarantineRequest:
+      type: object
+      properties:
+        reason: {type: string, maxLength: 500}
+
+    Quarantine:
+      type: object
+      required: [domain, quarantined]
+      properties:
+        domain: {type: string}
+        quarantined: {type: boolean}
+
+    AlarmList:
+      type: object
+      required: [alarms]
+      properties:
+        alarms: {type: array, items: {$ref: "#/components/schemas/Alarm"}}
+
+    Alarm:
+      type: object
+      required: [id, state, kind, subject, detail, raised_at_ms]
+      properties:
+        id: {type: integer, format: int64}
+        state: {type: string, enum: [raised, acknowledged, cleared]}
+        kind: {type: string}
+        subject: {type: string}
+        detail: {type: string}
+        raised_at_ms: {type: integer, format: int64}
+        acknowledged_by: {type: string, nullable: true}
+        acknowledged_at_ms: {type: integer, format: int64, nullable: true}
+        cleared_at_ms: {type: integer, format: int64, nullable: true}
+
+    Role: {type: string, enum: [viewer, operator, admin]}
+
+    TokenRequest:
+      type: object
+      required: [name, role]
+      properties:
+        name: {type: string, description: "Appears in the audit log, and is never reused."}
+        role: {$ref: "#/components/schemas/Role"}
+        lifetime_seconds: {type: integer, format: int64, minimum: 1, maximum: 315360000, default: 7776000}
+
+    Token:
+      type: object
+      required: [name, role, state]
+      properties:
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        state: {type: string, enum: [active, expired, revoked]}
+        created_at_ms: {type: integer, format: int64, nullable: true}
+        expires_at_ms: {type: integer, format: int64, nullable: true}
+        secret: {type: string, description: Only in the response that creates the token.}
+
+    TokenList:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+
+    AuditPage:
+      type: object
+      required: [entries]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+        next_cursor: {type: string, nullable: true}
+
+    AuditEntry:
+      type: object
+      required: [sequence, time_ms, actor, address, action, subject, detail]
+      properties:
+        sequence: {type: integer, format: int64}
+        time_ms: {type: integer, format: int64}
+        actor: {type: string, description: The name of the token; empty if it is unknown.}
+        address: {type: string}
+        action: {type: string, example: flow.put}
+        subject: {type: string}
+        detail: {type: string}
+        revision: {type: integer, format: int64}
+        spec: {$ref: "#/components/schemas/FlowSpec"}
