@@ -1,5 +1,11 @@
 package io.bulkhead.cli;
 
+import io.bulkhead.cli.api.AlarmCommand;
+import io.bulkhead.cli.api.AuditCommand;
+import io.bulkhead.cli.api.DomainCommand;
+import io.bulkhead.cli.api.FlowCommand;
+import io.bulkhead.cli.api.StatusCommand;
+import io.bulkhead.cli.api.TokenCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -14,6 +20,13 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
         subcommands = {
+            GatewayCommand.class,
+            StatusCommand.class,
+            FlowCommand.class,
+            DomainCommand.class,
+            AlarmCommand.class,
+            TokenCommand.class,
+            AuditCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -49,6 +49,15 @@ public final class BulkheadClient implements AutoCloseable {
         return sendJson("DELETE", getFlowPath(id), null).path("revision").asLong();
     }
 
+    /** Applies one change, which may be conditional, and returns its revision once that is durable. */
+    public long submitChange(Change change) throws IOException {
+        ChangeResult result = submitBatch(List.of(change), false).get(0);
+        if (result.problem() != null) {
+            throw new ApiException(result.problem());
+        }
+        return result.revision();
+    }
+
     /**
      * Applies at most {@link #MAX_BATCH_SIZE} changes in order, and returns a result for each. A rejected change does
      * not stop the others. With {@code dryRun}, they are only validated.

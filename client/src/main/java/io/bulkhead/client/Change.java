@@ -22,7 +22,7 @@ public record Change(
         return new Change("delete", id, null, null);
     }
 
-    public Change withExpectedRevision(long revision) {
+    public Change withExpectedRevision(@Nullable Long revision) {
         return new Change(op, id, flow, revision);
     }
 }

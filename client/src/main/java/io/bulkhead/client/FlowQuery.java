@@ -2,6 +2,7 @@ package io.bulkhead.client;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The filters of a listing, as query parameters of {@code GET /v1/flows}. A flow must pass all of them. */
 public record FlowQuery(Map<String, String> parameters) {
@@ -15,7 +16,11 @@ public record FlowQuery(Map<String, String> parameters) {
         parameters = Map.copyOf(parameters);
     }
 
-    public FlowQuery withFilter(String name, String value) {
+    /** A null {@code value} adds no filter. */
+    public FlowQuery withFilter(String name, @Nullable String value) {
+        if (value == null) {
+            return this;
+        }
         Map<String, String> extended = new HashMap<>(parameters);
         extended.put(name, value);
         return new FlowQuery(extended);

@@ -108,7 +108,7 @@ final class ApiServer extends VerticleBase {
         new AlarmResource(parent, sender).bindOperations(api);
         new TokenResource(parent, sender, tokens, clock).bindOperations(api);
         new AuditResource(parent).bindOperations(api);
-        new MonitoringResource(parent, events, registry).bindOperations(api);
+        new MonitoringResource(parent, events, credentials, registry).bindOperations(api);
         return api.buildRouter();
     }
 

@@ -6,6 +6,7 @@ import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.transport.Credentials;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -27,16 +28,24 @@ public final class MonitoringResource {
     private final PrometheusRegistry registry;
     private @Nullable Future<Void> readinessCheck;
 
-    public MonitoringResource(ParentLink parent, EventStreams events, PrometheusRegistry registry) {
+    public MonitoringResource(
+            ParentLink parent, EventStreams events, Credentials credentials, PrometheusRegistry registry) {
         this.parent = parent;
         this.registry = registry;
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
         ProcessMetrics.builder().register(registry);
-        addGauge("parent_connected", "1 if connected to the parent's leader", () -> parent.hasLeader() ? 1 : 0);
-        addGauge("parent_term", "The term of the parent's last known leader", parent::getTerm);
-        addGauge("feed_sequence", "The ID of the latest flow event", parent.getMirror()::getSequence);
-        addGauge("event_streams", "Open event streams", events::getSubscriberCount);
+        addGauge(
+                "bulkhead_gateway_parent_connected",
+                "1 if connected to the parent's leader",
+                () -> parent.hasLeader() ? 1 : 0);
+        addGauge("bulkhead_gateway_parent_term", "The term of the parent's last known leader", parent::getTerm);
+        addGauge("bulkhead_gateway_feed_sequence", "The ID of the latest flow event", parent.getMirror()::getSequence);
+        addGauge("bulkhead_gateway_event_streams", "Open event streams", events::getSubscriberCount);
+        addGauge(
+                "bulkhead_certificate_expiry_timestamp_seconds",
+                "When this process's certificate expires",
+                () -> credentials.getExpiryTime().getEpochSecond());
         GaugeWithCallback.builder()
                 .name("bulkhead_gateway_flows")
                 .help("Flows in the gateway's mirror")
@@ -76,7 +85,7 @@ public final class MonitoringResource {
 
     private void addGauge(String name, String help, DoubleSupplier value) {
         GaugeWithCallback.builder()
-                .name("bulkhead_gateway_" + name)
+                .name(name)
                 .help(help)
                 .callback(callback -> callback.call(value.getAsDouble()))
                 .register(registry);

@@ -1,0 +1,50 @@
+package io.bulkhead.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.client.BulkheadClient;
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "alarm",
+        description = "List and acknowledge alarms.",
+        subcommands = {AlarmCommand.ListAlarms.class, AlarmCommand.Acknowledge.class})
+public final class AlarmCommand {
+    @Command(name = "list", description = "List the alarms whose condition lasts, newest first.")
+    static final class ListAlarms extends ApiCommand {
+        @Option(names = "--all", description = "Include cleared alarms.")
+        private boolean includeCleared;
+
+        @Override
+        protected int execute(BulkheadClient client) throws IOException {
+            printTable(
+                    client.getJson("/v1/alarms", Map.of("include_cleared", Boolean.toString(includeCleared))),
+                    "alarms",
+                    new Table<JsonNode>()
+                            .addColumn("ID", Table.selectText("id"))
+                            .addColumn("STATE", Table.selectText("state"))
+                            .addColumn("RAISED", Table.selectTime("raised_at_ms"))
+                            .addColumn("KIND", Table.selectText("kind"))
+                            .addColumn("SUBJECT", Table.selectText("subject"))
+                            .addColumn("ACKNOWLEDGED BY", Table.selectText("acknowledged_by"))
+                            .addColumn("DETAIL", Table.selectText("detail")));
+            return 0;
+        }
+    }
+
+    @Command(name = "acknowledge", description = "Record that you know of an alarm. It clears when its condition ends.")
+    static final class Acknowledge extends ApiCommand {
+        @Parameters(paramLabel = "ID", description = "The alarm's ID.")
+        private long id;
+
+        @Override
+        protected int execute(BulkheadClient client) throws IOException {
+            client.sendJson("PUT", "/v1/alarms/" + id + "/acknowledgement", null);
+            printResult(Map.of("id", id), () -> printLine("Acknowledged alarm " + id));
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.bulkhead.cli.api;
+
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "flow",
+        description = "Request, inspect, import and export flows.",
+        subcommands = {
+            FlowPutCommand.class,
+            FlowGetCommand.class,
+            FlowListCommand.class,
+            FlowHistoryCommand.class,
+            FlowDeleteCommand.class,
+            FlowImportCommand.class,
+            FlowExportCommand.class,
+        })
+public final class FlowCommand {}

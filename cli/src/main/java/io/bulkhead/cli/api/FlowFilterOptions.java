@@ -1,0 +1,40 @@
+package io.bulkhead.cli.api;
+
+import io.bulkhead.client.FlowQuery;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select flows. */
+final class FlowFilterOptions {
+    @Option(names = "--state", paramLabel = "STATE", description = "pending, installed, refused or deleted.")
+    private @Nullable String state;
+
+    @Option(names = "--reason", paramLabel = "REASON", description = "A refusal reason, such as no_capacity.")
+    private @Nullable String reason;
+
+    @Option(names = "--source", paramLabel = "ENDPOINT", description = "Flows from this endpoint.")
+    private @Nullable String source;
+
+    @Option(names = "--destination", paramLabel = "ENDPOINT", description = "Flows to this endpoint.")
+    private @Nullable String destination;
+
+    @Option(names = "--domain", paramLabel = "DOMAIN", description = "Flows that start in, end in or cross it.")
+    private @Nullable String domain;
+
+    @Option(names = "--link", paramLabel = "LINK", description = "Flows with a path over this boundary link.")
+    private @Nullable String link;
+
+    @Option(names = "--search", paramLabel = "TEXT", description = "Part of the ID, source or destination.")
+    private @Nullable String search;
+
+    FlowQuery createQuery() {
+        return FlowQuery.ALL
+                .withFilter("state", state)
+                .withFilter("reason", reason)
+                .withFilter("source", source)
+                .withFilter("destination", destination)
+                .withFilter("domain", domain)
+                .withFilter("link", link)
+                .withFilter("search", search);
+    }
+}

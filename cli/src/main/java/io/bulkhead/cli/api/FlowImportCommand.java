@@ -1,0 +1,148 @@
+package io.bulkhead.cli.api;
+
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.Change;
+import io.bulkhead.client.ChangeResult;
+import io.bulkhead.client.Flow;
+import io.bulkhead.client.FlowQuery;
+import io.bulkhead.client.Problem;
+import io.bulkhead.model.FlowFiles;
+import io.bulkhead.model.FlowSheet;
+import io.bulkhead.model.FlowSheet.Row;
+import io.bulkhead.model.FlowSheet.RowError;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "import",
+        description = {
+            "Create or replace the flows of a CSV or JSON Lines file.",
+            "Validates every row first, and changes nothing if one is invalid. A rerun leaves unchanged flows alone."
+        })
+final class FlowImportCommand extends ApiCommand {
+    private static final int MAX_PRINTED_ERROR_COUNT = 50;
+    private static final long POLL_INTERVAL_MS = 200;
+
+    private record Summary(
+            boolean dryRun,
+            int validCount,
+            int importedCount,
+            List<RowError> errors,
+            @Nullable States states) {}
+
+    private record States(long installed, long refused, long pending) {}
+
+    @Parameters(paramLabel = "FILE", description = "A .csv or .jsonl file, optionally with .gz.")
+    private Path file;
+
+    @Option(names = "--dry-run", description = "Only validate the rows.")
+    private boolean dryRun;
+
+    @Option(names = "--skip-invalid", description = "Import the valid rows even if others are invalid.")
+    private boolean skipInvalid;
+
+    @Option(
+            names = "--wait",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "Wait up to this long until no imported flow is pending. Exits with 3 if one is refused.")
+    private @Nullable Duration waitTimeout;
+
+    private final List<RowError> errors = new ArrayList<>();
+
+    @Override
+    protected int execute(BulkheadClient client) throws IOException, InterruptedException {
+        FlowSheet sheet = FlowFiles.readSheet(file);
+        if (!sheet.getIgnoredColumns().isEmpty()) {
+            printMessage("Warning: ignoring the unknown columns " + String.join(", ", sheet.getIgnoredColumns()));
+        }
+        errors.addAll(sheet.getErrors());
+        List<Row> validRows = submitRows(client, sheet.getRows(), true);
+        List<Row> importedRows =
+                !dryRun && (errors.isEmpty() || skipInvalid) ? submitRows(client, validRows, false) : List.of();
+        States states =
+                waitTimeout == null || importedRows.isEmpty() ? null : awaitStates(client, importedRows, waitTimeout);
+
+        errors.sort(Comparator.comparingLong(RowError::lineNumber));
+        Summary summary = new Summary(dryRun, validRows.size(), importedRows.size(), errors, states);
+        printResult(summary, () -> printSummary(summary));
+        if (!errors.isEmpty()) {
+            return 1;
+        }
+        return states != null && states.refused() > 0 ? FlowPutCommand.REFUSED_EXIT_CODE : 0;
+    }
+
+    /** Returns the rows that were accepted, and adds an error for each of the others. */
+    private List<Row> submitRows(BulkheadClient client, List<Row> rows, boolean isValidation) throws IOException {
+        List<Row> acceptedRows = new ArrayList<>();
+        for (int start = 0; start < rows.size(); start += BulkheadClient.MAX_BATCH_SIZE) {
+            List<Row> batch = rows.subList(start, Math.min(rows.size(), start + BulkheadClient.MAX_BATCH_SIZE));
+            List<ChangeResult> results = client.submitBatch(
+                    batch.stream().map(row -> Change.createPut(row.spec())).toList(), isValidation);
+            for (int index = 0; index < batch.size(); index++) {
+                Problem problem = results.get(index).problem();
+                if (problem == null) {
+                    acceptedRows.add(batch.get(index));
+                } else {
+                    errors.add(new RowError(batch.get(index).lineNumber(), problem.detail()));
+                }
+            }
+            if (rows.size() > BulkheadClient.MAX_BATCH_SIZE) {
+                printMessage((isValidation ? "Validated " : "Sent ") + (start + batch.size()) + " of " + rows.size()
+                        + " rows");
+            }
+        }
+        return acceptedRows;
+    }
+
+    private static States awaitStates(BulkheadClient client, List<Row> rows, Duration timeout)
+            throws IOException, InterruptedException {
+        Set<String> ids = rows.stream().map(row -> row.spec().getId()).collect(Collectors.toSet());
+        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        long pendingCount = countFlows(client, ids, "pending");
+        while (pendingCount > 0 && System.nanoTime() - deadlineNs < 0) {
+            Thread.sleep(POLL_INTERVAL_MS);
+            pendingCount = countFlows(client, ids, "pending");
+        }
+        long refusedCount = countFlows(client, ids, "refused");
+        return new States(ids.size() - refusedCount - pendingCount, refusedCount, pendingCount);
+    }
+
+    private static long countFlows(BulkheadClient client, Set<String> ids, String state) throws IOException {
+        return client.listFlows(FlowQuery.ALL.withFilter("state", state)).stream()
+                .map(Flow::id)
+                .filter(ids::contains)
+                .count();
+    }
+
+    private void printSummary(Summary summary) {
+        errors.stream().limit(MAX_PRINTED_ERROR_COUNT).forEach(error -> printMessage(file + ": " + error));
+        if (errors.size() > MAX_PRINTED_ERROR_COUNT) {
+            printMessage((errors.size() - MAX_PRINTED_ERROR_COUNT) + " more errors; --json lists them all");
+        }
+        String counts = "Rows: " + summary.validCount() + " valid, " + errors.size() + " invalid, "
+                + summary.importedCount() + " imported.";
+        if (dryRun) {
+            printLine(counts + " This was a dry run.");
+        } else if (!errors.isEmpty() && summary.importedCount() == 0 && !skipInvalid) {
+            printLine(counts + " Correct the file, or pass --skip-invalid.");
+        } else {
+            printLine(counts);
+        }
+        States states = summary.states();
+        if (states != null) {
+            printLine("Flows: " + states.installed() + " installed, " + states.refused() + " refused, "
+                    + states.pending() + " pending.");
+        }
+    }
+}

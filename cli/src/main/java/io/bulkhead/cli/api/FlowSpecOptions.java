@@ -1,0 +1,69 @@
+package io.bulkhead.cli.api;
+
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.IpProtocol;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A flow specification on the command line. */
+final class FlowSpecOptions {
+    @Parameters(index = "0", paramLabel = "ID", description = "The flow's ID.")
+    private String id;
+
+    @Option(names = "--source", required = true, paramLabel = "ENDPOINT", description = "Where packets enter.")
+    private String source;
+
+    @Option(names = "--destination", required = true, paramLabel = "ENDPOINT", description = "Where packets leave.")
+    private String destination;
+
+    @Option(names = "--protocol", required = true, paramLabel = "udp|tcp", description = "The IP protocol.")
+    private String protocol;
+
+    @Option(names = "--port", required = true, paramLabel = "PORT", description = "The destination port.")
+    private int port;
+
+    @Option(names = "--bandwidth-kbps", required = true, paramLabel = "N", description = "Reserved on every link.")
+    private int bandwidthKbps;
+
+    @Option(names = "--max-latency-us", required = true, paramLabel = "N", description = "The bound for each path.")
+    private int maxLatencyUs;
+
+    @Option(names = "--priority", paramLabel = "0..7", description = "7 is restored first (default: 0).")
+    private int priority;
+
+    @Option(
+            names = "--diversity",
+            split = "[,|]",
+            splitSynopsisLabel = ",",
+            paramLabel = "KIND",
+            description = "Add a standby path that shares no link, node, srlg or domain.")
+    private List<String> diversity = new ArrayList<>();
+
+    @Option(
+            names = "--exclude-domains",
+            split = "[,|]",
+            splitSynopsisLabel = ",",
+            paramLabel = "DOMAIN",
+            description = "Domains that no path may enter.")
+    private List<String> excludedDomains = new ArrayList<>();
+
+    FlowSpec createSpec() {
+        FlowSpec.Builder spec = FlowSpec.newBuilder()
+                .setId(id)
+                .setSource(source)
+                .setDestination(destination)
+                .setProtocol(EnumNames.parseName(IpProtocol.class, "protocol", protocol))
+                .setPort(port)
+                .setBandwidthKbps(bandwidthKbps)
+                .setMaxLatencyUs(maxLatencyUs)
+                .setPriority(priority)
+                .addAllExcludeDomains(excludedDomains);
+        diversity.forEach(kind -> spec.addDiversity(EnumNames.parseName(Diversity.class, "diversity", kind)));
+        return FlowSpecs.validate(spec.build());
+    }
+}

@@ -1,0 +1,62 @@
+package io.bulkhead.cli.api;
+
+import io.bulkhead.client.Flow;
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.RefusalReason;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Describes flows for a terminal. */
+final class FlowText {
+    private FlowText() {}
+
+    static List<String> describeFlow(Flow flow) {
+        FlowSpec spec = flow.spec();
+        List<String> lines = new ArrayList<>();
+        addLine(lines, "id", flow.id());
+        addLine(lines, "revision", flow.revision() + ", last change " + Instant.ofEpochMilli(flow.changedAtMs()));
+        addLine(lines, "state", EnumNames.formatName(flow.state()) + (flow.forwarding() ? ", forwarding" : ""));
+        addLine(lines, "reason", flow.reason() == null ? "" : formatReason(flow) + ": " + flow.detail());
+        addLine(lines, "match", spec.getSource() + " > " + spec.getDestination() + " " + formatPort(spec));
+        addLine(lines, "bandwidth", spec.getBandwidthKbps() + " kbit/s");
+        addLine(lines, "max latency", formatLatency(spec.getMaxLatencyUs()));
+        addLine(lines, "priority", Integer.toString(spec.getPriority()));
+        addLine(
+                lines,
+                "diversity",
+                spec.getDiversityList().stream().map(EnumNames::formatName).collect(Collectors.joining(", ")));
+        addLine(lines, "excludes", String.join(", ", spec.getExcludeDomainsList()));
+        for (Flow.Path path : flow.paths()) {
+            String links = path.boundaryLinks().isEmpty() ? "" : " over " + String.join(", ", path.boundaryLinks());
+            addLine(lines, path.role(), formatPath(path) + links);
+        }
+        return lines;
+    }
+
+    static String formatReason(Flow flow) {
+        RefusalReason reason = flow.reason();
+        return reason == null ? "" : EnumNames.formatName(reason);
+    }
+
+    static String formatPort(FlowSpec spec) {
+        return EnumNames.formatName(spec.getProtocol()) + "/" + spec.getPort();
+    }
+
+    static String formatPath(Flow.Path path) {
+        return String.join(" > ", path.domains()) + " (" + formatLatency(path.latencyUs()) + ")";
+    }
+
+    private static String formatLatency(int latencyUs) {
+        return String.format(Locale.ROOT, "%.3f ms", latencyUs / 1000.0);
+    }
+
+    private static void addLine(List<String> lines, String label, String value) {
+        if (!value.isEmpty()) {
+            lines.add(String.format("%-13s%s", label, value));
+        }
+    }
+}

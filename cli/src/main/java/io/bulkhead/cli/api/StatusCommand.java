@@ -1,0 +1,43 @@
+package io.bulkhead.cli.api;
+
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.Status;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+@Command(name = "status", description = "Count flows, domains, boundary links and alarms.")
+public final class StatusCommand extends ApiCommand {
+    private static final String FORMAT = """
+            flows           %d installed, %d refused, %d pending
+            updates         %d in progress, %d routes in use
+            domains         %d healthy, %d suspect, %d quarantined, %d unreachable
+            boundary links  %d up, %d down, %d unconfirmed
+            alarms          %d
+            parent          term %d
+            """;
+
+    @Override
+    protected int execute(BulkheadClient client) throws IOException {
+        Status status = client.getStatus();
+        printResult(
+                status,
+                () -> getOutput()
+                        .printf(
+                                FORMAT,
+                                status.flows().installed(),
+                                status.flows().refused(),
+                                status.flows().pending(),
+                                status.activeUpdateCount(),
+                                status.routeCount(),
+                                status.domains().healthy(),
+                                status.domains().suspect(),
+                                status.domains().quarantined(),
+                                status.domains().unreachable(),
+                                status.boundaryLinks().up(),
+                                status.boundaryLinks().down(),
+                                status.boundaryLinks().unconfirmed(),
+                                status.alarmCount(),
+                                status.term()));
+        return 0;
+    }
+}
