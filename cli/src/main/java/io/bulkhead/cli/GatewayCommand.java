@@ -1,7 +1,7 @@
 package io.bulkhead.cli;
 
 import io.bulkhead.deployment.ProcessDirectory;
-import io.bulkhead.gateway.Gateway;
+import io.bulkhead.gateway.GatewayMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -15,7 +15,7 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Gateway.serveUntilTerminated(new ProcessDirectory(directory));
+        GatewayMain.serveUntilTerminated(new ProcessDirectory(directory));
         return 0;
     }
 }

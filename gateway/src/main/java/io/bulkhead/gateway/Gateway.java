@@ -8,7 +8,6 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
@@ -51,17 +50,6 @@ public final class Gateway implements AutoCloseable {
                 config.name(),
                 config.listen().host(),
                 getPort());
-    }
-
-    /** Serves the process directory {@code arguments[0]} until the process is terminated. */
-    public static void main(String[] arguments) throws IOException, InterruptedException {
-        serveUntilTerminated(new ProcessDirectory(Path.of(arguments[0])));
-    }
-
-    /** Needs no shutdown hook: clients retry on another gateway, whatever the cause. */
-    public static void serveUntilTerminated(ProcessDirectory directory) throws IOException, InterruptedException {
-        start(directory);
-        Thread.currentThread().join();
     }
 
     /** Returns once the API listens. It answers 503 until the parent group has a leader. */
