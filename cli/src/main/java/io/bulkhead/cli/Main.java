@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
             AlarmCommand.class,
             TokenCommand.class,
             AuditCommand.class,
+            TestCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -8,8 +8,6 @@ import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
-import io.bulkhead.openflow.pipeline.Rule.Key;
-import io.bulkhead.openflow.pipeline.Rule.Kind;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -24,7 +22,7 @@ import org.projectfloodlight.openflow.protocol.OFMeterStats;
 /** The flow entries and meters that one switch should have. Changes are staged until {@link #commit}. */
 public final class DesiredTables {
     private final Pipeline pipeline;
-    private final StagedMap<Key, Rule> rules = new StagedMap<>();
+    private final StagedMap<Rule.Key, Rule> rules = new StagedMap<>();
 
     /** By their IDs in the switch, like the two maps below. */
     private final StagedMap<Long, Meter> meters = new StagedMap<>();
@@ -40,53 +38,53 @@ public final class DesiredTables {
 
     public void putSegment(int label, int nextLabel, int outPort) {
         checkLabel(label);
-        rules.stage(Key.ofSegment(label), new Rule.Segment(label, nextLabel, outPort));
+        rules.stage(Rule.Key.ofSegment(label), new Rule.Segment(label, nextLabel, outPort));
     }
 
     public void removeSegment(int label) {
-        rules.stage(Key.ofSegment(label), null);
+        rules.stage(Rule.Key.ofSegment(label), null);
     }
 
     public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
         checkLabel(routeLabel);
         putMetered(
-                new Key(Kind.HOP, boundaryPort, routeLabel),
+                new Rule.Key(Rule.Kind.HOP, boundaryPort, routeLabel),
                 new Rule.Hop(boundaryPort, routeLabel, meterId, start),
                 Meter.forHop(rateKbps));
     }
 
     public void removeHop(int boundaryPort, int routeLabel) {
-        replaceMetered(new Key(Kind.HOP, boundaryPort, routeLabel), null);
+        replaceMetered(new Rule.Key(Rule.Kind.HOP, boundaryPort, routeLabel), null);
     }
 
     public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
         checkLabel(routeLabel);
         putMetered(
-                new Key(Kind.EXIT_COUNTER, boundaryPort, routeLabel),
+                new Rule.Key(Rule.Kind.EXIT_COUNTER, boundaryPort, routeLabel),
                 new Rule.ExitCounter(boundaryPort, routeLabel, meterId),
                 Meter.COUNTER);
     }
 
     public void removeExitCounter(int boundaryPort, int routeLabel) {
-        replaceMetered(new Key(Kind.EXIT_COUNTER, boundaryPort, routeLabel), null);
+        replaceMetered(new Rule.Key(Rule.Kind.EXIT_COUNTER, boundaryPort, routeLabel), null);
     }
 
     /** The active entry is written first, so that a new flow never starts on its standby. */
     public void putIngress(
             FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         putMetered(
-                Key.ofIngress(Kind.ACTIVE_INGRESS, match),
+                Rule.Key.ofIngress(Rule.Kind.ACTIVE_INGRESS, match),
                 new Rule.Ingress(match, true, meterId, active),
                 Meter.forIngress(rateKbps));
         rules.stage(
-                Key.ofIngress(Kind.STANDBY_INGRESS, match),
+                Rule.Key.ofIngress(Rule.Kind.STANDBY_INGRESS, match),
                 standby == null ? null : new Rule.Ingress(match, false, meterId, standby));
     }
 
     /** The standby entry is deleted first, so that the flow does not move to it. */
     public void removeIngress(FlowMatch match) {
-        rules.stage(Key.ofIngress(Kind.STANDBY_INGRESS, match), null);
-        replaceMetered(Key.ofIngress(Kind.ACTIVE_INGRESS, match), null);
+        rules.stage(Rule.Key.ofIngress(Rule.Kind.STANDBY_INGRESS, match), null);
+        replaceMetered(Rule.Key.ofIngress(Rule.Kind.ACTIVE_INGRESS, match), null);
     }
 
     /** Applies the staged changes, and returns what a switch with the previous state needs. */
@@ -131,7 +129,7 @@ public final class DesiredTables {
     }
 
     public void countSentProbe(int boundaryPort, int routeLabel) {
-        if (rules.getCommitted().get(new Key(Kind.EXIT_COUNTER, boundaryPort, routeLabel))
+        if (rules.getCommitted().get(new Rule.Key(Rule.Kind.EXIT_COUNTER, boundaryPort, routeLabel))
                 instanceof Rule.ExitCounter counter) {
             sentProbeCounts.addTo(Pipeline.toSwitchMeterId(counter.meterId()), 1);
         }
@@ -154,13 +152,13 @@ public final class DesiredTables {
         }
     }
 
-    private void putMetered(Key key, Rule.Metered rule, Meter meter) {
+    private void putMetered(Rule.Key key, Rule.Metered rule, Meter meter) {
         checkArgument(rule.meterId() >= MIN_LABEL, "meterId %s is below %s", rule.meterId(), MIN_LABEL);
         replaceMetered(key, rule);
         meters.stage(Pipeline.toSwitchMeterId(rule.meterId()), meter);
     }
 
-    private void replaceMetered(Key key, Rule.@Nullable Metered rule) {
+    private void replaceMetered(Rule.Key key, Rule.@Nullable Metered rule) {
         if (rules.stage(key, rule) instanceof Rule.Metered previous
                 && (rule == null || rule.meterId() != previous.meterId())) {
             meters.stage(Pipeline.toSwitchMeterId(previous.meterId()), null);

@@ -1,0 +1,341 @@
+package io.bulkhead.openflow;
+
+import static io.bulkhead.openflow.DataPlane.NO_LABEL;
+import static io.bulkhead.openflow.TestDomain.DESTINATION;
+import static io.bulkhead.openflow.TestDomain.FIRST;
+import static io.bulkhead.openflow.TestDomain.FIRST_BOUNDARY;
+import static io.bulkhead.openflow.TestDomain.LAST;
+import static io.bulkhead.openflow.TestDomain.LAST_BOUNDARY;
+import static io.bulkhead.openflow.TestDomain.MATCH;
+import static io.bulkhead.openflow.TestDomain.getPortTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.openflow.DataPlane.IngressEntry;
+import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.softswitch.core.OpenFlowSwitch;
+import io.bulkhead.softswitch.core.SwitchLimits;
+import io.bulkhead.softswitch.pipeline.Messages;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
+import org.projectfloodlight.openflow.protocol.OFControllerRole;
+import org.projectfloodlight.openflow.protocol.OFFlowStatsReply;
+import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFType;
+
+/** Checks fencing, resynchronization and the reaction to faulty switches. */
+class SynchronizationTest {
+    private static final int METER = 20;
+    private static final long RATE_KBPS = 1_000_000;
+
+    private final TestDomain domain = new TestDomain();
+    private final TestReplica replica = new TestReplica(domain);
+    private final List<String> confirmations = new ArrayList<>();
+
+    @Test
+    void followerTakesSlaveRoleWithoutFencingLeader() {
+        DataPlane dataPlane = replica.startTerm(5);
+        TestReplica follower = new TestReplica(domain);
+        putPathVia(dataPlane, 1);
+        flush(dataPlane, "path");
+
+        assertThat(follower.connections.values())
+                .allMatch(connection -> connection.switchSide.getRole() == OFControllerRole.ROLE_SLAVE);
+        assertThat(follower.takeChanges()).isEmpty();
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @Test
+    void newLeaderWithSameStateWritesNothing() {
+        startWithPathVia(replica, 1, 1);
+        TestReplica successor = new TestReplica(domain);
+        startWithPathVia(successor, 2, 1);
+        successor.runTicks(50);
+
+        assertThat(successor.readySwitches).hasSize(TestDomain.SWITCH_COUNT);
+        assertThat(successor.takeChanges()).isEmpty();
+    }
+
+    @Test
+    void takeoverMovesFlowWithoutLossAndThenDeletesOldSegments() {
+        startWithPathVia(replica, 1, 1);
+        List<Integer> oldCounts = domain.getEntryCounts();
+        TestReplica successor = new TestReplica(domain);
+        domain.setInvariant(() -> assertThat(domain.sendFlowPacket()).hasSize(1));
+
+        successor.connections.get(2).pause();
+        startWithPathVia(successor, 2, 2);
+        successor.connections.get(2).resume();
+        successor.runTicks(20);
+
+        assertThat(successor.readySwitches).hasSize(TestDomain.SWITCH_COUNT);
+        assertThat(domain.getEntryCounts())
+                .containsExactly(oldCounts.get(0), oldCounts.get(1) - 1, oldCounts.get(2) + 1, oldCounts.get(3));
+    }
+
+    @Test
+    void oldSegmentsStayWhileIngressSwitchIsUnreachable() {
+        startWithPathVia(replica, 1, 1);
+        TestReplica successor = new TestReplica(domain);
+        successor.disconnect(FIRST);
+        startWithPathVia(successor, 2, 2);
+        successor.runTicks(100);
+
+        assertThat(successor.unavailableReasons).containsOnlyKeys(FIRST);
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @Test
+    void deposedLeaderCannotChangeTables() {
+        DataPlane staleDataPlane = startWithPathVia(replica, 1, 1);
+        startWithPathVia(new TestReplica(domain), 2, 1);
+
+        staleDataPlane.removeIngress(MATCH);
+        flush(staleDataPlane, "removal");
+        replica.runTicks(50);
+
+        assertThat(replica.unavailableReasons.get(FIRST)).contains("ROLE_REQUEST_FAILED/STALE");
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @Test
+    void leaderWithoutQuorumWritesNothingToRestartedSwitch() {
+        DataPlane dataPlane = startWithPathVia(replica, 1, 1);
+        replica.hasQuorum = false;
+        restartSwitch(FIRST);
+        dataPlane.sendToNeighbour(FIRST_BOUNDARY, new byte[1]);
+        replica.runTicks(50);
+
+        assertThat(domain.getEntryCounts().get(FIRST)).isZero();
+        assertThat(domain.takeOutputs()).isEmpty();
+    }
+
+    @Test
+    void switchThatRestartsDuringRerouteGetsNewRules() {
+        DataPlane dataPlane = startWithPathVia(replica, 1, 1);
+        replica.connections.get(FIRST).pause();
+        putPathVia(dataPlane, 2);
+        dataPlane.removeSegment(1, getSegmentLabel(1));
+        flush(dataPlane, "reroute");
+        restartSwitch(FIRST);
+
+        assertThat(confirmations).containsExactly("reroute");
+        assertThat(replica.unavailableReasons).isEmpty();
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @Test
+    void resynchronizationIgnoresUnflushedChanges() {
+        DataPlane dataPlane = startWithPathVia(replica, 1, 1);
+        dataPlane.removeIngress(MATCH);
+        replica.connect(FIRST);
+
+        assertThat(replica.unavailableReasons).isEmpty();
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @Test
+    void failedReadIsNotEmptyTable() {
+        startWithPathVia(replica, 1, 1);
+        TestReplica successor = new TestReplica(domain);
+        successor.connections.get(FIRST).replyFilter = message -> message instanceof OFFlowStatsReply
+                ? Messages.FACTORY
+                        .errorMsgs()
+                        .buildBadRequestErrorMsg()
+                        .setXid(message.getXid())
+                        .setCode(OFBadRequestCode.EPERM)
+                        .build()
+                : message;
+        startWithPathVia(successor, 2, 1);
+
+        assertThat(successor.unavailableReasons.get(FIRST)).isEqualTo("failed a read: BAD_REQUEST/EPERM");
+        successor.connections.get(FIRST).replyFilter = message -> message;
+        successor.runTicks(10);
+        assertThat(successor.unavailableReasons).isEmpty();
+        assertThat(successor.takeChanges()).isEmpty();
+    }
+
+    @Test
+    void fullTableIsReportedUntilEntriesFit() {
+        TestDomain smallDomain = new TestDomain(new SwitchLimits(20, 20, SwitchLimits.UNLIMITED));
+        TestReplica leader = new TestReplica(smallDomain);
+        DataPlane dataPlane = leader.startTerm(1);
+        for (int label = 100; label < 120; label++) {
+            dataPlane.putSegment(1, label, NO_LABEL, 1);
+        }
+        dataPlane.flush(() -> confirmations.add(leader.unavailableReasons.get(1)));
+        leader.runTicks(50);
+        assertThat(confirmations).containsExactly("rejected a change: FLOW_MOD_FAILED/TABLE_FULL");
+        assertThat(leader.unavailableReasons).containsOnlyKeys(1);
+
+        for (int label = 100; label < 110; label++) {
+            dataPlane.removeSegment(1, label);
+        }
+        dataPlane.flush(() -> {});
+        leader.runTicks(50);
+        assertThat(leader.unavailableReasons).isEmpty();
+        assertThat(smallDomain.getEntryCounts().get(1)).isEqualTo(3 + 10);
+    }
+
+    @Test
+    void flushesAreConfirmedInOrderAfterBarriers() {
+        DataPlane dataPlane = replica.startTerm(1);
+        replica.connections.get(1).pause();
+        dataPlane.putSegment(1, 100, NO_LABEL, 1);
+        flush(dataPlane, "first");
+        dataPlane.putSegment(2, 100, NO_LABEL, 1);
+        flush(dataPlane, "second");
+        flush(dataPlane, "empty");
+        assertThat(confirmations).isEmpty();
+
+        replica.connections.get(1).resume();
+        assertThat(confirmations).containsExactly("first", "second", "empty");
+    }
+
+    @Test
+    void silentSwitchStopsDelayingFlushesAndRecovers() {
+        DataPlane dataPlane = replica.startTerm(1);
+        replica.connections.get(1).pause();
+        putPathVia(dataPlane, 1);
+        flush(dataPlane, "path");
+        replica.runTicks(20);
+        assertThat(replica.unavailableReasons).containsOnlyKeys(1);
+        assertThat(confirmations).containsExactly("path");
+
+        replica.connections.get(1).resume();
+        assertThat(replica.unavailableReasons).isEmpty();
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @Test
+    void delayCommonToAllSwitchesIsTolerated() {
+        replica.startTerm(1);
+        replica.connections.values().forEach(TestReplica.Connection::pause);
+        replica.runTicks(45);
+        assertThat(replica.unavailableReasons).isEmpty();
+
+        replica.runTicks(200);
+        assertThat(replica.connections.values()).allMatch(connection -> connection.isClosed);
+    }
+
+    @Test
+    void sendsOnlyChangesWithBarriersBetweenDependentOnes() {
+        DataPlane dataPlane = replica.startTerm(1);
+        List<OFMessage> sentMessages = replica.connections.get(FIRST).sentMessages;
+        sentMessages.clear();
+        putPathVia(dataPlane, 1);
+        flush(dataPlane, "path");
+        putPathVia(dataPlane, 1);
+        flush(dataPlane, "same path");
+
+        assertThat(sentMessages)
+                .extracting(OFMessage::getType)
+                .containsExactly(OFType.METER_MOD, OFType.BARRIER_REQUEST, OFType.FLOW_MOD, OFType.BARRIER_REQUEST);
+    }
+
+    @Test
+    void meterIdReusedInOneFlushKeepsItsNewEntry() {
+        DataPlane dataPlane = replica.startTerm(1);
+        dataPlane.putHop(FIRST_BOUNDARY, 500, METER, 64, createLegStart(1));
+        flush(dataPlane, "hop");
+        dataPlane.removeHop(FIRST_BOUNDARY, 500);
+        putPathVia(dataPlane, 1);
+        flush(dataPlane, "path");
+
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @Test
+    void removalLeavesNoEntryOrMeter() {
+        DataPlane dataPlane = replica.startTerm(1);
+        List<Integer> idleCounts = domain.getEntryCounts();
+        dataPlane.putIngress(
+                MATCH,
+                METER,
+                RATE_KBPS,
+                new IngressEntry(1, createLegStart(1)),
+                new IngressEntry(2, createLegStart(2)));
+        dataPlane.putHop(FIRST_BOUNDARY, 500, METER + 1, 64, createLegStart(1));
+        dataPlane.putExitCounter(LAST_BOUNDARY, 500, METER + 2);
+        flush(dataPlane, "additions");
+        dataPlane.removeIngress(MATCH);
+        dataPlane.removeHop(FIRST_BOUNDARY, 500);
+        dataPlane.removeExitCounter(LAST_BOUNDARY, 500);
+        flush(dataPlane, "removals");
+
+        assertThat(domain.getEntryCounts()).isEqualTo(idleCounts);
+        TestReplica successor = new TestReplica(domain);
+        successor.startTerm(2);
+        assertThat(successor.takeChanges()).isEmpty();
+    }
+
+    @Test
+    void reportsPortsInitiallyAndOnChange() {
+        OpenFlowSwitch device = domain.switches.get(1);
+        device.setPortUp(device.getPort(1), false);
+        replica.startTerm(1);
+        assertThat(replica.portStates).containsEntry(List.of(1, 1), false).containsEntry(List.of(1, 3), true);
+
+        device.setPortUp(device.getPort(1), true);
+        domain.runEvents();
+        assertThat(replica.portStates).doesNotContainValue(false);
+    }
+
+    @Test
+    void endOfTermKeepsRulesAndConnectionsAndRunsNoCallback() {
+        DataPlane dataPlane = startWithPathVia(replica, 1, 1);
+        dataPlane.flush(() -> confirmations.add("late"));
+        replica.driver.closeDataPlane();
+        dataPlane.removeIngress(MATCH);
+        flush(dataPlane, "removal");
+
+        assertThat(confirmations).isEmpty();
+        assertThat(replica.connections.get(FIRST).switchSide.getRole()).isEqualTo(OFControllerRole.ROLE_SLAVE);
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+    }
+
+    @Test
+    void unknownDatapathIdIsDisconnected() {
+        OpenFlowSwitch stranger = new OpenFlowSwitch(999, SwitchLimits.NONE, (port, frame, nowNs) -> {});
+        TestReplica.Connection connection = replica.new Connection(stranger);
+        domain.runEvents();
+
+        assertThat(connection.isClosed).isTrue();
+        assertThat(replica.driver.getConnectedSwitchCount()).isEqualTo(TestDomain.SWITCH_COUNT);
+    }
+
+    private DataPlane startWithPathVia(TestReplica leader, long term, int transitSwitch) {
+        DataPlane dataPlane = leader.driver.openDataPlane();
+        putPathVia(dataPlane, transitSwitch);
+        dataPlane.start(term, leader);
+        domain.runEvents();
+        return dataPlane;
+    }
+
+    private void restartSwitch(int switchNumber) {
+        replica.disconnect(switchNumber);
+        domain.switches.get(switchNumber).reboot();
+        replica.connect(switchNumber);
+    }
+
+    private void flush(DataPlane dataPlane, String name) {
+        dataPlane.flush(() -> confirmations.add(name));
+        domain.runEvents();
+    }
+
+    private static void putPathVia(DataPlane dataPlane, int transitSwitch) {
+        dataPlane.putSegment(transitSwitch, getSegmentLabel(transitSwitch), NO_LABEL, getPortTo(LAST));
+        dataPlane.putIngress(
+                MATCH, METER, RATE_KBPS, new IngressEntry(transitSwitch, createLegStart(transitSwitch)), null);
+    }
+
+    private static LegStart createLegStart(int transitSwitch) {
+        return new LegStart(
+                NO_LABEL, DESTINATION.getNumber(), getSegmentLabel(transitSwitch), getPortTo(transitSwitch));
+    }
+
+    private static int getSegmentLabel(int transitSwitch) {
+        return 100 + transitSwitch;
+    }
+}
