@@ -26,6 +26,8 @@ public final class OpenFlowServer implements AutoCloseable {
     private static final long HANDSHAKE_TIMEOUT_MS = 60_000;
 
     /**
+     * How peers are authenticated.
+     *
      * @param sslContext called for each connection, so that certificates can be rotated
      * @param isSwitchCertificate tells whether a certificate, whose chain is valid, is of one of this domain's switches
      */
