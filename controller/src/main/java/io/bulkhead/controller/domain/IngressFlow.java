@@ -127,7 +127,8 @@ final class IngressFlow {
                 .setEpoch(request.getEpoch())
                 .setRevision(pathsRevision);
         for (FlowPath path : paths) {
-            LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
+            LivePath.Builder live =
+                    LivePath.newBuilder().setVersion(path.version).setRouteLabel(path.getRouteLabel());
             if (path.isPlacedLocally()) {
                 live.setLatencyUs(path.getLeg().getLatencyUs())
                         .setLegId(path.getLeg().getId());

@@ -1,0 +1,82 @@
+package io.bulkhead.controller.parent;
+
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** The updates in progress, and the one way to end them without leaking what they hold. */
+final class ActiveUpdates {
+    private final BoundaryLedger ledger;
+    private final RouteTable routes;
+    private final Children children;
+    private final FlowTable flows;
+    private final RetryQueue retries;
+    private final Set<Update> updates = new ObjectLinkedOpenHashSet<>();
+
+    ActiveUpdates(BoundaryLedger ledger, RouteTable routes, Children children, FlowTable flows, RetryQueue retries) {
+        this.ledger = ledger;
+        this.routes = routes;
+        this.children = children;
+        this.flows = flows;
+        this.retries = retries;
+    }
+
+    int getCount() {
+        return updates.size();
+    }
+
+    List<Update> findUpdates(Predicate<Update> predicate) {
+        return updates.stream().filter(predicate).toList();
+    }
+
+    Update begin(Flow flow) {
+        Update update = new Update(flow, retries.getVersions());
+        flow.update = update;
+        updates.add(update);
+        return update;
+    }
+
+    /** Ends an update whose paths now belong to its flow. */
+    void complete(Update update) {
+        update.phase = Update.Phase.ENDED;
+        update.flow.update = null;
+        updates.remove(update);
+    }
+
+    /** Ends an update and releases all that it holds. No traffic has seen it. */
+    void cancel(Update update) {
+        releaseHolds(update);
+        update.newPaths.forEach(routes::releasePath);
+        if (!update.newPaths.isEmpty()) {
+            retries.onCapacityFreed();
+        }
+        complete(update);
+    }
+
+    /** Cancels an update that a fault has overtaken, and starts another: at once the first time, then later. */
+    void restart(Update update, long nowNs) {
+        cancel(update);
+        if (update.flow.failedUpdateCount == 0) {
+            update.flow.failedUpdateCount++;
+            flows.schedule(update.flow);
+        } else {
+            retries.add(update.flow, Retry.Condition.NONE, update.versions, nowNs);
+        }
+    }
+
+    void releaseHolds(Update update) {
+        ledger.release(update.heldLinks, update.bandwidthKbps);
+        update.heldLinks = Update.NO_LINKS;
+        update.domains.stream().forEach(domain -> releaseHold(update, domain));
+        update.domains = new BitSet();
+    }
+
+    void releaseHold(Update update, int domain) {
+        Session session = children.findSession(domain);
+        if (session != null) {
+            session.getOutbox().addReleasedHolds(update.flow.key);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.protocol.ChildAlarm;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One domain below this parent, across its sessions. */
+final class Child {
+    final int number;
+    final String id;
+
+    /** The flows that enter the network in this domain and are not deleted yet. */
+    final Set<Flow> ingressFlows = new ObjectLinkedOpenHashSet<>();
+
+    /** A Hello costs time in proportion to the child's flows, so a child cannot reconnect at will. */
+    final TokenBucket welcomeLimit;
+
+    @Nullable
+    Session session;
+
+    long sessionLostNs;
+    List<ChildAlarm> alarms = List.of();
+
+    Child(DomainEntry entry, long nowNs) {
+        number = entry.getNumber();
+        id = entry.getId();
+        sessionLostNs = nowNs;
+        welcomeLimit = new TokenBucket(8, 500 * Timing.MS, nowNs);
+    }
+
+    /** Returns whether the child is absent, but not yet for longer than an election takes. */
+    boolean isFailingOver(long nowNs) {
+        return session == null && nowNs - sessionLostNs < Timing.FAILOVER_GRACE_NS;
+    }
+}

@@ -1,0 +1,181 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.Welcome;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens, fences and closes the sessions with children. */
+final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
+    private static final Logger LOG = LoggerFactory.getLogger(ChildSessions.class);
+
+    /** Bounds what a child that keeps its connection and applies nothing can make the parent remember. */
+    private static final long MAX_LAG_NS = 10_000 * Timing.MS;
+
+    private static final class Peer {
+        final Child child;
+        boolean isWelcomed;
+        boolean hasSaidHello;
+
+        Peer(Child child) {
+            this.child = child;
+        }
+    }
+
+    private final Environment environment;
+    private final BoundaryTopology topology;
+    private final Children children;
+    private final AbstractNetwork network;
+    private final TrustRegistry trust;
+    private final ActiveUpdates updates;
+    private final Synchronizer synchronizer;
+    private final ReportHandler reports;
+    private final Map<Connection<ParentMessage>, Peer> peers = new LinkedHashMap<>();
+    private final long electedNs;
+    private boolean hasUnwelcomedPeers;
+
+    ChildSessions(
+            Environment environment,
+            BoundaryTopology topology,
+            Children children,
+            AbstractNetwork network,
+            TrustRegistry trust,
+            ActiveUpdates updates,
+            Synchronizer synchronizer,
+            ReportHandler reports,
+            long electedNs) {
+        this.environment = environment;
+        this.topology = topology;
+        this.children = children;
+        this.network = network;
+        this.trust = trust;
+        this.updates = updates;
+        this.synchronizer = synchronizer;
+        this.reports = reports;
+        this.electedNs = electedNs;
+    }
+
+    @Override
+    public void onConnected(Connection<ParentMessage> connection, String peerName) {
+        DomainEntry domain = topology.findDomain(peerName);
+        if (domain == null) {
+            connection.close("domain " + peerName + " is not in the inventory");
+            return;
+        }
+        peers.put(connection, new Peer(children.getChild(domain.getNumber())));
+        hasUnwelcomedPeers = true;
+    }
+
+    @Override
+    public void onMessage(Connection<ParentMessage> connection, ChildMessage message) {
+        Peer peer = peers.get(connection);
+        if (peer == null) {
+            return;
+        }
+        Session session = peer.child.session;
+        if (message.hasHello()) {
+            handleHello(connection, peer, message.getHello());
+        } else if (session != null && session.connection == connection) {
+            reports.handleReport(peer.child, session, message.getReport(), environment.getTimeNs());
+        }
+    }
+
+    @Override
+    public void onDisconnected(Connection<ParentMessage> connection) {
+        Peer peer = peers.remove(connection);
+        if (peer != null && peer.child.session != null && peer.child.session.connection == connection) {
+            endSession(peer.child, "the connection closed");
+        }
+    }
+
+    private void handleHello(Connection<ParentMessage> connection, Peer peer, Hello hello) {
+        Child child = peer.child;
+        boolean isStale = child.session != null && hello.getChildTerm() < child.session.childTerm;
+        if (!peer.isWelcomed
+                || peer.hasSaidHello
+                || isStale
+                || hello.getParentTerm() != environment.getLog().getTerm()) {
+            peers.remove(connection);
+            if (child.session != null && child.session.connection == connection) {
+                endSession(child, "it sent a second Hello");
+            }
+            connection.close("unexpected Hello of term " + hello.getChildTerm());
+            return;
+        }
+        endSession(child, "term " + hello.getChildTerm() + " replaces it");
+        long nowNs = environment.getTimeNs();
+        Session session = new Session(connection, hello.getChildTerm(), nowNs);
+        peer.hasSaidHello = true;
+        child.session = session;
+        LOG.info("Session with domain {} opened in its term {}", child.id, hello.getChildTerm());
+        synchronizer.synchronize(child, session, hello, nowNs);
+        reports.handleReport(child, session, hello.getReport(), nowNs);
+    }
+
+    /** The child's holds end with its session, so the updates that rely on them start again. */
+    void endSession(Child child, String reason) {
+        Session session = child.session;
+        if (session == null) {
+            return;
+        }
+        LOG.info("Session with domain {} ended: {}", child.id, reason);
+        long nowNs = environment.getTimeNs();
+        child.session = null;
+        child.sessionLostNs = nowNs;
+        peers.remove(session.connection);
+        session.connection.close(reason);
+        network.onSessionLost(child);
+        updates.findUpdates(update -> update.domains.get(child.number))
+                .forEach(update -> updates.restart(update, nowNs));
+    }
+
+    /** Returns whether a new leader should still wait for its children, rather than plan around them. */
+    boolean isWarmingUp(long nowNs) {
+        return nowNs - electedNs < Timing.FAILOVER_GRACE_NS
+                && children.getAll().stream().anyMatch(child -> child.session == null);
+    }
+
+    void checkLags(long nowNs) {
+        for (Child child : children.getAll()) {
+            long lagNs = child.session == null ? 0 : child.session.getLagNs(nowNs);
+            if (lagNs > MAX_LAG_NS) {
+                endSession(child, "it has applied no command for " + lagNs / Timing.MS + " ms");
+            } else if (lagNs > Timing.STEP_TIMEOUT_NS) {
+                trust.markSlow(child.number, nowNs);
+            }
+        }
+    }
+
+    void sendMessages(long nowNs) {
+        // Paths that the last leader was draining are not logged, and synchronizing removes them.
+        if (hasUnwelcomedPeers && nowNs - electedNs >= Timing.DRAIN_NS) {
+            hasUnwelcomedPeers = false;
+            peers.forEach((connection, peer) -> sendWelcome(connection, peer, nowNs));
+        }
+        for (Child child : children.getAll()) {
+            if (child.session != null) {
+                child.session.sendOutbox(nowNs);
+            }
+        }
+    }
+
+    private void sendWelcome(Connection<ParentMessage> connection, Peer peer, long nowNs) {
+        if (!peer.isWelcomed && peer.child.welcomeLimit.tryAcquire(nowNs)) {
+            peer.isWelcomed = true;
+            Welcome welcome = Welcome.newBuilder()
+                    .setParentTerm(environment.getLog().getTerm())
+                    .build();
+            connection.send(ParentMessage.newBuilder().setWelcome(welcome).build());
+        }
+        hasUnwelcomedPeers |= !peer.isWelcomed;
+    }
+}

@@ -1,0 +1,40 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The children, by domain number. */
+final class Children {
+    private final @Nullable Child[] childrenByNumber;
+    private final List<Child> children = new ArrayList<>();
+
+    Children(BoundaryTopology topology, long nowNs) {
+        childrenByNumber = new Child[topology.getDomainCount()];
+        for (DomainEntry entry : topology.getInventory().getDomainsList()) {
+            Child child = new Child(entry, nowNs);
+            childrenByNumber[child.number] = child;
+            children.add(child);
+        }
+    }
+
+    List<Child> getAll() {
+        return children;
+    }
+
+    Child getChild(int domain) {
+        return Objects.requireNonNull(childrenByNumber[domain]);
+    }
+
+    @Nullable
+    Session findSession(int domain) {
+        return getChild(domain).session;
+    }
+
+    Child getSource(Flow flow) {
+        return getChild(flow.source.getDomain());
+    }
+}

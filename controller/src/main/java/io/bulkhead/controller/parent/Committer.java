@@ -1,0 +1,229 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressPath;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.LivePath;
+import io.bulkhead.protocol.PathRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Steps 4 and 5 of an update, and all other dealings with a flow's ingress. Every command is logged before it is sent,
+ * and a path is retired only on the ingress's word that it will never select it again.
+ */
+final class Committer {
+    private final Environment environment;
+    private final LogBatch batch;
+    private final FlowTable flows;
+    private final RouteTable routes;
+    private final Children children;
+    private final RetryQueue retries;
+    private final FailureHandler failures;
+    private final DelayQueue<Path> drainingPaths = new DelayQueue<>(Timing.DRAIN_NS);
+
+    Committer(
+            Environment environment,
+            LogBatch batch,
+            FlowTable flows,
+            RouteTable routes,
+            Children children,
+            RetryQueue retries,
+            FailureHandler failures) {
+        this.environment = environment;
+        this.batch = batch;
+        this.flows = flows;
+        this.routes = routes;
+        this.children = children;
+        this.retries = retries;
+        this.failures = failures;
+    }
+
+    void offerPaths(Update update) {
+        Flow flow = update.flow;
+        flow.offeredPaths = update.newPaths;
+        Ingress.Builder ingress = beginEpoch(flow);
+        if (update.survivor != null) {
+            ingress.addPaths(toIngressPath(update.survivor).setFirstLegId(0));
+        }
+        for (Path path : update.newPaths) {
+            ingress.addPaths(toIngressPath(path));
+        }
+        sendAfterCommit(flow, ingress.build());
+    }
+
+    /** Hands the present revision of a local flow to its domain. */
+    void delegate(Flow flow) {
+        flow.domainRefusal = null;
+        sendAfterCommit(flow, beginEpoch(flow).build());
+    }
+
+    private Ingress.Builder beginEpoch(Flow flow) {
+        flow.epoch++;
+        flow.offeredRevision = flow.revision;
+        flow.isAwaitingIngress = true;
+        flows.markDirty(flow);
+        return Ingress.newBuilder()
+                .setFlowKey(flow.key)
+                .setEpoch(flow.epoch)
+                .setRevision(flow.revision)
+                .setSpec(flow.spec)
+                .setDestinationIp(flow.destination.getIp())
+                .setDelegated(flow.isLocal());
+    }
+
+    private static IngressPath.Builder toIngressPath(Path path) {
+        return IngressPath.newBuilder()
+                .setVersion(path.record.getVersion())
+                .setFirstLegId(path.record.getFirstLegId())
+                .setRouteLabel(path.route == null ? DataPlane.NO_LABEL : path.route.label);
+    }
+
+    /** If the session ends first, the next Hello shows that the Ingress never arrived. */
+    private void sendAfterCommit(Flow flow, Ingress ingress) {
+        Child source = children.getSource(flow);
+        Session session = source.session;
+        batch.runAfterCommit(() -> {
+            if (session != null && session == source.session && !flow.isDeleteRequested) {
+                session.getOutbox().addIngresses(ingress);
+            }
+        });
+    }
+
+    /** Removes a flow from its ingress, which may have any of its paths. Without a session, the next Hello does. */
+    void remove(Flow flow) {
+        Session session = children.getSource(flow).session;
+        if (session == null) {
+            return;
+        }
+        batch.runAfterCommit(() -> {
+            session.getOutbox().addRemovedFlows(flow.key).addReleasedHolds(flow.key);
+            session.runWhenApplied(() -> completeRemoval(flow));
+        });
+    }
+
+    private void completeRemoval(Flow flow) {
+        if (flow.state != FlowState.DELETED) {
+            flow.paths.forEach(this::retire);
+            flow.offeredPaths.forEach(this::retire);
+            flow.paths = List.of();
+            flow.offeredPaths = List.of();
+            flows.completeDelete(flow);
+        }
+    }
+
+    /** Takes back an Ingress that a fenced child has never received. */
+    void withdrawOffer(Flow flow) {
+        flow.offeredPaths.forEach(routes::releasePath);
+        flow.offeredPaths = List.of();
+        flow.offeredRevision = 0;
+        flow.isAwaitingIngress = false;
+        flows.markDirty(flow);
+        retries.onCapacityFreed();
+    }
+
+    /** Brings the flow's paths in line with what its ingress has. */
+    void onStatus(Flow flow, IngressStatus status, long nowNs) {
+        if (flow.isDeleteRequested) {
+            return;
+        }
+        boolean answersOffer = flow.isAwaitingIngress && status.getEpoch() >= flow.epoch;
+        List<Path> livePaths = resolvePaths(flow, status, answersOffer);
+        boolean isChanged = !livePaths.equals(flow.paths) || status.getRevision() != flow.pathsRevision;
+        boolean isReplaced = livePaths.stream().anyMatch(path -> !flow.paths.contains(path));
+        boolean isLost = false;
+        for (Path path : flow.paths) {
+            if (!livePaths.contains(path)) {
+                isLost |= !isReplaced;
+                if (isReplaced || answersOffer) {
+                    retire(path);
+                } else {
+                    // Its first leg failed. The domain removed its entry at once, and nothing is left to drain.
+                    routes.releasePath(path);
+                    retries.onCapacityFreed();
+                }
+            }
+        }
+        flow.paths = livePaths;
+        flow.pathsRevision = status.getRevision();
+        if (answersOffer) {
+            resolveOffer(flow, nowNs);
+        }
+        if (flow.isLocal() && !flow.isAwaitingIngress) {
+            Refusal domainRefusal = status.hasRefusal() ? status.getRefusal() : null;
+            isChanged |= (domainRefusal == null) != (flow.domainRefusal == null);
+            flow.domainRefusal = domainRefusal;
+        }
+        if (isLost) {
+            failures.onPathLost(flow, nowNs);
+        } else if (isChanged) {
+            flows.invalidate(flow);
+        } else {
+            flows.schedule(flow);
+        }
+        if (isChanged && (isReplaced || flow.state != FlowState.INSTALLED || flow.isCompliant())) {
+            flows.publish(flow);
+        }
+    }
+
+    /** Leaves out versions that the parent has given up, and any beyond the two that a flow can have. */
+    private static List<Path> resolvePaths(Flow flow, IngressStatus status, boolean answersOffer) {
+        List<Path> livePaths = new ArrayList<>(2);
+        for (int index = 0; index < Math.min(2, status.getPathsCount()); index++) {
+            LivePath live = status.getPaths(index);
+            Path path = Path.findVersion(flow.paths, live.getVersion());
+            if (path == null && answersOffer) {
+                path = Path.findVersion(flow.offeredPaths, live.getVersion());
+            }
+            if (path == null && flow.isLocal() && Path.isChildVersion(live.getVersion())) {
+                PathRecord record = PathRecord.newBuilder()
+                        .setVersion(live.getVersion())
+                        .setBandwidthKbps(flow.spec.getBandwidthKbps())
+                        .setLatencyUs(live.getLatencyUs())
+                        .setFirstLegId(live.getLegId())
+                        .build();
+                path = new Path(flow, record, null);
+            }
+            if (path != null && !livePaths.contains(path)) {
+                livePaths.add(path);
+            }
+        }
+        return livePaths;
+    }
+
+    private void resolveOffer(Flow flow, long nowNs) {
+        boolean isRejected = false;
+        for (Path path : flow.offeredPaths) {
+            if (!flow.paths.contains(path)) {
+                isRejected = true;
+                retire(path);
+            }
+        }
+        flow.offeredPaths = List.of();
+        flow.isAwaitingIngress = false;
+        // The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
+        if (isRejected) {
+            flows.markDirty(flow);
+            if (flow.failedUpdateCount++ > 0) {
+                retries.add(flow, Retry.Condition.NONE, retries.getVersions(), nowNs);
+            }
+        }
+    }
+
+    private void retire(Path path) {
+        if (path.route != null) {
+            drainingPaths.add(path, environment.getTimeNs());
+        }
+    }
+
+    void releaseDrainedPaths(long nowNs) {
+        drainingPaths.drainDue(nowNs, path -> {
+            routes.releasePath(path);
+            retries.onCapacityFreed();
+        });
+    }
+}

@@ -1,0 +1,64 @@
+package io.bulkhead.controller.parent;
+
+import com.google.protobuf.ByteString;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ParentCounters;
+import io.bulkhead.replication.StoreContents;
+
+/** Issues the parent's identifiers. A value must not leave the parent before the step that issued it is committed. */
+final class Counters {
+    private final ParentCounters.Builder values;
+    private ParentCounters logged;
+
+    Counters(StoreContents store) {
+        ByteString stored = store.getTable(LogBatch.COUNTER_TABLE).get(0);
+        logged = stored == null
+                ? ParentCounters.getDefaultInstance()
+                : LogBatch.parseValue(ParentCounters.parser(), stored);
+        values = logged.toBuilder();
+    }
+
+    /** Issues a flow key or a path version. */
+    long issueKey() {
+        return values.setKey(values.getKey() + 1).getKey();
+    }
+
+    long issueRevision() {
+        return values.setRevision(values.getRevision() + 1).getRevision();
+    }
+
+    long issueSequence() {
+        return values.setSequence(values.getSequence() + 1).getSequence();
+    }
+
+    /**
+     * Cycles through the label space, so that a label rests long before its reuse. Labels are exempt from the rule on
+     * commits: a child loses the hops that a new leader does not know before that leader can prepare others.
+     */
+    int issueRouteLabel() {
+        int label = values.getRouteLabel() + 1;
+        return values.setRouteLabel(
+                        label < DataPlane.MIN_LABEL || label > DataPlane.MAX_LABEL ? DataPlane.MIN_LABEL : label)
+                .getRouteLabel();
+    }
+
+    long getSequence() {
+        return values.getSequence();
+    }
+
+    long getPurgedSequence() {
+        return values.getPurgedSequence();
+    }
+
+    void raisePurgedSequence(long sequence) {
+        values.setPurgedSequence(Math.max(sequence, values.getPurgedSequence()));
+    }
+
+    void writeChanges(LogBatch batch) {
+        ParentCounters current = values.build();
+        if (!current.equals(logged)) {
+            logged = current;
+            batch.put(LogBatch.COUNTER_TABLE, 0, current);
+        }
+    }
+}

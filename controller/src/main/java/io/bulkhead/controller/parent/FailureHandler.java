@@ -1,0 +1,147 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
+import java.util.List;
+
+/** Takes broken routes out of service, and finds the flows that they affect. */
+final class FailureHandler {
+    /** A route that fails this soon after its creation points at a domain that accepts what it will not carry. */
+    private static final long YOUNG_ROUTE_NS = 2_000 * Timing.MS;
+
+    private final FlowTable flows;
+    private final RouteTable routes;
+    private final Children children;
+    private final RetryQueue retries;
+    private final LossAttribution attribution;
+    private final DelayQueue<Flow> damagedFlows = new DelayQueue<>(Timing.PENDING_DELAY_NS);
+    private long coalesceUntilNs = Long.MIN_VALUE;
+    private long failedRouteCount;
+
+    FailureHandler(
+            FlowTable flows, RouteTable routes, Children children, RetryQueue retries, LossAttribution attribution) {
+        this.flows = flows;
+        this.routes = routes;
+        this.children = children;
+        this.retries = retries;
+        this.attribution = attribution;
+    }
+
+    long getFailedRouteCount() {
+        return failedRouteCount;
+    }
+
+    /** Returns whether a failure is so recent that more reports of it are likely on their way. */
+    boolean isCoalescing(long nowNs) {
+        return nowNs < coalesceUntilNs;
+    }
+
+    void failLink(int link, long nowNs) {
+        routes.copyRoutesOnLink(2 * link).forEach(route -> failRoute(route, nowNs));
+        routes.copyRoutesOnLink(2 * link + 1).forEach(route -> failRoute(route, nowNs));
+    }
+
+    /** A child's word counts only for routes that cross it. Returns false for a route that does not. */
+    boolean failReportedRoute(Child child, Route route, long nowNs) {
+        int index = route.findDomainIndex(child.number);
+        if (index < 0) {
+            return false;
+        }
+        if (nowNs - route.createdNs < YOUNG_ROUTE_NS) {
+            for (Path path : route.paths) {
+                if (path.flow.failedUpdateCount++ > 1) {
+                    // The child may only be passing on what its downstream neighbour said.
+                    strikeDomains(path.flow, route, index, Math.min(index + 1, route.links.length), nowNs);
+                }
+            }
+        }
+        failRoute(route, nowNs);
+        return true;
+    }
+
+    /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
+    void failLossyRoute(Route route, int fromIndex, int toIndex, long nowNs) {
+        for (Path path : route.paths) {
+            strikeDomains(path.flow, route, fromIndex, toIndex, nowNs);
+            if (toIndex > 0) {
+                path.flow.getOrCreateStrikes().strikeLink(route.getPort(toIndex - 1), nowNs);
+            }
+        }
+        failRoute(route, nowNs);
+    }
+
+    /** Fails a route that no probe got through. The counters show where they stopped, if they can. */
+    void failUnverifiedRoute(Route route, long nowNs) {
+        int toIndex = route.lossMeter == null ? -1 : route.lossMeter.findFirstSilentObserver();
+        if (toIndex > 0) {
+            attribution.recordLoss(route, toIndex - 1, toIndex, nowNs);
+            failLossyRoute(route, toIndex - 1, toIndex, nowNs);
+        } else {
+            failLossyRoute(route, 0, route.links.length, nowNs);
+        }
+    }
+
+    private static void strikeDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
+        for (int index = fromIndex; index <= toIndex; index++) {
+            if (!flow.hasEndpointIn(route.domains[index])) {
+                flow.getOrCreateStrikes().strikeDomain(route.domains[index], nowNs);
+            }
+        }
+    }
+
+    /**
+     * Removes a route everywhere at once. Nothing is logged first: a new leader that still knows the route learns of
+     * its failure from the children that lack it.
+     */
+    void failRoute(Route route, long nowNs) {
+        if (!route.isInUse()) {
+            return;
+        }
+        route.isFailed = true;
+        failedRouteCount++;
+        Session source = children.findSession(route.getSourceDomain());
+        if (source != null) {
+            source.getOutbox().addFailedRoutes(route.label);
+        }
+        for (Path path : List.copyOf(route.paths)) {
+            routes.releasePath(path);
+            Flow flow = path.flow;
+            if (flow.paths.contains(path) || flow.offeredPaths.contains(path)) {
+                flow.paths = Path.filterIntact(flow.paths);
+                flow.offeredPaths = Path.filterIntact(flow.offeredPaths);
+                onPathLost(flow, nowNs);
+            } else if (flow.update != null && flow.update.newPaths.contains(path)) {
+                flows.invalidate(flow);
+            }
+        }
+        retries.onCapacityFreed();
+    }
+
+    void onPathLost(Flow flow, long nowNs) {
+        // At most one pause in each interval, so that a stream of failures cannot stop the planner.
+        if (nowNs > coalesceUntilNs + 20 * Timing.COALESCE_NS) {
+            coalesceUntilNs = nowNs + Timing.COALESCE_NS;
+        }
+        if (flow.state != FlowState.PENDING) {
+            flow.cause = ChangeCause.PATH_FAILURE;
+        }
+        if (flow.state == FlowState.INSTALLED) {
+            damagedFlows.add(flow, nowNs);
+            if (flow.compliantSinceNs < nowNs - YOUNG_ROUTE_NS) {
+                flow.failedUpdateCount = 0;
+                flow.compliantSinceNs = nowNs;
+            }
+        } else {
+            flows.publish(flow);
+        }
+        flows.invalidate(flow);
+    }
+
+    void publishSlowRepairs(long nowNs) {
+        damagedFlows.drainDue(nowNs, flow -> {
+            if (flow.state == FlowState.INSTALLED && !flow.isCompliant()) {
+                flows.publishState(flow, FlowState.PENDING, null);
+            }
+        });
+    }
+}

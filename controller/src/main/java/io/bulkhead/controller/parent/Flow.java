@@ -1,0 +1,160 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One flow at the parent: the fields of its {@link FlowRecord}, and the soft state of its update. */
+final class Flow {
+    final long key;
+    final EndpointEntry source;
+    final EndpointEntry destination;
+    FlowSpec spec;
+    long revision;
+    boolean isDeleteRequested;
+    boolean isSuperseded;
+
+    FlowState state = FlowState.PENDING;
+
+    @Nullable
+    Refusal refusal;
+
+    ChangeCause cause = ChangeCause.REQUEST;
+    long sequence;
+    long changedAtMs;
+
+    /** The intact paths that the ingress has, the active one first. */
+    List<Path> paths = List.of();
+
+    long pathsRevision;
+
+    /** New paths that the ingress may or may not have adopted. */
+    List<Path> offeredPaths = List.of();
+
+    long epoch;
+    long offeredRevision;
+
+    /** An Ingress or a removal is unanswered. Nothing else is sent meanwhile, so a flow never has a third version. */
+    boolean isAwaitingIngress;
+
+    /** Why the flow's own domain could not route it; null if it could, or has not answered yet. */
+    @Nullable
+    Refusal domainRefusal;
+
+    /** Increases whenever the premises of an update change. */
+    int generation;
+
+    @Nullable
+    Update update;
+
+    /** Set from a failed update until its retry, or until the generation changes. */
+    @Nullable
+    Retry retry;
+
+    /** The number of updates that failed since the flow was last changed, or compliant for some time. */
+    int failedUpdateCount;
+
+    long compliantSinceNs = Long.MIN_VALUE;
+
+    @Nullable
+    Strikes strikes;
+
+    // Membership of the work lists of FlowTable and PlanningQueue.
+    boolean isScheduled;
+    boolean isDirty;
+    boolean isUnpublished;
+    int queueIndex = PlanningQueue.NOT_QUEUED;
+
+    Flow(long key, FlowSpec spec, EndpointEntry source, EndpointEntry destination) {
+        this.key = key;
+        this.spec = spec;
+        this.source = source;
+        this.destination = destination;
+    }
+
+    /** A local flow is routed by its own domain, and by the parent only when that fails. */
+    boolean isLocal() {
+        return source.getDomain() == destination.getDomain();
+    }
+
+    boolean hasEndpointIn(int domain) {
+        return source.getDomain() == domain || destination.getDomain() == domain;
+    }
+
+    boolean isDiverse() {
+        return spec.getDiversityCount() > 0;
+    }
+
+    boolean isCompliant() {
+        if (pathsRevision != revision || paths.isEmpty()) {
+            return false;
+        }
+        // Only the domain knows whether both endpoints are on one switch, where one path is enough.
+        return !isDiverse() || paths.size() == 2 || (paths.get(0).isPlacedByChild() && domainRefusal == null);
+    }
+
+    /** Returns whether the flow had paths and has lost them all. */
+    boolean isDisconnected() {
+        return paths.isEmpty() && pathsRevision != 0;
+    }
+
+    /** Returns the most that one of the flow's paths reserves on a directed boundary link. */
+    int getReservedKbps(int directedLink) {
+        int reservedKbps = 0;
+        for (Path path : paths) {
+            if (path.route != null && path.route.usesLink(directedLink)) {
+                reservedKbps = Math.max(reservedKbps, path.record.getBandwidthKbps());
+            }
+        }
+        return reservedKbps;
+    }
+
+    Strikes getOrCreateStrikes() {
+        if (strikes == null) {
+            strikes = new Strikes();
+        }
+        return strikes;
+    }
+
+    FlowRecord toRecord() {
+        FlowRecord.Builder record = FlowRecord.newBuilder()
+                .setKey(key)
+                .setSpec(spec)
+                .setRevision(revision)
+                .setState(state)
+                .setSequence(sequence)
+                .setChangedAtMs(changedAtMs)
+                .setCause(cause)
+                .setDeleteRequested(isDeleteRequested)
+                .setSuperseded(isSuperseded)
+                .setEpoch(epoch)
+                .setPathsRevision(pathsRevision)
+                .setOfferedRevision(offeredRevision);
+        if (refusal != null) {
+            record.setRefusal(refusal);
+        }
+        paths.forEach(path -> record.addPaths(path.record));
+        offeredPaths.forEach(path -> record.addOfferedPaths(path.record));
+        return record.build();
+    }
+
+    /** Restores all that {@link #toRecord} saves, except the paths. */
+    void restoreFields(FlowRecord record) {
+        revision = record.getRevision();
+        state = record.getState();
+        refusal = record.hasRefusal() ? record.getRefusal() : null;
+        sequence = record.getSequence();
+        changedAtMs = record.getChangedAtMs();
+        cause = record.getCause();
+        isDeleteRequested = record.getDeleteRequested();
+        isSuperseded = record.getSuperseded();
+        epoch = record.getEpoch();
+        pathsRevision = record.getPathsRevision();
+        offeredRevision = record.getOfferedRevision();
+    }
+}

@@ -1,0 +1,229 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.parent.access.AccessServices;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.protocol.FlowRecord;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Every flow, its indexes, and the lists of flows that must be reconciled, logged or published in this step. */
+final class FlowTable {
+    /** A tombstone lets a client repeat a delete, and lets a subscriber that was away learn of it. */
+    private static final long TOMBSTONE_LIFETIME_MS = 600_000;
+
+    private static final int MAX_TOMBSTONE_COUNT = 100_000;
+
+    /** The packets that a flow selects. */
+    record Match(int source, int destination, IpProtocol protocol, int port) {
+        Match(EndpointEntry source, EndpointEntry destination, FlowSpec spec) {
+            this(source.getNumber(), destination.getNumber(), spec.getProtocol(), spec.getPort());
+        }
+
+        Match(Flow flow) {
+            this(flow.source, flow.destination, flow.spec);
+        }
+    }
+
+    private final Environment environment;
+    private final Counters counters;
+    private final Children children;
+    private final Long2ObjectMap<Flow> flowsByKey = new Long2ObjectOpenHashMap<>();
+    private final Map<String, Flow> flowsById = new HashMap<>();
+    private final Map<Match, Flow> flowsByMatch = new HashMap<>();
+    private final Set<Flow> tombstones = new ObjectLinkedOpenHashSet<>();
+    private final ArrayDeque<Flow> scheduledFlows = new ArrayDeque<>();
+    private final List<Flow> dirtyFlows = new ArrayList<>();
+    private final int[] stateCounts = new int[FlowState.values().length];
+
+    FlowTable(Environment environment, Counters counters, Children children) {
+        this.environment = environment;
+        this.counters = counters;
+        this.children = children;
+    }
+
+    @Nullable
+    Flow findByKey(long key) {
+        return flowsByKey.get(key);
+    }
+
+    /** Returns tombstones too. */
+    @Nullable
+    Flow findById(String id) {
+        return flowsById.get(id);
+    }
+
+    @Nullable
+    Flow findByMatch(Match match) {
+        return flowsByMatch.get(match);
+    }
+
+    int countFlows(FlowState state) {
+        return stateCounts[state.ordinal()];
+    }
+
+    void add(Flow flow) {
+        flowsByKey.put(flow.key, flow);
+        stateCounts[flow.state.ordinal()]++;
+        if (!flow.isSuperseded) {
+            flowsById.put(flow.spec.getId(), flow);
+        }
+        if (!flow.isDeleteRequested) {
+            flowsByMatch.put(new Match(flow), flow);
+        }
+        if (flow.state == FlowState.DELETED) {
+            tombstones.add(flow);
+        } else {
+            children.getSource(flow).ingressFlows.add(flow);
+        }
+    }
+
+    /** Frees the flow's match for other flows. */
+    void requestDelete(Flow flow) {
+        flow.isDeleteRequested = true;
+        flowsByMatch.remove(new Match(flow), flow);
+        invalidate(flow);
+        markDirty(flow);
+    }
+
+    /** Frees the flow's ID and match for a new flow. */
+    void supersede(Flow flow) {
+        flow.isSuperseded = true;
+        flowsById.remove(flow.spec.getId());
+        requestDelete(flow);
+        if (flow.state == FlowState.DELETED) {
+            forget(flow);
+        }
+    }
+
+    void completeDelete(Flow flow) {
+        children.getSource(flow).ingressFlows.remove(flow);
+        publishState(flow, FlowState.DELETED, null);
+        if (flow.isSuperseded) {
+            forget(flow);
+        } else {
+            tombstones.add(flow);
+        }
+    }
+
+    /** Ends the flow's update or its wait for a retry, and has it reconciled. */
+    void invalidate(Flow flow) {
+        flow.generation++;
+        flow.retry = null;
+        schedule(flow);
+    }
+
+    /** Has the flow reconciled in this step. */
+    void schedule(Flow flow) {
+        if (!flow.isScheduled) {
+            flow.isScheduled = true;
+            scheduledFlows.add(flow);
+        }
+    }
+
+    void drainScheduled(Consumer<Flow> consumer) {
+        for (Flow flow = scheduledFlows.poll(); flow != null; flow = scheduledFlows.poll()) {
+            flow.isScheduled = false;
+            consumer.accept(flow);
+        }
+    }
+
+    boolean hasScheduled() {
+        return !scheduledFlows.isEmpty();
+    }
+
+    /** Has the flow logged in this step. */
+    void markDirty(Flow flow) {
+        if (!flow.isDirty) {
+            flow.isDirty = true;
+            dirtyFlows.add(flow);
+        }
+    }
+
+    /** Has the flow logged in this step, and then shown to clients. */
+    void publish(Flow flow) {
+        flow.isUnpublished = true;
+        markDirty(flow);
+    }
+
+    /** Publishes the flow if its state or the reason for its refusal changes. */
+    void publishState(Flow flow, FlowState state, @Nullable Refusal refusal) {
+        Refusal previous = flow.refusal;
+        if (state == flow.state
+                && (refusal == null || previous == null || refusal.getReason() == previous.getReason())) {
+            return;
+        }
+        stateCounts[flow.state.ordinal()]--;
+        stateCounts[state.ordinal()]++;
+        flow.state = state;
+        flow.refusal = refusal;
+        publish(flow);
+    }
+
+    /** Writes the dirty flows, and gives {@code feed} the published ones once they are durable. */
+    void writeChanges(LogBatch batch, ChangeFeed feed, AccessServices access) {
+        long nowMs = environment.getWallTimeMs();
+        purgeTombstones(nowMs, access);
+        if (dirtyFlows.isEmpty()) {
+            return;
+        }
+        List<FlowRecord> published = new ArrayList<>();
+        for (Flow flow : dirtyFlows) {
+            flow.isDirty = false;
+            if (!flowsByKey.containsKey(flow.key)) {
+                batch.delete(LogBatch.FLOW_TABLE, flow.key);
+                continue;
+            }
+            boolean isPublished = flow.isUnpublished && !flow.isSuperseded;
+            if (isPublished) {
+                flow.isUnpublished = false;
+                flow.sequence = counters.issueSequence();
+                flow.changedAtMs = nowMs;
+            }
+            FlowRecord record = flow.toRecord();
+            batch.put(LogBatch.FLOW_TABLE, flow.key, record);
+            if (isPublished) {
+                published.add(record);
+                access.recordFlowChange(record);
+            }
+        }
+        dirtyFlows.clear();
+        long purgedSequence = counters.getPurgedSequence();
+        batch.runAfterCommit(() -> feed.append(published, purgedSequence));
+    }
+
+    private void purgeTombstones(long nowMs, AccessServices access) {
+        while (!tombstones.isEmpty()) {
+            Flow oldest = tombstones.iterator().next();
+            boolean isExpired =
+                    tombstones.size() > MAX_TOMBSTONE_COUNT || nowMs - oldest.changedAtMs > TOMBSTONE_LIFETIME_MS;
+            if (oldest.isUnpublished || !isExpired) {
+                return;
+            }
+            flowsById.remove(oldest.spec.getId());
+            counters.raisePurgedSequence(oldest.sequence);
+            access.removeFlowHistory(oldest.toRecord());
+            forget(oldest);
+        }
+    }
+
+    private void forget(Flow flow) {
+        tombstones.remove(flow);
+        flowsByKey.remove(flow.key);
+        stateCounts[flow.state.ordinal()]--;
+        markDirty(flow);
+    }
+}

@@ -1,0 +1,176 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.routing.Step;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Steps 2 and 3 of an update: has every domain install its hops, and proves each new route with a probe. */
+final class Installer {
+    /** A switch may still drop the first probe after its barrier reply, so the first repeats come soon. */
+    private static final long FIRST_PROBE_INTERVAL_NS = 50 * Timing.MS;
+
+    private static final class Verification {
+        final Route route;
+        final long startNs;
+        final List<Update> waiters = new ArrayList<>(2);
+        long nextProbeNs;
+        int probeCount;
+
+        Verification(Route route, long startNs) {
+            this.route = route;
+            this.startNs = startNs;
+        }
+    }
+
+    private final Environment environment;
+    private final BoundaryLedger ledger;
+    private final RouteTable routes;
+    private final Children children;
+    private final ActiveUpdates updates;
+    private final Committer committer;
+    private final FailureHandler failures;
+    private final Long2ObjectLinkedOpenHashMap<Verification> verificationsByNonce =
+            new Long2ObjectLinkedOpenHashMap<>();
+    private final Map<Route, Verification> verificationsByRoute = new HashMap<>();
+
+    Installer(
+            Environment environment,
+            BoundaryLedger ledger,
+            RouteTable routes,
+            Children children,
+            ActiveUpdates updates,
+            Committer committer,
+            FailureHandler failures) {
+        this.environment = environment;
+        this.ledger = ledger;
+        this.routes = routes;
+        this.children = children;
+        this.updates = updates;
+        this.committer = committer;
+        this.failures = failures;
+    }
+
+    void prepare(Update update, Step.Agreed agreed, long nowNs) {
+        if (routes.isFull()) {
+            updates.restart(update, nowNs);
+            return;
+        }
+        ledger.release(update.heldLinks, update.bandwidthKbps);
+        update.heldLinks = Update.NO_LINKS;
+        if (!agreed.keepsSurvivor()) {
+            update.survivor = null;
+        }
+        update.newPaths = new ArrayList<>(2);
+        for (PathRecord record : agreed.newPaths()) {
+            Path path = routes.createPath(update.flow, record, nowNs);
+            update.newPaths.add(path);
+            for (int index = 1; path.route != null && index < path.route.domains.length; index++) {
+                update.awaitedDomains.set(path.route.domains[index]);
+            }
+        }
+        update.enterPhase(Update.Phase.PREPARING, nowNs);
+        BitSet awaited = update.awaitedDomains;
+        for (int domain = awaited.nextSetBit(0); domain >= 0; domain = awaited.nextSetBit(domain + 1)) {
+            awaitHops(update, domain);
+        }
+        if (awaited.isEmpty()) {
+            verify(update, nowNs);
+        }
+    }
+
+    /** The hops travel in the same Commands as the release, so the domain never sees the capacity as free. */
+    private void awaitHops(Update update, int domain) {
+        if (domain != update.flow.source.getDomain()) {
+            updates.releaseHold(update, domain);
+        }
+        // The end of a session ends the updates that hold anything in it.
+        Objects.requireNonNull(children.findSession(domain)).runWhenApplied(() -> {
+            update.awaitedDomains.clear(domain);
+            if (update.phase == Update.Phase.PREPARING && update.awaitedDomains.isEmpty()) {
+                verify(update, environment.getTimeNs());
+            }
+        });
+    }
+
+    private void verify(Update update, long nowNs) {
+        update.enterPhase(Update.Phase.VERIFYING, nowNs);
+        for (Path path : update.newPaths) {
+            Route route = path.route;
+            if (route != null && !route.isVerified && !route.isFailed) {
+                verificationsByRoute
+                        .computeIfAbsent(route, unverified -> beginVerification(unverified, nowNs))
+                        .waiters
+                        .add(update);
+            }
+        }
+        commitIfVerified(update);
+    }
+
+    private Verification beginVerification(Route route, long nowNs) {
+        Verification verification = new Verification(route, nowNs);
+        long nonce = environment.getRandom().nextLong() | 1;
+        verificationsByNonce.put(nonce, verification);
+        sendProbe(nonce, verification, nowNs);
+        return verification;
+    }
+
+    private void sendProbe(long nonce, Verification verification, long nowNs) {
+        Session session = children.findSession(verification.route.getSourceDomain());
+        if (session != null) {
+            session.getOutbox().addProbes(verification.route.buildProbe(nonce));
+        }
+        verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << verification.probeCount++);
+    }
+
+    void onProbeReceived(Child child, long nonce) {
+        Verification verification = verificationsByNonce.get(nonce);
+        // A transit domain sees the nonce too, but cannot vouch for the rest of the route.
+        if (verification == null || verification.route.domains[verification.route.links.length] != child.number) {
+            return;
+        }
+        verificationsByNonce.remove(nonce);
+        verificationsByRoute.remove(verification.route);
+        verification.route.isVerified = true;
+        verification.waiters.forEach(this::commitIfVerified);
+    }
+
+    private void commitIfVerified(Update update) {
+        // An update of an older generation is cancelled when its flow is reconciled.
+        if (update.phase != Update.Phase.VERIFYING || update.generation != update.flow.generation) {
+            return;
+        }
+        for (Path path : update.newPaths) {
+            if (path.route != null && !path.route.isVerified) {
+                return;
+            }
+        }
+        updates.complete(update);
+        committer.offerPaths(update);
+    }
+
+    /** Repeats lost probes, and fails the routes that none has got through. */
+    void repeatProbes(long nowNs) {
+        for (long nonce : verificationsByNonce.keySet().toLongArray()) {
+            Verification verification = verificationsByNonce.get(nonce);
+            Route route = verification.route;
+            boolean isAwaited =
+                    verification.waiters.stream().anyMatch(update -> update.phase == Update.Phase.VERIFYING);
+            if (!isAwaited || nowNs - verification.startNs > Timing.STEP_TIMEOUT_NS) {
+                verificationsByNonce.remove(nonce);
+                verificationsByRoute.remove(route);
+                if (isAwaited && route.isInUse()) {
+                    failures.failUnverifiedRoute(route, nowNs);
+                }
+            } else if (nowNs >= verification.nextProbeNs) {
+                sendProbe(nonce, verification, nowNs);
+            }
+        }
+    }
+}

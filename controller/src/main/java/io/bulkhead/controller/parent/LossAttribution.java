@@ -1,0 +1,58 @@
+package io.bulkhead.controller.parent;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
+
+/**
+ * Decides which domain a pattern of packet loss points at.
+ *
+ * <p>One loss cannot say who is at fault: either observer may lie, and any domain upstream may have shaped the packets.
+ * So each loss has a set of possible culprits, from the route's source to the observer that missed the packets. A domain
+ * becomes suspect only when it is the one member that all its losses have in common. A single liar is in the set of
+ * every loss that it causes or invents, so it can never make another domain suspect.
+ */
+final class LossAttribution {
+    private static final long WINDOW_NS = 5_000 * Timing.MS;
+    private static final int MIN_LOSS_COUNT = 4;
+
+    private static final class Losses {
+        final long firstNs;
+        final BitSet commonCulprits;
+        int count;
+
+        Losses(long firstNs, BitSet culprits) {
+            this.firstNs = firstNs;
+            commonCulprits = (BitSet) culprits.clone();
+        }
+    }
+
+    private final TrustRegistry trust;
+    private final Int2ObjectMap<Losses> lossesByDomain = new Int2ObjectOpenHashMap<>();
+
+    LossAttribution(TrustRegistry trust) {
+        this.trust = trust;
+    }
+
+    /** Records that packets entered {@code route.domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
+    void recordLoss(Route route, int fromIndex, int toIndex, long nowNs) {
+        BitSet culprits = new BitSet();
+        for (int index = 0; index <= toIndex; index++) {
+            culprits.set(route.domains[index]);
+        }
+        for (int index = fromIndex; index <= toIndex; index++) {
+            int domain = route.domains[index];
+            Losses losses = lossesByDomain.get(domain);
+            if (losses == null || nowNs - losses.firstNs > WINDOW_NS) {
+                losses = new Losses(nowNs, culprits);
+                lossesByDomain.put(domain, losses);
+            }
+            losses.commonCulprits.and(culprits);
+            if (++losses.count >= MIN_LOSS_COUNT && losses.commonCulprits.cardinality() == 1) {
+                String detail =
+                        losses.count + " routes that have no other domain in common lost packets in or next to it";
+                trust.suspect(domain, "packet_loss", detail, nowNs);
+            }
+        }
+    }
+}

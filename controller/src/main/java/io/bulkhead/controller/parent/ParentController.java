@@ -1,0 +1,224 @@
+package io.bulkhead.controller.parent;
+
+import com.google.protobuf.ByteString;
+import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.Overview;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.SetQuarantine;
+import io.bulkhead.protocol.TrustState;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ObjDoubleConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * The parent's leader: it stores every request, and routes flows over the virtual big switches of its children.
+ *
+ * <p>Inputs change memory and fill work lists. {@link #step} works through the lists, and then appends one batch to the
+ * log and sends one message to each peer. A flow passes through {@link Reconciler}, {@link Planner} (reserve),
+ * {@link Installer} (prepare, verify) and {@link Committer} (commit, retire).
+ */
+public final class ParentController implements Controller {
+    private static final long TIMEOUT_CHECK_INTERVAL_NS = 25 * Timing.MS;
+
+    /** With more updates than this, background work waits. */
+    private static final int BUSY_UPDATE_COUNT = 200;
+
+    private final Environment environment;
+    private final BoundaryTopology topology;
+    private final LogBatch batch;
+    private final Counters counters;
+    private final Children children;
+    private final BoundaryLedger ledger;
+    private final RouteTable routes;
+    private final FlowTable flows;
+    private final ChangeFeed feed;
+    private final PlanningQueue queue = new PlanningQueue();
+    private final RetryQueue retries;
+    private final TrustRegistry trust;
+    private final AbstractNetwork network;
+    private final ActiveUpdates updates;
+    private final FailureHandler failures;
+    private final Committer committer;
+    private final Installer installer;
+    private final Refusals refusals;
+    private final Planner planner;
+    private final Reconciler reconciler;
+    private final RouteMonitor monitor;
+    private final ReportHandler reports;
+    private final ChildSessions childSessions;
+    private final OverviewBuilder overviews;
+    private final GatewaySessions gatewaySessions;
+    private long timeoutsCheckedNs;
+
+    public ParentController(ParentInventory inventory, StoreContents store, Environment environment) {
+        long nowNs = environment.getTimeNs();
+        this.environment = environment;
+        timeoutsCheckedNs = nowNs;
+        topology = new BoundaryTopology(inventory);
+        batch = new LogBatch(environment.getLog());
+        counters = new Counters(store);
+        children = new Children(topology, nowNs);
+        ledger = new BoundaryLedger(topology);
+        routes = new RouteTable(topology, ledger, counters, children);
+        flows = new FlowTable(environment, counters, children);
+        feed = new ChangeFeed(counters.getSequence());
+        retries = new RetryQueue(environment, flows);
+        trust = new TrustRegistry(environment, store, batch, children, retries, topology.getDomainCount());
+        network = new AbstractNetwork(topology, children, trust, retries, nowNs);
+        updates = new ActiveUpdates(ledger, routes, children, flows, retries);
+        LossAttribution attribution = new LossAttribution(trust);
+        failures = new FailureHandler(flows, routes, children, retries, attribution);
+        committer = new Committer(environment, batch, flows, routes, children, retries, failures);
+        installer = new Installer(environment, ledger, routes, children, updates, committer, failures);
+        refusals = new Refusals(flows, children, network, trust, updates, retries);
+        planner = new Planner(environment, network, ledger, children, trust, queue, updates, installer, refusals);
+        reconciler = new Reconciler(flows, children, queue, updates, committer, refusals);
+        monitor = new RouteMonitor(topology, routes, children, trust, attribution, failures, nowNs);
+        reports = new ReportHandler(
+                flows, routes, network, trust, retries, updates, planner, installer, committer, failures, monitor);
+        Synchronizer synchronizer = new Synchronizer(topology, batch, flows, routes, committer, failures);
+        childSessions = new ChildSessions(
+                environment, topology, children, network, trust, updates, synchronizer, reports, nowNs);
+        overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger);
+        RequestHandler requests = new RequestHandler(topology, flows, counters, queue, batch);
+        gatewaySessions = new GatewaySessions(
+                environment, store, topology, batch, feed, requests, this::buildOverview, this::setQuarantine);
+        restoreFlows(store, nowNs);
+    }
+
+    private void restoreFlows(StoreContents store, long nowNs) {
+        List<FlowRecord> records = new ArrayList<>();
+        for (ByteString value : store.getTable(LogBatch.FLOW_TABLE).values()) {
+            records.add(LogBatch.parseValue(FlowRecord.parser(), value));
+        }
+        records.sort(Comparator.comparingLong(FlowRecord::getSequence).thenComparingLong(FlowRecord::getKey));
+        for (FlowRecord record : records) {
+            FlowSpec spec = record.getSpec();
+            Flow flow = new Flow(
+                    record.getKey(),
+                    spec,
+                    topology.getEndpoint(spec.getSource()),
+                    topology.getEndpoint(spec.getDestination()));
+            flow.restoreFields(record);
+            flow.paths = restorePaths(flow, record.getPathsList(), nowNs);
+            flow.offeredPaths = restorePaths(flow, record.getOfferedPathsList(), nowNs);
+            // Until the source's Hello shows whether it has the last Ingress.
+            flow.isAwaitingIngress = flow.epoch > 0;
+            flows.add(flow);
+            if (flow.state == FlowState.PENDING) {
+                flows.schedule(flow);
+            }
+        }
+        records.removeIf(FlowRecord::getSuperseded);
+        feed.append(records, counters.getPurgedSequence());
+    }
+
+    private List<Path> restorePaths(Flow flow, List<PathRecord> records, long nowNs) {
+        List<Path> paths = new ArrayList<>(records.size());
+        records.forEach(record -> paths.add(routes.restorePath(flow, record, nowNs)));
+        return paths;
+    }
+
+    public PeerHandler<ChildMessage, ParentMessage> getChildHandler() {
+        return childSessions;
+    }
+
+    public PeerHandler<GatewayMessage, LeaderMessage> getGatewayHandler() {
+        return gatewaySessions;
+    }
+
+    @Override
+    public boolean step() {
+        long nowNs = environment.getTimeNs();
+        if (nowNs - timeoutsCheckedNs >= TIMEOUT_CHECK_INTERVAL_NS) {
+            timeoutsCheckedNs = nowNs;
+            checkTimeouts(nowNs);
+        }
+        network.applyClaims(nowNs);
+        monitor.advanceRound(nowNs);
+        committer.releaseDrainedPaths(nowNs);
+        retries.scheduleDue(nowNs);
+        reconciler.reconcileFlows(nowNs);
+        boolean hasMore =
+                !failures.isCoalescing(nowNs) && !childSessions.isWarmingUp(nowNs) && planner.startUpdates(nowNs);
+        planner.advanceUpdates(nowNs);
+        planner.dispatchSearches();
+
+        routes.sendChanges();
+        childSessions.sendMessages(nowNs);
+        flows.writeChanges(batch, feed, gatewaySessions.getAccess());
+        gatewaySessions.getAccess().step(queue.getSize() + updates.getCount() > BUSY_UPDATE_COUNT);
+        counters.writeChanges(batch);
+        batch.append();
+        return feed.sendChanges() || hasMore || flows.hasScheduled();
+    }
+
+    private void checkTimeouts(long nowNs) {
+        childSessions.checkLags(nowNs);
+        refusals.expireUpdates(nowNs);
+        installer.repeatProbes(nowNs);
+        failures.publishSlowRepairs(nowNs);
+        trust.refresh(nowNs);
+    }
+
+    private Overview buildOverview() {
+        return overviews
+                .buildOverview()
+                .setActiveUpdateCount(queue.getSize() + updates.getCount())
+                .setRouteCount(routes.getRoutes().size())
+                .build();
+    }
+
+    private void setQuarantine(SetQuarantine request) {
+        Child child = children.getChild(
+                Objects.requireNonNull(topology.findDomain(request.getDomain())).getNumber());
+        if (request.getQuarantined()) {
+            trust.quarantine(child.number, "operator", request.getReason());
+        } else {
+            trust.release(child.number);
+            // What the domain claimed meanwhile may be false or damped; a new session replaces all of it.
+            childSessions.endSession(child, "an operator released it");
+        }
+    }
+
+    @Override
+    public void collectMetrics(ObjDoubleConsumer<String> collector) {
+        collector.accept("bulkhead_flows_pending", flows.countFlows(FlowState.PENDING));
+        collector.accept("bulkhead_flows_installed", flows.countFlows(FlowState.INSTALLED));
+        collector.accept("bulkhead_flows_refused", flows.countFlows(FlowState.REFUSED));
+        collector.accept("bulkhead_routes", routes.getRoutes().size());
+        collector.accept("bulkhead_updates_queued", queue.getSize());
+        collector.accept("bulkhead_updates_active", updates.getCount());
+        collector.accept("bulkhead_boundary_reserved_kbps", (double) IntStream.range(0, topology.getDirectedLinkCount())
+                .mapToLong(ledger::getReservedKbps)
+                .sum());
+        collector.accept("bulkhead_domains_suspect", countDomains(TrustState.SUSPECT));
+        collector.accept("bulkhead_domains_quarantined", countDomains(TrustState.QUARANTINED));
+        collector.accept("bulkhead_domains_unreachable", countDomains(TrustState.UNREACHABLE));
+        collector.accept("bulkhead_reserve_rounds_total", (double) planner.getRoundCount());
+        collector.accept("bulkhead_failed_routes_total", (double) failures.getFailedRouteCount());
+        collector.accept("bulkhead_lossy_routes_total", (double) monitor.getLossyRouteCount());
+        collector.accept("bulkhead_ignored_claims_total", (double) reports.getIgnoredClaimCount());
+    }
+
+    private int countDomains(TrustState state) {
+        return (int) children.getAll().stream()
+                .filter(child -> trust.getStatus(child).getState() == state)
+                .count();
+    }
+}

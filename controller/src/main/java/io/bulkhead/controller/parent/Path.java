@@ -1,0 +1,55 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.protocol.PathRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a flow's path. It reserves its bandwidth on its route until {@link RouteTable} releases it. */
+final class Path {
+    private static final long CHILD_VERSION_BIT = 1L << 62;
+
+    final Flow flow;
+    final PathRecord record;
+
+    /** Null if the path stays inside its source domain. */
+    final @Nullable Route route;
+
+    Path(Flow flow, PathRecord record, @Nullable Route route) {
+        this.flow = flow;
+        this.record = record;
+        this.route = route;
+    }
+
+    static boolean isChildVersion(long version) {
+        return (version & CHILD_VERSION_BIT) != 0;
+    }
+
+    boolean isPlacedByChild() {
+        return isChildVersion(record.getVersion());
+    }
+
+    boolean isBroken() {
+        return route != null && route.isFailed;
+    }
+
+    static @Nullable Path findVersion(List<Path> paths, long version) {
+        for (Path path : paths) {
+            if (path.record.getVersion() == version) {
+                return path;
+            }
+        }
+        return null;
+    }
+
+    /** Returns {@code paths} without the broken ones. */
+    static List<Path> filterIntact(List<Path> paths) {
+        List<Path> intact = new ArrayList<>(paths.size());
+        for (Path path : paths) {
+            if (!path.isBroken()) {
+                intact.add(path);
+            }
+        }
+        return intact;
+    }
+}

@@ -1,0 +1,254 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.routing.Negotiation;
+import io.bulkhead.routing.Step;
+import io.bulkhead.routing.TopologyView;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Step 1 of an update: negotiates a flow's paths with the domains, and holds their capacity. */
+final class Planner {
+    /** Bounds the holds, and the work queued at each child. */
+    private static final int MAX_ACTIVE_UPDATE_COUNT = 16_384;
+
+    /** Keeps steps short, so that the first flows of a storm are being installed while the last still wait. */
+    private static final int MAX_STARTS_PER_STEP = 1_024;
+
+    private static final int SEARCHES_PER_TASK = 48;
+    private static final BitSet NONE = new BitSet();
+
+    private final Environment environment;
+    private final AbstractNetwork network;
+    private final BoundaryLedger ledger;
+    private final Children children;
+    private final TrustRegistry trust;
+    private final PlanningQueue queue;
+    private final ActiveUpdates updates;
+    private final Installer installer;
+    private final Refusals refusals;
+    private final List<Update> searchable = new ArrayList<>();
+    private final List<Update> searched = new ArrayList<>();
+    private long lastRequestId;
+
+    Planner(
+            Environment environment,
+            AbstractNetwork network,
+            BoundaryLedger ledger,
+            Children children,
+            TrustRegistry trust,
+            PlanningQueue queue,
+            ActiveUpdates updates,
+            Installer installer,
+            Refusals refusals) {
+        this.environment = environment;
+        this.network = network;
+        this.ledger = ledger;
+        this.children = children;
+        this.trust = trust;
+        this.queue = queue;
+        this.updates = updates;
+        this.installer = installer;
+        this.refusals = refusals;
+    }
+
+    long getRoundCount() {
+        return lastRequestId;
+    }
+
+    void onReply(Child child, Flow flow, ReserveReply reply) {
+        Update update = flow.update;
+        if (update == null
+                || update.phase != Update.Phase.RESERVING
+                || update.requestId != reply.getRequestId()
+                || !update.awaitedDomains.get(child.number)) {
+            return;
+        }
+        Objects.requireNonNull(update.negotiation).addAnswer(child.number, reply.getAnswer());
+        update.awaitedDomains.clear(child.number);
+        if (update.awaitedDomains.isEmpty()) {
+            queueSearch(update);
+        }
+    }
+
+    /** Starts updates for the most urgent flows, and returns whether more could start. */
+    boolean startUpdates(long nowNs) {
+        for (int count = 0; count < MAX_STARTS_PER_STEP; count++) {
+            Flow flow = updates.getCount() < MAX_ACTIVE_UPDATE_COUNT ? queue.poll() : null;
+            if (flow == null) {
+                return false;
+            }
+            if (refusals.admitEndpoints(flow, nowNs)) {
+                beginNegotiation(updates.begin(flow), nowNs);
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Acts on finished searches. This is the last part of a step that sends to children: they release holds before they
+     * reserve, so a release queued after a Reserve in the same step would miss it.
+     */
+    void advanceUpdates(long nowNs) {
+        for (Update update : searched) {
+            if (update.phase == Update.Phase.SEARCHING) {
+                applyStep(update, Objects.requireNonNull(update.step), nowNs);
+            }
+        }
+        searched.clear();
+    }
+
+    void dispatchSearches() {
+        searchable.removeIf(update -> update.phase != Update.Phase.SEARCHING);
+        if (searchable.isEmpty()) {
+            return;
+        }
+        TopologyView view = network.getView();
+        long[] residualsKbps = ledger.copyResidualsKbps();
+        for (int index = 0; index < searchable.size(); index += SEARCHES_PER_TASK) {
+            List<Update> task =
+                    List.copyOf(searchable.subList(index, Math.min(searchable.size(), index + SEARCHES_PER_TASK)));
+            environment.runOnWorker(
+                    () -> {
+                        for (Update update : task) {
+                            update.step =
+                                    Objects.requireNonNull(update.negotiation).advance(view, residualsKbps);
+                        }
+                    },
+                    () -> searched.addAll(task));
+        }
+        searchable.clear();
+    }
+
+    private void beginNegotiation(Update update, long nowNs) {
+        Flow flow = update.flow;
+        BitSet avoidedDomains = trust.getQuarantined();
+        BitSet lastResorts = trust.getLastResorts();
+        BitSet avoidedLinks = NONE;
+        if (flow.strikes != null && !flow.strikes.expire(trust, nowNs)) {
+            flow.strikes = null;
+        }
+        if (flow.strikes != null || !lastResorts.isEmpty()) {
+            avoidedDomains = (BitSet) avoidedDomains.clone();
+            lastResorts = (BitSet) lastResorts.clone();
+            avoidedLinks = new BitSet();
+            if (flow.strikes != null) {
+                flow.strikes.addAvoided(trust, avoidedDomains, lastResorts, avoidedLinks);
+            }
+            lastResorts.andNot(avoidedDomains);
+            if (!update.usesLastResorts) {
+                avoidedDomains.or(lastResorts);
+            }
+        }
+        update.usesLastResorts |= lastResorts.isEmpty();
+        update.isRestricted = flow.strikes != null;
+        update.survivor = findSurvivor(flow);
+        List<PathRecord> heldPaths = new ArrayList<>(flow.paths.size());
+        for (Path path : flow.paths) {
+            if (!path.isPlacedByChild()) {
+                heldPaths.add(path.record);
+            }
+        }
+        PathRecord survivor = update.survivor == null ? null : update.survivor.record;
+        update.negotiation = new Negotiation(
+                flow.spec,
+                new Negotiation.Options(heldPaths, survivor, update.isSinglePath, avoidedDomains, avoidedLinks));
+        queueSearch(update);
+    }
+
+    /** Returns the one path that a diverse flow has left, if it is worth finding a partner for. */
+    private static @Nullable Path findSurvivor(Flow flow) {
+        if (!flow.isDiverse() || flow.paths.size() != 1 || flow.pathsRevision != flow.revision) {
+            return null;
+        }
+        Path path = flow.paths.get(0);
+        if (path.route != null && flow.strikes != null) {
+            for (int domain : path.route.domains) {
+                if (flow.strikes.hasStrike(domain) && !flow.hasEndpointIn(domain)) {
+                    return null;
+                }
+            }
+        }
+        // The parent does not know the shared SRLGs of a path that the domain placed.
+        return path.isPlacedByChild() ? null : path;
+    }
+
+    private void queueSearch(Update update) {
+        update.phase = Update.Phase.SEARCHING;
+        searchable.add(update);
+    }
+
+    private void applyStep(Update update, Step step, long nowNs) {
+        if (step instanceof Step.Ask ask) {
+            sendRequests(update, ask, nowNs);
+        } else if (step instanceof Step.Agreed agreed) {
+            installer.prepare(update, agreed, nowNs);
+        } else if (step instanceof Step.Refused refused) {
+            widenOrRefuse(update, refused, nowNs);
+        } else if (step instanceof Step.Invalid invalid) {
+            trust.quarantine(invalid.domain(), invalid.kind(), invalid.detail());
+            refusals.blameDomain(update, invalid.domain(), "gave an invalid answer", nowNs);
+        }
+    }
+
+    private void sendRequests(Update update, Step.Ask ask, long nowNs) {
+        ledger.release(update.heldLinks, update.bandwidthKbps);
+        boolean isAdmitted = ledger.canAdmit(update.flow, ask.directedLinks(), update.bandwidthKbps);
+        if (isAdmitted) {
+            update.heldLinks = ask.directedLinks();
+        }
+        ledger.reserve(update.heldLinks, update.bandwidthKbps);
+        if (!isAdmitted) {
+            queueSearch(update);
+            return;
+        }
+        BitSet abandoned = update.domains;
+        abandoned.andNot(ask.domains());
+        for (int domain = abandoned.nextSetBit(0); domain >= 0; domain = abandoned.nextSetBit(domain + 1)) {
+            updates.releaseHold(update, domain);
+        }
+        update.domains = (BitSet) ask.domains().clone();
+        for (Step.DomainRequest request : ask.requests()) {
+            if (children.findSession(request.domain()) == null) {
+                updates.restart(update, nowNs);
+                return;
+            }
+        }
+        update.requestId = ++lastRequestId;
+        update.roundCount++;
+        update.enterPhase(Update.Phase.RESERVING, nowNs);
+        for (Step.DomainRequest request : ask.requests()) {
+            update.awaitedDomains.set(request.domain());
+            Objects.requireNonNull(children.findSession(request.domain()))
+                    .getOutbox()
+                    .addReserves(Reserve.newBuilder()
+                            .setFlowKey(update.flow.key)
+                            .setRequestId(update.requestId)
+                            .setRequest(request.request()));
+        }
+    }
+
+    /** Tries again with the last resorts, and then for one path if the flow would otherwise stay disconnected. */
+    private void widenOrRefuse(Update update, Step.Refused refused, long nowNs) {
+        Flow flow = update.flow;
+        if (!update.usesLastResorts) {
+            update.usesLastResorts = true;
+        } else if (!update.isSinglePath && flow.isDiverse() && flow.isDisconnected()) {
+            refusals.publishRefusal(update, refused);
+            update.pairRefusal = refused;
+            update.isSinglePath = true;
+            update.usesLastResorts = false;
+        } else {
+            refusals.refuse(update, refused, nowNs);
+            return;
+        }
+        updates.releaseHolds(update);
+        beginNegotiation(update, nowNs);
+    }
+}

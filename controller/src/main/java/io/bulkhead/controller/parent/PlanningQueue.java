@@ -1,0 +1,73 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.protocol.ChangeCause;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The flows that wait for an update, in the order in which they get capacity: by urgency, then by priority. */
+final class PlanningQueue {
+    static final int NOT_QUEUED = -1;
+    private static final int PRIORITY_COUNT = FlowSpecs.MAX_PRIORITY + 1;
+
+    private enum Urgency {
+        DISCONNECTED,
+        DEGRADED,
+        REQUESTED,
+        RETRIED
+    }
+
+    private final List<ArrayDeque<Flow>> queues = new ArrayList<>();
+    private int size;
+
+    PlanningQueue() {
+        for (int index = 0; index < Urgency.values().length * PRIORITY_COUNT; index++) {
+            queues.add(new ArrayDeque<>());
+        }
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    /** Moves a flow that is queued already. Its old entry stays behind, and {@link #poll} skips it. */
+    void add(Flow flow) {
+        int index = getUrgency(flow).ordinal() * PRIORITY_COUNT + FlowSpecs.MAX_PRIORITY - flow.spec.getPriority();
+        if (index != flow.queueIndex) {
+            remove(flow);
+            flow.queueIndex = index;
+            queues.get(index).add(flow);
+            size++;
+        }
+    }
+
+    void remove(Flow flow) {
+        if (flow.queueIndex != NOT_QUEUED) {
+            flow.queueIndex = NOT_QUEUED;
+            size--;
+        }
+    }
+
+    @Nullable
+    Flow poll() {
+        for (int index = 0; index < queues.size(); index++) {
+            ArrayDeque<Flow> queue = queues.get(index);
+            for (Flow flow = queue.poll(); flow != null; flow = queue.poll()) {
+                if (flow.queueIndex == index) {
+                    remove(flow);
+                    return flow;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static Urgency getUrgency(Flow flow) {
+        if (flow.cause == ChangeCause.PATH_FAILURE) {
+            return flow.paths.isEmpty() ? Urgency.DISCONNECTED : Urgency.DEGRADED;
+        }
+        return flow.cause == ChangeCause.REQUEST ? Urgency.REQUESTED : Urgency.RETRIED;
+    }
+}

@@ -1,0 +1,135 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.routing.Step;
+import java.util.BitSet;
+
+/** Decides what a client is told when an update fails, and when the flow is tried again. */
+final class Refusals {
+    private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
+
+    private final FlowTable flows;
+    private final Children children;
+    private final AbstractNetwork network;
+    private final TrustRegistry trust;
+    private final ActiveUpdates updates;
+    private final RetryQueue retries;
+
+    Refusals(
+            FlowTable flows,
+            Children children,
+            AbstractNetwork network,
+            TrustRegistry trust,
+            ActiveUpdates updates,
+            RetryQueue retries) {
+        this.flows = flows;
+        this.children = children;
+        this.network = network;
+        this.trust = trust;
+        this.updates = updates;
+        this.retries = retries;
+    }
+
+    /** Returns whether the domains of both endpoints are available. If not, the flow waits or is refused. */
+    boolean admitEndpoints(Flow flow, long nowNs) {
+        return admitEndpoint(flow, children.getSource(flow), nowNs)
+                && admitEndpoint(flow, children.getChild(flow.destination.getDomain()), nowNs);
+    }
+
+    private boolean admitEndpoint(Flow flow, Child child, long nowNs) {
+        if (network.isAvailable(child.number)) {
+            return true;
+        }
+        if (child.isFailingOver(nowNs)) {
+            retries.postpone(flow, nowNs + FAILOVER_POLL_NS);
+        } else {
+            publishUnavailable(flow, child, "is unreachable");
+            retries.add(flow, Retry.Condition.TOPOLOGY, retries.getVersions(), nowNs);
+        }
+        return false;
+    }
+
+    void publishUnavailable(Flow flow, Child child, String problem) {
+        Refusal refusal = Refusal.newBuilder()
+                .setReason(RefusalReason.DOMAIN_UNAVAILABLE)
+                .setDetail("domain " + child.id + " " + problem)
+                .build();
+        flows.publishState(flow, FlowState.REFUSED, refusal);
+    }
+
+    /** Ends an update whose search found no paths. */
+    void refuse(Update update, Step.Refused refused, long nowNs) {
+        publishRefusal(update, refused);
+        updates.cancel(update);
+        Retry.Condition condition = Retry.Condition.TOPOLOGY;
+        if (update.isRestricted) {
+            condition = Retry.Condition.NONE;
+        } else if (mayBeTransient(refused) || (update.pairRefusal != null && mayBeTransient(update.pairRefusal))) {
+            condition = Retry.Condition.CAPACITY_OR_TOPOLOGY;
+        }
+        retries.add(update.flow, condition, update.versions, nowNs);
+    }
+
+    void publishRefusal(Update update, Step.Refused refused) {
+        Flow flow = update.flow;
+        // A request that lost to the holds of concurrent updates gets another try before its client is told.
+        boolean isPremature = flow.cause == ChangeCause.REQUEST
+                && flow.failedUpdateCount < 2
+                && (mayBeTransient(refused) || update.isRestricted);
+        if (isPremature) {
+            return;
+        }
+        boolean isDegraded = !flow.paths.isEmpty() && flow.pathsRevision == flow.revision;
+        flows.publishState(
+                flow, FlowState.REFUSED, isDegraded ? toDiversityRefusal(refused.refusal()) : refused.refusal());
+    }
+
+    /** A flow that still forwards on one path lacks only its diversity, whatever kept the second path from it. */
+    static Refusal toDiversityRefusal(Refusal refusal) {
+        return switch (refusal.getReason()) {
+            case SEARCH_LIMIT, DOMAIN_UNAVAILABLE -> refusal;
+            default ->
+                refusal.toBuilder().setReason(RefusalReason.NO_DIVERSE_PATH).build();
+        };
+    }
+
+    /** Ends an update that {@code domain} has failed. The flow avoids a transit domain, and is refused for any other. */
+    void blameDomain(Update update, int domain, String problem, long nowNs) {
+        Flow flow = update.flow;
+        if (flow.hasEndpointIn(domain)) {
+            publishUnavailable(flow, children.getChild(domain), problem);
+        } else {
+            flow.getOrCreateStrikes().strikeDomain(domain, nowNs);
+        }
+        updates.restart(update, nowNs);
+    }
+
+    /** Ends the updates that have waited too long for a domain. */
+    void expireUpdates(long nowNs) {
+        for (Update update : updates.findUpdates(candidate -> findLateDomain(candidate, nowNs) >= 0)) {
+            int domain = findLateDomain(update, nowNs);
+            trust.markSlow(domain, nowNs);
+            blameDomain(update, domain, "does not answer in time", nowNs);
+        }
+    }
+
+    private static int findLateDomain(Update update, long nowNs) {
+        long waitNs = nowNs - update.phaseStartNs;
+        if (waitNs > Timing.STEP_TIMEOUT_NS) {
+            BitSet awaited = update.awaitedDomains;
+            for (int domain = awaited.nextSetBit(0); domain >= 0; domain = awaited.nextSetBit(domain + 1)) {
+                if (waitNs > Timing.ENDPOINT_TIMEOUT_NS || !update.flow.hasEndpointIn(domain)) {
+                    return domain;
+                }
+            }
+        }
+        return -1;
+    }
+
+    private static boolean mayBeTransient(Step.Refused refused) {
+        return refused.capacityLimited() || refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT;
+    }
+}

@@ -1,0 +1,128 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.PortStatus;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.routing.InvalidClaimException;
+import java.util.List;
+
+/**
+ * Acts on a child's reports. Each part is checked against what that child may speak of: its own ports, the routes that
+ * cross it, the flows that enter in it, and the requests that were sent to it.
+ */
+final class ReportHandler {
+    private static final int MAX_ALARM_COUNT = 64;
+
+    private final FlowTable flows;
+    private final RouteTable routes;
+    private final AbstractNetwork network;
+    private final TrustRegistry trust;
+    private final RetryQueue retries;
+    private final ActiveUpdates updates;
+    private final Planner planner;
+    private final Installer installer;
+    private final Committer committer;
+    private final FailureHandler failures;
+    private final RouteMonitor monitor;
+    private long ignoredClaimCount;
+
+    ReportHandler(
+            FlowTable flows,
+            RouteTable routes,
+            AbstractNetwork network,
+            TrustRegistry trust,
+            RetryQueue retries,
+            ActiveUpdates updates,
+            Planner planner,
+            Installer installer,
+            Committer committer,
+            FailureHandler failures,
+            RouteMonitor monitor) {
+        this.flows = flows;
+        this.routes = routes;
+        this.network = network;
+        this.trust = trust;
+        this.retries = retries;
+        this.updates = updates;
+        this.planner = planner;
+        this.installer = installer;
+        this.committer = committer;
+        this.failures = failures;
+        this.monitor = monitor;
+    }
+
+    long getIgnoredClaimCount() {
+        return ignoredClaimCount;
+    }
+
+    void handleReport(Child child, Session session, Report report, long nowNs) {
+        report.getPortsList().forEach(status -> handlePortStatus(child, status, nowNs));
+        if (report.hasCosts()) {
+            network.onAdvertisement(child, report.getCosts(), nowNs);
+        }
+        for (int index = 0; index < report.getFailedRoutesCount(); index++) {
+            Route route = routes.findRoute(report.getFailedRoutes(index));
+            if (route != null && !failures.failReportedRoute(child, route, nowNs)) {
+                ignoredClaimCount++;
+            }
+        }
+        report.getUnconfirmedRoutesList().forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
+        for (ReserveReply reply : report.getRepliesList()) {
+            Flow flow = flows.findByKey(reply.getFlowKey());
+            if (flow != null) {
+                planner.onReply(child, flow, reply);
+            }
+        }
+        for (IngressStatus status : report.getIngressesList()) {
+            Flow flow = flows.findByKey(status.getFlowKey());
+            if (flow != null && flow.source.getDomain() == child.number) {
+                committer.onStatus(flow, status, nowNs);
+            } else if (flow != null) {
+                ignoredClaimCount++;
+            }
+        }
+        for (int index = 0; index < report.getReceivedProbesCount(); index++) {
+            installer.onProbeReceived(child, report.getReceivedProbes(index));
+        }
+        report.getCountersList().forEach(counters -> monitor.onCounters(child, counters));
+        if (report.getResourcesFreed()) {
+            retries.onCapacityFreed();
+        }
+        if (report.hasAlarms()) {
+            child.alarms = report.getAlarms().getAlarmsList().stream()
+                    .limit(MAX_ALARM_COUNT)
+                    .toList();
+        }
+        // Last, so that an update never advances past a failure that the same report names.
+        session.onApplied(report.getAppliedSequence());
+    }
+
+    private void handlePortStatus(Child child, PortStatus status, long nowNs) {
+        try {
+            network.onPortStatus(child, status);
+        } catch (InvalidClaimException e) {
+            trust.quarantine(child.number, e.getKind(), e.getDetail());
+            return;
+        }
+        if (status.getDown()) {
+            failures.failLink(status.getPort(), nowNs);
+        }
+    }
+
+    private void handleUnconfirmedRoute(Child child, int label, long nowNs) {
+        Route route = routes.findRoute(label);
+        if (route == null || route.findDomainIndex(child.number) < 0) {
+            return;
+        }
+        for (Path path : List.copyOf(route.paths)) {
+            Update update = path.flow.update;
+            if (update != null && update.newPaths.contains(path)) {
+                if (!path.flow.hasEndpointIn(child.number)) {
+                    path.flow.getOrCreateStrikes().strikeDomain(child.number, nowNs);
+                }
+                updates.restart(update, nowNs);
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Submit;
+import io.bulkhead.protocol.SubmitReply;
+import io.bulkhead.routing.BoundaryTopology;
+import org.jspecify.annotations.Nullable;
+
+/** Validates operators' changes and applies them to the flow table. */
+final class RequestHandler {
+    /** With more writes or updates than this outstanding, changes are turned away rather than queued. */
+    private static final int MAX_BACKLOG = 200_000;
+
+    private final BoundaryTopology topology;
+    private final FlowTable flows;
+    private final Counters counters;
+    private final PlanningQueue queue;
+    private final LogBatch batch;
+
+    RequestHandler(BoundaryTopology topology, FlowTable flows, Counters counters, PlanningQueue queue, LogBatch batch) {
+        this.topology = topology;
+        this.flows = flows;
+        this.counters = counters;
+        this.queue = queue;
+        this.batch = batch;
+    }
+
+    /** The reply must not be sent before this step is committed. */
+    SubmitReply handleSubmit(Submit submit) {
+        boolean isOverloaded = queue.getSize() + batch.getUncommittedWriteCount() > MAX_BACKLOG;
+        SubmitReply.Builder reply = SubmitReply.newBuilder();
+        for (FlowChange change : submit.getChangesList()) {
+            reply.addOutcomes(
+                    isOverloaded
+                            ? buildError(
+                                    Outcome.Code.OVERLOADED,
+                                    "",
+                                    "",
+                                    "more than " + MAX_BACKLOG + " changes are waiting")
+                            : handleChange(change, submit.getDryRun()));
+        }
+        return reply.build();
+    }
+
+    private Outcome handleChange(FlowChange change, boolean isDryRun) {
+        try {
+            return change.hasPut() ? handlePut(change, isDryRun) : handleDelete(change, isDryRun);
+        } catch (InvalidFieldException e) {
+            return buildError(Outcome.Code.INVALID, e.getField(), e.getValue(), e.getDetail());
+        }
+    }
+
+    private Outcome handlePut(FlowChange change, boolean isDryRun) {
+        FlowSpec spec = FlowSpecs.validate(change.getPut());
+        EndpointEntry source = resolveEndpoint("source", spec.getSource());
+        EndpointEntry destination = resolveEndpoint("destination", spec.getDestination());
+        for (String domain : spec.getExcludeDomainsList()) {
+            if (topology.findDomain(domain) == null) {
+                throw new InvalidFieldException("exclude_domains", domain, "is not a known domain");
+            }
+        }
+        Flow stored = flows.findById(spec.getId());
+        Flow live = stored == null || stored.isDeleteRequested ? null : stored;
+        // Before the precondition, so that the retry of a conditional put succeeds.
+        if (live != null && live.spec.equals(spec)) {
+            return buildAcceptance(live.revision);
+        }
+        if (!meetsPrecondition(change, live)) {
+            return buildMismatch(change, live);
+        }
+        Flow sameMatch = flows.findByMatch(new FlowTable.Match(source, destination, spec));
+        if (sameMatch != null && sameMatch != live) {
+            String detail = "flow " + sameMatch.spec.getId() + " has the same source, destination, protocol and port";
+            return buildError(Outcome.Code.DUPLICATE_MATCH, "port", Integer.toString(spec.getPort()), detail);
+        }
+        if (isDryRun) {
+            return buildAcceptance(0);
+        }
+        Flow flow = sameMatch;
+        if (flow == null) {
+            if (stored != null) {
+                flows.supersede(stored);
+            }
+            flow = new Flow(counters.issueKey(), spec, source, destination);
+            flows.add(flow);
+        }
+        flow.spec = spec;
+        return acceptRevision(flow);
+    }
+
+    private Outcome handleDelete(FlowChange change, boolean isDryRun) {
+        Flow flow = flows.findById(change.getDelete());
+        if (flow == null) {
+            return buildError(Outcome.Code.NOT_FOUND, "id", change.getDelete(), "is not a known flow");
+        }
+        if (flow.isDeleteRequested) {
+            return buildAcceptance(flow.revision);
+        }
+        if (!meetsPrecondition(change, flow)) {
+            return buildMismatch(change, flow);
+        }
+        if (isDryRun) {
+            return buildAcceptance(0);
+        }
+        flows.requestDelete(flow);
+        return acceptRevision(flow);
+    }
+
+    private Outcome acceptRevision(Flow flow) {
+        flow.revision = counters.issueRevision();
+        flow.cause = ChangeCause.REQUEST;
+        flow.failedUpdateCount = 0;
+        flows.publishState(flow, FlowState.PENDING, null);
+        flows.publish(flow);
+        flows.invalidate(flow);
+        return buildAcceptance(flow.revision);
+    }
+
+    private EndpointEntry resolveEndpoint(String field, String id) {
+        EndpointEntry endpoint = topology.findEndpoint(id);
+        if (endpoint == null) {
+            throw new InvalidFieldException(field, id, "is not a known endpoint");
+        }
+        return endpoint;
+    }
+
+    private static boolean meetsPrecondition(FlowChange change, @Nullable Flow flow) {
+        return !change.hasExpectedRevision() || change.getExpectedRevision() == (flow == null ? 0 : flow.revision);
+    }
+
+    private static Outcome buildMismatch(FlowChange change, @Nullable Flow flow) {
+        String detail = flow == null ? "the flow does not exist" : "the flow is at revision " + flow.revision;
+        return buildError(
+                Outcome.Code.REVISION_MISMATCH, "revision", Long.toString(change.getExpectedRevision()), detail);
+    }
+
+    private static Outcome buildAcceptance(long revision) {
+        return Outcome.newBuilder().setRevision(revision).build();
+    }
+
+    static Outcome buildError(Outcome.Code code, String field, String value, String detail) {
+        return Outcome.newBuilder()
+                .setCode(code)
+                .setField(field)
+                .setValue(value)
+                .setDetail(detail)
+                .build();
+    }
+}

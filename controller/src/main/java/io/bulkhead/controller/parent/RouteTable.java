@@ -1,0 +1,161 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes in use. It shares equal routes among paths, and keeps each child's hops equal to their reservations.
+ *
+ * <p>Capacity counts as free as soon as the lower rate is queued. That is safe because the next user of a link waits
+ * for the domains at both its ends to acknowledge a later command, and they acknowledge in order.
+ */
+final class RouteTable {
+    /** Half of the label space stays free, so that labels rest before their reuse. */
+    private static final int MAX_ROUTE_COUNT = DataPlane.MAX_LABEL / 2;
+
+    private final BoundaryTopology topology;
+    private final BoundaryLedger ledger;
+    private final Counters counters;
+    private final Children children;
+    private final Map<Route.Key, Route> routesByKey = new HashMap<>();
+    private final Int2ObjectMap<Route> routesByLabel = new Int2ObjectOpenHashMap<>();
+    private final List<Set<Route>> routesByDirectedLink = new ArrayList<>();
+    private final List<Route> dirtyRoutes = new ArrayList<>();
+
+    RouteTable(BoundaryTopology topology, BoundaryLedger ledger, Counters counters, Children children) {
+        this.topology = topology;
+        this.ledger = ledger;
+        this.counters = counters;
+        this.children = children;
+        for (int link = 0; link < topology.getDirectedLinkCount(); link++) {
+            routesByDirectedLink.add(new ObjectLinkedOpenHashSet<>());
+        }
+    }
+
+    @Nullable
+    Route findRoute(int label) {
+        return routesByLabel.get(label);
+    }
+
+    Collection<Route> getRoutes() {
+        return routesByLabel.values();
+    }
+
+    List<Route> copyRoutesOnLink(int directedLink) {
+        return new ArrayList<>(routesByDirectedLink.get(directedLink));
+    }
+
+    boolean isFull() {
+        return routesByLabel.size() >= MAX_ROUTE_COUNT;
+    }
+
+    /** Reserves a path that a negotiation agreed, and gives it a version and a route. */
+    Path createPath(Flow flow, PathRecord agreed, long nowNs) {
+        PathRecord.Builder record = agreed.toBuilder().setVersion(counters.issueKey());
+        if (!agreed.hasRoute()) {
+            return new Path(flow, record.build(), null);
+        }
+        Route.Key key = new Route.Key(agreed.getRoute());
+        Route route = routesByKey.get(key);
+        if (route == null) {
+            route = addRoute(
+                    key, agreed.getRoute().toBuilder().setLabel(findFreeLabel()).build(), nowNs);
+        }
+        markDirty(route);
+        return attachPath(flow, record.setRoute(route.record).build(), route);
+    }
+
+    /** Reserves a logged path. Its route was verified before it was logged. */
+    Path restorePath(Flow flow, PathRecord record, long nowNs) {
+        if (!record.hasRoute()) {
+            return new Path(flow, record, null);
+        }
+        Route route = routesByLabel.get(record.getRoute().getLabel());
+        if (route == null) {
+            route = addRoute(new Route.Key(record.getRoute()), record.getRoute(), nowNs);
+            route.isVerified = true;
+        }
+        return attachPath(flow, record, route);
+    }
+
+    /** Does nothing for a path that is released already. */
+    void releasePath(Path path) {
+        Route route = path.route;
+        if (route == null || !route.paths.remove(path)) {
+            return;
+        }
+        route.rateKbps -= path.record.getBandwidthKbps();
+        ledger.release(route.links, path.record.getBandwidthKbps());
+        markDirty(route);
+        if (!route.isInUse()) {
+            removeRoute(route);
+        }
+    }
+
+    /** Queues a Hop for each change since the last call. A child without a session catches up at its Hello. */
+    void sendChanges() {
+        for (Route route : dirtyRoutes) {
+            route.isDirty = false;
+            for (int index = 0; index < route.links.length; index++) {
+                Session session = children.findSession(route.domains[index + 1]);
+                if (session != null) {
+                    session.getOutbox().addHops(route.buildHop(index));
+                }
+            }
+        }
+        dirtyRoutes.clear();
+    }
+
+    private Path attachPath(Flow flow, PathRecord record, Route route) {
+        Path path = new Path(flow, record, route);
+        route.paths.add(path);
+        route.rateKbps += record.getBandwidthKbps();
+        ledger.reserve(route.links, record.getBandwidthKbps());
+        return path;
+    }
+
+    private int findFreeLabel() {
+        int label = counters.issueRouteLabel();
+        while (routesByLabel.containsKey(label)) {
+            label = counters.issueRouteLabel();
+        }
+        return label;
+    }
+
+    private Route addRoute(Route.Key key, RouteRecord record, long nowNs) {
+        Route route = new Route(key, record, topology, nowNs);
+        routesByKey.put(key, route);
+        routesByLabel.put(route.label, route);
+        for (int link : route.links) {
+            routesByDirectedLink.get(link).add(route);
+        }
+        return route;
+    }
+
+    private void removeRoute(Route route) {
+        routesByKey.remove(route.key, route);
+        routesByLabel.remove(route.label);
+        for (int link : route.links) {
+            routesByDirectedLink.get(link).remove(route);
+        }
+    }
+
+    private void markDirty(Route route) {
+        if (!route.isDirty) {
+            route.isDirty = true;
+            dirtyRoutes.add(route);
+        }
+    }
+}

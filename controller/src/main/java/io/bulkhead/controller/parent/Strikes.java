@@ -1,0 +1,57 @@
+package io.bulkhead.controller.parent;
+
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.BitSet;
+
+/**
+ * What went wrong on one flow's own paths, and where. It steers that flow alone, so a false accusation can harm only
+ * flows that cross the accuser.
+ */
+final class Strikes {
+    private static final long DOMAIN_LIFETIME_NS = 5_000 * Timing.MS;
+    private static final long LINK_LIFETIME_NS = 3_000 * Timing.MS;
+
+    /** With this many strikes a domain is barred; with fewer it is a last resort. */
+    private static final int BARRING_COUNT = 2;
+
+    private record Strike(int count, long atNs) {}
+
+    private final Int2ObjectMap<Strike> domainStrikes = new Int2ObjectArrayMap<>();
+    private final Int2LongMap linkStrikeTimesNs = new Int2LongArrayMap();
+
+    void strikeDomain(int domain, long nowNs) {
+        Strike previous = domainStrikes.get(domain);
+        domainStrikes.put(domain, new Strike(previous == null ? 1 : previous.count() + 1, nowNs));
+    }
+
+    void strikeLink(int link, long nowNs) {
+        linkStrikeTimesNs.put(link, nowNs);
+    }
+
+    boolean hasStrike(int domain) {
+        return domainStrikes.containsKey(domain);
+    }
+
+    /** Drops old strikes, and returns whether any remain. One against a suspect lasts as long as the suspicion. */
+    boolean expire(TrustRegistry trust, long nowNs) {
+        linkStrikeTimesNs.values().removeIf((long atNs) -> nowNs - atNs > LINK_LIFETIME_NS);
+        for (int domain : domainStrikes.keySet().toIntArray()) {
+            if (nowNs - domainStrikes.get(domain).atNs() > DOMAIN_LIFETIME_NS && !trust.isSuspect(domain)) {
+                domainStrikes.remove(domain);
+            }
+        }
+        return !domainStrikes.isEmpty() || !linkStrikeTimesNs.isEmpty();
+    }
+
+    void addAvoided(TrustRegistry trust, BitSet barredDomains, BitSet lastResorts, BitSet barredLinks) {
+        for (Int2ObjectMap.Entry<Strike> entry : domainStrikes.int2ObjectEntrySet()) {
+            int domain = entry.getIntKey();
+            boolean isBarred = entry.getValue().count() >= BARRING_COUNT || trust.isSuspect(domain);
+            (isBarred ? barredDomains : lastResorts).set(domain);
+        }
+        linkStrikeTimesNs.keySet().forEach((int link) -> barredLinks.set(link));
+    }
+}

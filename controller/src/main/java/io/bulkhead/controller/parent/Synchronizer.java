@@ -1,0 +1,112 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.FlowState;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.LivePath;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
+/** Compares a child's Hello with the parent's state, and sends the difference. */
+final class Synchronizer {
+    private final BoundaryTopology topology;
+    private final LogBatch batch;
+    private final FlowTable flows;
+    private final RouteTable routes;
+    private final Committer committer;
+    private final FailureHandler failures;
+
+    Synchronizer(
+            BoundaryTopology topology,
+            LogBatch batch,
+            FlowTable flows,
+            RouteTable routes,
+            Committer committer,
+            FailureHandler failures) {
+        this.topology = topology;
+        this.batch = batch;
+        this.flows = flows;
+        this.routes = routes;
+        this.committer = committer;
+        this.failures = failures;
+    }
+
+    void synchronize(Child child, Session session, Hello hello, long nowNs) {
+        synchronizeHops(child, session, hello, nowNs);
+        synchronizeFlows(child, session, hello, nowNs);
+    }
+
+    private void synchronizeHops(Child child, Session session, Hello hello, long nowNs) {
+        Long2ObjectLinkedOpenHashMap<Hop> actualHops = new Long2ObjectLinkedOpenHashMap<>(hello.getHopsCount());
+        hello.getHopsList().forEach(hop -> actualHops.put(getHopKey(hop), hop));
+        for (int link = 0; link < topology.getLinkCount(); link++) {
+            int exit = topology.findExit(child.number, link);
+            if (exit < 0) {
+                continue;
+            }
+            for (Route route : routes.copyRoutesOnLink(exit ^ 1)) {
+                Hop expected = route.buildHop(route.findLinkIndex(exit ^ 1));
+                Hop actual = actualHops.remove(getHopKey(expected));
+                if (actual == null || actual.getLegId() != expected.getLegId()) {
+                    // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
+                    failures.failRoute(route, nowNs);
+                } else if (actual.getRateKbps() != expected.getRateKbps()) {
+                    session.getOutbox().addHops(expected);
+                }
+            }
+        }
+        actualHops
+                .values()
+                .forEach(hop -> session.getOutbox().addHops(hop.toBuilder().setRateKbps(0)));
+    }
+
+    private static long getHopKey(Hop hop) {
+        return (long) hop.getRouteLabel() << 32 | Integer.toUnsignedLong(hop.getEntryPort());
+    }
+
+    /** The statuses themselves are applied afterwards, as in any other report. */
+    private void synchronizeFlows(Child child, Session session, Hello hello, long nowNs) {
+        Long2ObjectMap<IngressStatus> statuses =
+                new Long2ObjectOpenHashMap<>(hello.getReport().getIngressesCount());
+        for (IngressStatus status : hello.getReport().getIngressesList()) {
+            statuses.put(status.getFlowKey(), status);
+            Flow flow = flows.findByKey(status.getFlowKey());
+            if (flow == null || flow.state == FlowState.DELETED) {
+                batch.runAfterCommit(() -> session.getOutbox().addRemovedFlows(status.getFlowKey()));
+            }
+        }
+        // Deletions first: a newer flow may have the match of a deleted one.
+        child.ingressFlows.stream().filter(flow -> flow.isDeleteRequested).forEach(flows::schedule);
+        for (Flow flow : child.ingressFlows) {
+            IngressStatus status = statuses.getOrDefault(flow.key, IngressStatus.getDefaultInstance());
+            if (flow.isDeleteRequested) {
+                continue;
+            }
+            if (status.getEpoch() < flow.epoch) {
+                committer.withdrawOffer(flow);
+            }
+            // After a restore from a backup, the child is ahead.
+            flow.epoch = Math.max(flow.epoch, Math.min(status.getEpoch(), Long.MAX_VALUE / 2));
+            if (!statuses.containsKey(flow.key)) {
+                committer.onStatus(flow, status, nowNs);
+            }
+            reportFailedRoutes(flow, status, session);
+            flows.invalidate(flow);
+        }
+    }
+
+    /** The ingress may have missed the failure of a route; an update replaces the paths that it keeps on one. */
+    private static void reportFailedRoutes(Flow flow, IngressStatus status, Session session) {
+        for (LivePath live : status.getPathsList()) {
+            boolean isKnown = Path.findVersion(flow.paths, live.getVersion()) != null
+                    || Path.findVersion(flow.offeredPaths, live.getVersion()) != null;
+            if (!isKnown && live.getRouteLabel() != DataPlane.NO_LABEL) {
+                session.getOutbox().addFailedRoutes(live.getRouteLabel());
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.bulkhead.controller.parent;
+
+/** Permits a burst of events, and then one for each interval. */
+final class TokenBucket {
+    private final long intervalNs;
+    private final long burstNs;
+    private long emptyAtNs;
+
+    TokenBucket(int burstCount, long intervalNs, long nowNs) {
+        this.intervalNs = intervalNs;
+        burstNs = burstCount * intervalNs;
+        emptyAtNs = nowNs - burstNs;
+    }
+
+    boolean tryAcquire(long nowNs) {
+        long nextNs = Math.max(emptyAtNs, nowNs - burstNs) + intervalNs;
+        if (nextNs > nowNs) {
+            return false;
+        }
+        emptyAtNs = nextNs;
+        return true;
+    }
+}

@@ -1,0 +1,193 @@
+package io.bulkhead.controller.parent;
+
+import com.google.protobuf.ByteString;
+import io.bulkhead.controller.Environment;
+import io.bulkhead.protocol.DomainStatus;
+import io.bulkhead.protocol.Evidence;
+import io.bulkhead.protocol.TrustRecord;
+import io.bulkhead.protocol.TrustState;
+import io.bulkhead.replication.StoreContents;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How far each domain is trusted with new transit paths. No trust state moves a path that works. Suspicion and
+ * quarantine are logged, so they survive a failover.
+ */
+final class TrustRegistry {
+    private static final Logger LOG = LoggerFactory.getLogger(TrustRegistry.class);
+    private static final long SUSPICION_NS = 30_000 * Timing.MS;
+    private static final long SLOWNESS_NS = 3_000 * Timing.MS;
+    private static final int MAX_DETAIL_LENGTH = 300;
+
+    private static final class Standing {
+        boolean isQuarantined;
+        boolean isSuspect;
+        long suspectUntilNs;
+        long slowUntilNs = Long.MIN_VALUE;
+
+        /** The first evidence of each kind, so that a liar cannot fill the log. */
+        final Map<String, Evidence> evidence = new LinkedHashMap<>();
+    }
+
+    private final Environment environment;
+    private final LogBatch batch;
+    private final Children children;
+    private final RetryQueue retries;
+    private final Standing[] standings;
+
+    // Replaced, never changed: searches read them on worker threads.
+    private BitSet quarantined = new BitSet();
+    private BitSet lastResorts = new BitSet();
+
+    TrustRegistry(
+            Environment environment,
+            StoreContents store,
+            LogBatch batch,
+            Children children,
+            RetryQueue retries,
+            int domainCount) {
+        this.environment = environment;
+        this.batch = batch;
+        this.children = children;
+        this.retries = retries;
+        standings = new Standing[domainCount];
+        Arrays.setAll(
+                standings,
+                domain -> restoreStanding(store.getTable(LogBatch.TRUST_TABLE).get(domain)));
+        refresh(environment.getTimeNs());
+    }
+
+    private Standing restoreStanding(@Nullable ByteString stored) {
+        Standing standing = new Standing();
+        if (stored != null) {
+            TrustRecord record = LogBatch.parseValue(TrustRecord.parser(), stored);
+            standing.isQuarantined = record.getQuarantined();
+            standing.isSuspect = record.getSuspect();
+            standing.suspectUntilNs = environment.getTimeNs() + SUSPICION_NS;
+            record.getEvidenceList().forEach(evidence -> standing.evidence.put(evidence.getKind(), evidence));
+        }
+        return standing;
+    }
+
+    /** Returns the domains that get no new transit. */
+    BitSet getQuarantined() {
+        return quarantined;
+    }
+
+    /** Returns the domains that get new transit only for flows that have no other path. */
+    BitSet getLastResorts() {
+        return lastResorts;
+    }
+
+    boolean isSuspect(int domain) {
+        return standings[domain].isSuspect;
+    }
+
+    boolean isSlow(int domain, long nowNs) {
+        return nowNs < standings[domain].slowUntilNs;
+    }
+
+    DomainStatus getStatus(Child child) {
+        Standing standing = standings[child.number];
+        TrustState state = child.session == null ? TrustState.UNREACHABLE : TrustState.HEALTHY;
+        if (standing.isQuarantined) {
+            state = TrustState.QUARANTINED;
+        } else if (standing.isSuspect && child.session != null) {
+            state = TrustState.SUSPECT;
+        }
+        return DomainStatus.newBuilder()
+                .setNumber(child.number)
+                .setState(state)
+                .addAllEvidence(standing.evidence.values())
+                .build();
+    }
+
+    /** Only for the domain's own authenticated misbehavior, or on an operator's word. */
+    void quarantine(int domain, String kind, String detail) {
+        Standing standing = standings[domain];
+        if (addEvidence(domain, kind, detail) || !standing.isQuarantined) {
+            standing.isQuarantined = true;
+            write(domain);
+        }
+    }
+
+    /** For what others have observed, which proves nothing. */
+    void suspect(int domain, String kind, String detail, long nowNs) {
+        Standing standing = standings[domain];
+        standing.suspectUntilNs = nowNs + SUSPICION_NS;
+        if (addEvidence(domain, kind, detail) || !standing.isSuspect) {
+            standing.isSuspect = true;
+            write(domain);
+        }
+    }
+
+    void markSlow(int domain, long nowNs) {
+        boolean wasSlow = isSlow(domain, nowNs);
+        standings[domain].slowUntilNs = nowNs + SLOWNESS_NS;
+        if (!wasSlow) {
+            LOG.warn("Domain {} missed a deadline, and is a last resort", children.getChild(domain).id);
+            refresh(nowNs);
+        }
+    }
+
+    void release(int domain) {
+        standings[domain] = new Standing();
+        write(domain);
+    }
+
+    /** Lets suspicion and slowness lapse. */
+    void refresh(long nowNs) {
+        BitSet newQuarantined = new BitSet();
+        BitSet newLastResorts = new BitSet();
+        for (Child child : children.getAll()) {
+            Standing standing = standings[child.number];
+            if (standing.isSuspect && nowNs > standing.suspectUntilNs) {
+                standing.isSuspect = false;
+                if (!standing.isQuarantined) {
+                    standing.evidence.clear();
+                }
+                batch.put(LogBatch.TRUST_TABLE, child.number, toRecord(standing));
+            }
+            newQuarantined.set(child.number, standing.isQuarantined);
+            newLastResorts.set(child.number, standing.isSuspect || isSlow(child.number, nowNs));
+        }
+        if (!newQuarantined.equals(quarantined) || !newLastResorts.equals(lastResorts)) {
+            quarantined = newQuarantined;
+            lastResorts = newLastResorts;
+            retries.onTopologyChanged();
+        }
+    }
+
+    private boolean addEvidence(int domain, String kind, String detail) {
+        if (standings[domain].evidence.containsKey(kind)) {
+            return false;
+        }
+        Evidence evidence = Evidence.newBuilder()
+                .setKind(kind)
+                .setDetail(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)))
+                .setObservedAtMs(environment.getWallTimeMs())
+                .build();
+        standings[domain].evidence.put(kind, evidence);
+        LOG.warn("Evidence against domain {}: {}: {}", children.getChild(domain).id, kind, evidence.getDetail());
+        return true;
+    }
+
+    private void write(int domain) {
+        batch.put(LogBatch.TRUST_TABLE, domain, toRecord(standings[domain]));
+        refresh(environment.getTimeNs());
+    }
+
+    private static TrustRecord toRecord(Standing standing) {
+        return TrustRecord.newBuilder()
+                .setQuarantined(standing.isQuarantined)
+                .setSuspect(standing.isSuspect)
+                .addAllEvidence(standing.evidence.values())
+                .build();
+    }
+}

@@ -1,0 +1,80 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.routing.Negotiation;
+import io.bulkhead.routing.Step;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to give a flow new paths, from the first search until they are offered to the ingress. */
+final class Update {
+    static final int[] NO_LINKS = new int[0];
+
+    enum Phase {
+        /** Waits for a worker, or runs on one. */
+        SEARCHING,
+        /** Waits for domains to hold legs. */
+        RESERVING,
+        /** Waits for domains to install hops. */
+        PREPARING,
+        /** Waits for probes. */
+        VERIFYING,
+        ENDED
+    }
+
+    final Flow flow;
+    final int generation;
+    final int bandwidthKbps;
+
+    /** What {@link RetryQueue} had seen when the update began. */
+    final Retry.Versions versions;
+
+    Phase phase = Phase.SEARCHING;
+    long phaseStartNs;
+
+    /** The number of Asks so far. */
+    int roundCount;
+
+    /** Seeks one path for a disconnected flow that has no diverse pair. */
+    boolean isSinglePath;
+
+    /** Admits the domains that are a last resort. */
+    boolean usesLastResorts;
+
+    /** The search leaves out a domain or link on evidence that will expire. */
+    boolean isRestricted;
+
+    /** Why the flow has no diverse pair, if {@link #isSinglePath}. */
+    Step.@Nullable Refused pairRefusal;
+
+    @Nullable
+    Negotiation negotiation;
+
+    @Nullable
+    Path survivor;
+
+    /** Written by a worker, and read after its completion has been handed back. */
+    @Nullable
+    Step step;
+
+    long requestId;
+    int[] heldLinks = NO_LINKS;
+
+    /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
+    BitSet domains = new BitSet();
+
+    final BitSet awaitedDomains = new BitSet();
+    List<Path> newPaths = List.of();
+
+    Update(Flow flow, Retry.Versions versions) {
+        this.flow = flow;
+        this.versions = versions;
+        generation = flow.generation;
+        bandwidthKbps = flow.spec.getBandwidthKbps();
+    }
+
+    void enterPhase(Phase newPhase, long nowNs) {
+        phase = newPhase;
+        phaseStartNs = nowNs;
+    }
+}
