@@ -49,7 +49,7 @@ final class SwitchListener implements DataPlane.Listener {
     }
 
     @Override
-    public void onHopCounters(List<HopCounter> counters) {
+    public void onHopCounters(long round, List<HopCounter> counters) {
         // This controller never requests them.
     }
 }

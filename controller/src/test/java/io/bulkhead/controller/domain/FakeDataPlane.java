@@ -111,5 +111,11 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
-    public void requestHopCounters() {}
+    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {}
+
+    @Override
+    public void removeExitCounter(int boundaryPort, int routeLabel) {}
+
+    @Override
+    public void requestHopCounters(long round) {}
 }
