@@ -20,6 +20,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ElectionControl;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.util.ConcurrentUtils;
@@ -207,10 +208,22 @@ final class RatisReplica implements Replica {
                 .build();
         try {
             newServer.start();
+            checkContiguous(newServer
+                    .getDivision(RaftGroupId.valueOf(directory.getGroupUuid()))
+                    .getRaftLog());
             return newServer;
         } catch (IOException | RuntimeException e) {
             newServer.close();
             throw e;
+        }
+    }
+
+    /** Ratis accepts a directory that lacks a snapshot or a segment, and then waits forever for the missing entry. */
+    private static void checkContiguous(RaftLog log) throws IOException {
+        for (long index = log.getSnapshotIndex() + 1; index < log.getNextIndex(); index++) {
+            if (log.getTermIndex(index) == null) {
+                throw new IOException("entry " + index + " is in neither the log nor a snapshot");
+            }
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import org.apache.ratis.util.FileUtils;
@@ -87,6 +88,8 @@ public final class ReplicaStorage {
                 Files.move(staging.resolve(name), destination.resolve(name), StandardCopyOption.ATOMIC_MOVE);
             }
             ReplicaDirectory.sync(destination);
+        } catch (ZipException e) {
+            throw new IOException("file " + backupFile + " is not a backup of a replica: " + e.getMessage(), e);
         } finally {
             FileUtils.deleteFully(staging);
         }

@@ -1,0 +1,160 @@
+package io.bulkhead.replication;
+
+import static io.bulkhead.replication.TestGroup.waitUntil;
+import static io.bulkhead.replication.TestReplica.put;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bulkhead.replication.ReplicaStatus.Role;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class ReplicaTest extends GroupFixture {
+    @Test
+    void admitsOnlyTheCertificatesOfItsPeers() throws Exception {
+        group.get(0).start();
+        TestAuthority authority = group.getAuthority();
+
+        assertThat(requestState(authority.createContext("replica-1"), "replica-0")
+                        .term())
+                .isZero();
+        assertThatThrownBy(() -> requestState(authority.createContext("other-group-1"), "replica-0"))
+                .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> requestState(new TestAuthority().createContext("replica-1"), "replica-0"))
+                .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> requestState(authority.createContext("replica-1"), "replica-2"))
+                .hasMessageContaining("CN=replica-0 is not one of [replica-2]");
+    }
+
+    @Test
+    void closedConnectionEndsATermWithoutATimeout() throws Exception {
+        group.close();
+        group = new TestGroup(directory, 3, new Tuning(Duration.ofMillis(40), Duration.ofHours(1), 1 << 20, 1 << 20));
+        group.startAll();
+        long term = group.awaitTermAfter(0).log().getTerm();
+
+        group.awaitLeader().stop();
+
+        assertThat(group.awaitTermAfter(term).log().getTerm()).isEqualTo(term + 1);
+    }
+
+    @Test
+    void singleReplicaKeepsItsWrites() throws Exception {
+        group.close();
+        group = new TestGroup(directory, 1, TestGroup.TUNING);
+        group.startAll();
+        group.commitValues(100);
+
+        group.assertHoldsAllValues(group.get(0));
+    }
+
+    @Test
+    void refusesADirectoryThatIsInUseOrOfAnotherGroup() throws Exception {
+        group.get(0).start();
+        ReplicaConfig config = group.get(0).getConfig();
+        TestReplica other = new TestReplica(
+                new ReplicaConfig(
+                        "other",
+                        config.replicaId(),
+                        config.listenAddress(),
+                        config.peers(),
+                        config.directory(),
+                        config.sslContext()),
+                TestGroup.TUNING);
+
+        assertThatThrownBy(other::start).hasMessageContaining("is in use");
+        group.get(0).stop();
+        assertThatThrownBy(other::start).hasMessageContainingAll("group=group", "group=other");
+    }
+
+    @Test
+    void refusesASnapshotOfAnotherFormatVersion() throws Exception {
+        group.startAll();
+        group.commitValues(100);
+        TestReplica replica = group.awaitLeader();
+        group.stopAll();
+        Path snapshot = replica.findFiles("snapshot").get(0);
+        ByteBuffer bytes = ByteBuffer.allocate(8).putInt(2);
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.array(), 0, 4);
+        Files.write(snapshot, bytes.putInt((int) checksum.getValue()).array());
+
+        assertThatThrownBy(replica::start).hasMessageContaining("format version 2, but this release reads version 1");
+        assertThat(snapshot).exists();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void fullDisksStopTheReplicasWithoutAnAcknowledgement() throws Exception {
+        TestGroup fullGroup = new TestGroup(directory.resolve("full"), 1, TestGroup.TUNING);
+        try {
+            fullGroup.startAll();
+            TestReplica replica = fullGroup.awaitLeader();
+            TestReplica.Term term = fullGroup.awaitTermAfter(0);
+            // Every write to /dev/full fails with ENOSPC. The next snapshot is written through this link.
+            Files.createSymbolicLink(replica.getDirectory().resolve("temporary"), Path.of("/dev/full"));
+
+            term.log().append(List.of(put(0, "x".repeat(100_000))), () -> {});
+            waitUntil(() -> replica.getFailure() != null);
+            CompletableFuture<Boolean> write = term.append(List.of(put(1, "y")));
+
+            assertThat(replica.getFailure()).hasMessageContainingAll("replica-0", "No space left on device");
+            assertThat(replica.getStatus().role()).isEqualTo(Role.STOPPED);
+            assertThat(replica.getTerm()).isNull();
+            replica.stop();
+            assertThat(write).isNotDone();
+            assertThatThrownBy(replica::start).hasMessageContainingAll("cannot write", "No space left on device");
+        } finally {
+            fullGroup.close();
+        }
+    }
+
+    @Test
+    void logThatCannotBeWrittenAcknowledgesNothing() throws Exception {
+        TestGroup brokenGroup = new TestGroup(directory.resolve("broken"), 3, TestGroup.TUNING);
+        try {
+            brokenGroup.startAll();
+            brokenGroup.commitValues(1);
+            TestReplica.Term term = brokenGroup.awaitTermAfter(0);
+            List<TestReplica> followers = brokenGroup.getOthers(brokenGroup.awaitLeader());
+            term.commit(List.of(put(1, "x".repeat(20_000))));
+            for (TestReplica follower : followers) {
+                brokenGroup.awaitCaughtUp(follower);
+                // The open segment is full, and the next one cannot be created.
+                Path segment = follower.findFiles("log_inprogress").get(0);
+                Files.createSymbolicLink(
+                        segment.resolveSibling(
+                                "log_inprogress_" + (follower.getStatus().appliedIndex() + 1)),
+                        directory.resolve("absent/segment"));
+            }
+
+            CompletableFuture<Boolean> write = term.append(List.of(put(2, "y")));
+            waitUntil(() -> followers.stream().allMatch(follower -> follower.getFailure() != null));
+            waitUntil(() -> brokenGroup.getReplicas().stream().allMatch(replica -> replica.getTerm() == null));
+
+            assertThat(write).isNotDone();
+        } finally {
+            brokenGroup.close();
+        }
+    }
+
+    private PeerState requestState(SSLContext context, String expectedId) throws IOException {
+        Member server = new Member(expectedId, group.get(0).getConfig().listenAddress());
+        PeerClient client = new PeerClient(server, context, new FailureDetector(TestGroup.TUNING));
+        try {
+            return client.getState();
+        } finally {
+            client.close();
+        }
+    }
+}
