@@ -3,16 +3,21 @@ package io.bulkhead.deployment;
 import io.bulkhead.transport.CertificateAuthority;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.PemFiles;
+import io.bulkhead.transport.PrivateFiles;
 import io.bulkhead.transport.Role;
 import io.bulkhead.transport.SigningRequests;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Rotation, revocation and signing in one deployment. A running process reloads its files within a second. */
@@ -21,10 +26,22 @@ public record Certificates(Deployment deployment) {
         return PemFiles.readCertificate(getDirectory(process).resolve(PemFiles.CERTIFICATE));
     }
 
-    /** Gives {@code process} a new key and certificate. The previous certificate stays valid until it is revoked. */
-    public void rotate(String process) throws IOException {
+    /**
+     * Gives {@code process} a new key and certificate or, in an external domain, a new key and a signing request. The
+     * previous certificate stays valid until it is revoked.
+     *
+     * @return the credentials directory or the request file
+     */
+    public Path rotate(String process) throws IOException {
         X509Certificate previous = readCertificate(process);
-        deployment.openAuthority().issueCredentials(getIdentity(previous), getHosts(previous), getDirectory(process));
+        Path directory = getDirectory(process);
+        if (!Files.exists(deployment.getAuthorityDirectory())) {
+            Path requestFile = deployment.getRequestFile(process);
+            SigningRequests.create(getIdentity(previous), directory.resolve(PemFiles.NEXT_KEY), requestFile);
+            return requestFile;
+        }
+        deployment.openAuthority().issueCredentials(getIdentity(previous), getHosts(previous), directory);
+        return directory;
     }
 
     /** Revokes every certificate of the process or group called {@code name}, and returns their identities. */
@@ -33,14 +50,13 @@ public record Certificates(Deployment deployment) {
                 || getIdentity(issued).group().equals(name));
     }
 
-    /** Revokes the certificates that {@link #rotate} has replaced, and returns their identities. */
+    /** Revokes each certificate whose holder has been issued a later one, and returns their identities. */
     public List<Identity> revokeSuperseded() throws IOException {
-        List<String> processes = deployment.listProcessNames();
-        List<X509Certificate> current = new ArrayList<>();
-        for (String process : processes) {
-            current.add(readCertificate(process));
+        Map<Identity, BigInteger> latestSerialNumbers = new HashMap<>();
+        for (X509Certificate issued : deployment.openAuthority().listIssued()) {
+            latestSerialNumbers.merge(getIdentity(issued), issued.getSerialNumber(), BigInteger::max);
         }
-        return revokeMatching(issued -> processes.contains(getIdentity(issued).name()) && !current.contains(issued));
+        return revokeMatching(issued -> !latestSerialNumbers.containsValue(issued.getSerialNumber()));
     }
 
     /**
@@ -68,6 +84,37 @@ public record Certificates(Deployment deployment) {
                     request.identity(), request.publicKey(), List.of(), output.getCredentialsDirectory());
         }
         return requests.stream().map(SigningRequests.Request::identity).toList();
+    }
+
+    /** Installs the output of {@link #sign} in an external domain, and returns the names of its processes. */
+    public List<String> install(Path signedDirectory) throws IOException {
+        Deployment signed = Deployment.open(signedDirectory);
+        List<String> processes = signed.listProcessNames();
+        for (String process : processes) {
+            if (!Files.exists(getDirectory(process).resolve(PemFiles.NEXT_KEY))) {
+                throw new IOException(process + " has no outstanding signing request in " + deployment.root());
+            }
+            Path certificateFile =
+                    signed.getProcess(process).getCredentialsDirectory().resolve(PemFiles.CERTIFICATE);
+            if (!PemFiles.readCertificate(certificateFile)
+                    .getPublicKey()
+                    .equals(SigningRequests.read(deployment.getRequestFile(process))
+                            .publicKey())) {
+                throw new IOException(certificateFile + " does not answer " + deployment.getRequestFile(process));
+            }
+        }
+        for (String process : processes) {
+            Path source = signed.getProcess(process).getCredentialsDirectory();
+            Path directory = getDirectory(process);
+            for (String name : List.of(PemFiles.AUTHORITY, PemFiles.REVOCATIONS, PemFiles.CERTIFICATE)) {
+                PrivateFiles.write(directory.resolve(name), Files.readAllBytes(source.resolve(name)));
+            }
+            Files.move(
+                    directory.resolve(PemFiles.NEXT_KEY),
+                    directory.resolve(PemFiles.KEY),
+                    StandardCopyOption.ATOMIC_MOVE);
+        }
+        return processes;
     }
 
     private List<Identity> revokeMatching(Predicate<X509Certificate> selector) throws IOException {

@@ -51,7 +51,7 @@ public record Deployment(Path root) {
         writer.planDomain(
                 InventoryNumbers.renumberDomain(inventory, inventory, boundary), caller -> boundary.parents());
         writer.writeFiles((identity, hosts, directory) -> SigningRequests.create(
-                identity, directory.resolve(PemFiles.KEY), deployment.getRequestFile(identity.name())));
+                identity, directory.resolve(PemFiles.NEXT_KEY), deployment.getRequestFile(identity.name())));
         return deployment;
     }
 

@@ -120,6 +120,11 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public StoreContents readContents() {
+        return ((StoreStateMachine) division.getStateMachine()).copyTables();
+    }
+
+    @Override
     public void stepDown() {
         TermLog log = leadership.getLog();
         if (log != null) {

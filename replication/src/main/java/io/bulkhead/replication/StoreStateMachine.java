@@ -33,9 +33,10 @@ final class StoreStateMachine extends BaseStateMachine {
     private final Executor backgroundExecutor;
     private final Consumer<Exception> onFailure;
     private final AtomicBoolean snapshotRunning = new AtomicBoolean();
+    private final Object applyLock = new Object();
     private volatile LifeCycle.State state = LifeCycle.State.RUNNING;
     private volatile long snapshotBytes;
-    private Tables tables = new Tables();
+    private volatile Tables tables = new Tables();
     private EntryCodec codec = new EntryCodec();
     private long logBytesSinceSnapshot;
 
@@ -92,11 +93,13 @@ final class StoreStateMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         TermIndex position = TermIndex.valueOf(entry);
         ByteString data = entry.getStateMachineLogEntry().getLogData();
-        leadership.onCommitted(position);
         logBytesSinceSnapshot += ENTRY_OVERHEAD_BYTES + data.size();
         try {
-            if (codec.apply(entry.getTerm(), data, tables)) {
-                startSnapshotIfDue(position);
+            synchronized (applyLock) {
+                leadership.onCommitted(position);
+                if (codec.apply(entry.getTerm(), data, tables)) {
+                    startSnapshotIfDue(position);
+                }
             }
         } catch (IOException e) {
             onFailure.accept(e);
@@ -104,6 +107,13 @@ final class StoreStateMachine extends BaseStateMachine {
         }
         updateLastAppliedTermIndex(position);
         return EMPTY_REPLY;
+    }
+
+    /** May be called on any thread. */
+    Tables copyTables() {
+        synchronized (applyLock) {
+            return tables.copy();
+        }
     }
 
     /** Called for the entry that starts each term, so all entries of earlier terms have been applied. */

@@ -126,18 +126,23 @@ public final class CertificateAuthority {
         } catch (CRLException e) {
             throw new IOException("cannot encode the revocation list of " + directory, e);
         }
-        List<X509Certificate> revoked = new ArrayList<>();
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve(ISSUED_DIRECTORY), "*.pem")) {
-            for (Path file : files) {
-                X509Certificate issued = PemFiles.readCertificate(file);
-                if (selector.test(issued) && !previous.isRevoked(issued)) {
-                    builder.addCRLEntry(issued.getSerialNumber(), now, CRLReason.unspecified);
-                    revoked.add(issued);
-                }
-            }
-        }
+        List<X509Certificate> revoked = listIssued().stream()
+                .filter(issued -> selector.test(issued) && !previous.isRevoked(issued))
+                .toList();
+        revoked.forEach(issued -> builder.addCRLEntry(issued.getSerialNumber(), now, CRLReason.unspecified));
         writeRevocations(builder);
         return revoked;
+    }
+
+    /** Returns every certificate that was ever issued. A later one has a higher serial number. */
+    public List<X509Certificate> listIssued() throws IOException {
+        List<X509Certificate> issued = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve(ISSUED_DIRECTORY), "*.pem")) {
+            for (Path file : files) {
+                issued.add(PemFiles.readCertificate(file));
+            }
+        }
+        return issued;
     }
 
     public void copyRevocations(Path outputDirectory) throws IOException {
@@ -159,7 +164,7 @@ public final class CertificateAuthority {
         BcX509ExtensionUtils extensions = new BcX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
                         SUBJECT,
-                        new BigInteger(127, RANDOM),
+                        BigInteger.valueOf(now.toEpochMilli()).shiftLeft(64).or(new BigInteger(64, RANDOM)),
                         Date.from(now.minus(MAX_CLOCK_SKEW)),
                         Date.from(now.plus(validity)),
                         subject,

@@ -10,13 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
-import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -46,7 +41,7 @@ public final class Credentials implements AutoCloseable {
 
     private final Path directory;
     private final X509ExtendedKeyManager keyManager;
-    private final Map<SSLEngine, X509Certificate> peerCertificates = new WeakHashMap<>();
+    private final OpenSessions sessions = new OpenSessions();
     private final Future<?> reloadTask;
     private volatile KeyMaterial material;
     private List<FileTime> modificationTimes;
@@ -79,7 +74,7 @@ public final class Credentials implements AutoCloseable {
 
     /** Returns a manager that accepts only valid certificates whose identity passes {@code isAllowed}. */
     public X509ExtendedTrustManager createTrustManager(Predicate<Identity> isAllowed) {
-        return new IdentityTrustManager(this, isAllowed);
+        return new IdentityTrustManager(this::getMaterial, sessions, isAllowed);
     }
 
     /** Returns a BoringSSL context for mutual TLS with the clients that pass {@code isAllowed}. */
@@ -116,12 +111,6 @@ public final class Credentials implements AutoCloseable {
         return material;
     }
 
-    void trackSession(SSLEngine engine, X509Certificate peerCertificate) {
-        synchronized (peerCertificates) {
-            peerCertificates.put(engine, peerCertificate);
-        }
-    }
-
     private SslContext buildContext(SslContextBuilder builder, Predicate<Identity> isAllowed) throws SSLException {
         return builder.sslProvider(SslProvider.OPENSSL)
                 .protocols(PROTOCOLS)
@@ -152,29 +141,10 @@ public final class Credentials implements AutoCloseable {
             }
             material = reloaded;
             LOG.info("Reloaded the credentials in {}", directory);
-            closeRevokedSessions();
+            sessions.closeRevoked(reloaded.revocations());
         } catch (IOException | IllegalArgumentException e) {
             LOG.warn("Keeping the previous credentials: {}", e.toString());
         }
-    }
-
-    /** Works on the engines, which are thread-safe, so that it covers every protocol and library alike. */
-    private void closeRevokedSessions() {
-        Map<SSLEngine, X509Certificate> sessions;
-        synchronized (peerCertificates) {
-            sessions = new HashMap<>(peerCertificates);
-        }
-        sessions.forEach((engine, certificate) -> {
-            if (material.revocations().isRevoked(certificate) && !engine.isInboundDone()) {
-                engine.closeOutbound();
-                try {
-                    engine.closeInbound();
-                } catch (SSLException e) {
-                    // Expected: the engine is closed, and reports that the peer sent no close_notify.
-                    LOG.warn("Ended a session with {}, which is revoked", certificate.getSubjectX500Principal());
-                }
-            }
-        });
     }
 
     private static List<FileTime> readModificationTimes(Path directory) throws IOException {

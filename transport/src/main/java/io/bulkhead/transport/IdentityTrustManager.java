@@ -5,21 +5,24 @@ import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 
 /** Accepts a peer by its identity. Its address proves nothing, so host names are not compared. */
 final class IdentityTrustManager extends X509ExtendedTrustManager implements ResumableX509ExtendedTrustManager {
-    private final Credentials credentials;
+    private final Supplier<KeyMaterial> material;
+    private final OpenSessions sessions;
     private final Predicate<Identity> isAllowed;
 
-    IdentityTrustManager(Credentials credentials, Predicate<Identity> isAllowed) {
-        this.credentials = credentials;
+    IdentityTrustManager(Supplier<KeyMaterial> material, OpenSessions sessions, Predicate<Identity> isAllowed) {
+        this.material = material;
+        this.sessions = sessions;
         this.isAllowed = isAllowed;
     }
 
     private void checkPeer(X509Certificate[] chain) throws CertificateException {
-        Identity peer = credentials.getMaterial().authenticate(chain[0]);
+        Identity peer = material.get().authenticate(chain[0]);
         if (!isAllowed.test(peer)) {
             throw new CertificateException("peer " + peer + " is not allowed on this connection");
         }
@@ -27,7 +30,12 @@ final class IdentityTrustManager extends X509ExtendedTrustManager implements Res
 
     private void checkPeer(X509Certificate[] chain, SSLEngine engine) throws CertificateException {
         // Tracked first, so that a concurrent revocation either finds the engine or fails the check.
-        credentials.trackSession(engine, chain[0]);
+        sessions.addEngine(engine, chain[0]);
+        checkPeer(chain);
+    }
+
+    private void checkPeer(X509Certificate[] chain, Socket socket) throws CertificateException {
+        sessions.addSocket(socket, chain[0]);
         checkPeer(chain);
     }
 
@@ -39,7 +47,7 @@ final class IdentityTrustManager extends X509ExtendedTrustManager implements Res
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType, Socket socket)
             throws CertificateException {
-        checkPeer(chain);
+        checkPeer(chain, socket);
     }
 
     @Override
@@ -56,7 +64,7 @@ final class IdentityTrustManager extends X509ExtendedTrustManager implements Res
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType, Socket socket)
             throws CertificateException {
-        checkPeer(chain);
+        checkPeer(chain, socket);
     }
 
     @Override
@@ -77,6 +85,6 @@ final class IdentityTrustManager extends X509ExtendedTrustManager implements Res
 
     @Override
     public X509Certificate[] getAcceptedIssuers() {
-        return new X509Certificate[] {credentials.getMaterial().authority()};
+        return new X509Certificate[] {material.get().authority()};
     }
 }

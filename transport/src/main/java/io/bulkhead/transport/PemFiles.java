@@ -19,6 +19,9 @@ public final class PemFiles {
     public static final String AUTHORITY = "ca.pem";
     public static final String CERTIFICATE = "cert.pem";
     public static final String KEY = "key.pem";
+    /** A key whose signing request is outstanding. */
+    public static final String NEXT_KEY = "next-key.pem";
+
     public static final String REVOCATIONS = "crl.pem";
 
     private PemFiles() {}

@@ -1,0 +1,73 @@
+package io.bulkhead.deployment;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.bulkhead.transport.Address;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Prepares a new machine to take over the name of a lost replica. The group's membership stays the same. */
+public record ReplicaReplacement(Deployment deployment, String name) {
+    /**
+     * Revokes the replica's certificates, so that the old machine cannot return, and issues a new one.
+     *
+     * @param host where the replica runs from now on, or null if that is unchanged
+     * @return the processes whose configuration has changed
+     */
+    public List<String> replace(@Nullable String host) throws IOException {
+        if (!ProcessNames.isReplica(name) || !deployment.listProcessNames().contains(name)) {
+            throw new IllegalArgumentException("the deployment has no replica '" + name + "'");
+        }
+        Map<JsonNode, JsonNode> movedAddresses = host == null ? Map.of() : planAddresses(host);
+        Certificates certificates = new Certificates(deployment);
+        certificates.revoke(name);
+        certificates.rotate(name);
+        List<String> changed = new ArrayList<>();
+        for (String process : deployment.listProcessNames()) {
+            ProcessDirectory directory = deployment.getProcess(process);
+            JsonNode config = directory.readConfig(JsonNode.class);
+            JsonNode newConfig = replaceValues(config.deepCopy(), movedAddresses);
+            if (!newConfig.equals(config)) {
+                directory.writeConfig(newConfig);
+                changed.add(process);
+            }
+        }
+        return changed;
+    }
+
+    private Map<JsonNode, JsonNode> planAddresses(String host) throws IOException {
+        int nextPort = deployment.readListenAddresses().values().stream()
+                .flatMap(List::stream)
+                .filter(address -> address.host().equals(host))
+                .mapToInt(address -> address.port() + 1)
+                .max()
+                .orElse(HostList.DEFAULT_FIRST_PORT);
+        Map<JsonNode, JsonNode> moved = new HashMap<>();
+        for (Address address : deployment
+                .getProcess(name)
+                .readConfig(ControllerConfig.class)
+                .listen()
+                .values()) {
+            Address newAddress = Address.parse(new Address(host, nextPort++).toString());
+            moved.put(new TextNode(address.toString()), new TextNode(newAddress.toString()));
+        }
+        return moved;
+    }
+
+    private static JsonNode replaceValues(JsonNode node, Map<JsonNode, JsonNode> replacements) {
+        if (node instanceof ObjectNode object) {
+            object.properties().forEach(field -> field.setValue(replaceValues(field.getValue(), replacements)));
+        } else if (node instanceof ArrayNode array) {
+            for (int index = 0; index < array.size(); index++) {
+                array.set(index, replaceValues(array.get(index), replacements));
+            }
+        }
+        return replacements.getOrDefault(node, node);
+    }
+}

@@ -1,0 +1,203 @@
+package io.bulkhead.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.Role;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class DeploymentTest {
+    private final Path root;
+    private final Inventories split;
+
+    DeploymentTest(@TempDir Path root) throws IOException {
+        this.root = root;
+        split = TestNetworks.split(root, TestNetworks.TWO_DOMAINS);
+    }
+
+    @Test
+    void listensOnDistinctLoopbackPortsAndKeepsEveryFilePrivate() throws IOException {
+        Deployment deployment = createDeployment(HostList.createLoopback(17_000));
+
+        assertThat(deployment.readListenAddresses()).hasSize(3 * 3 + 2);
+        assertThat(deployment.readListenAddresses().values().stream().flatMap(List::stream))
+                .doesNotHaveDuplicates()
+                .allMatch(address -> address.host().equals(Address.LOOPBACK));
+        for (Path file : listFiles(deployment.root())) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                    .as("%s", file)
+                    .isEqualTo("rw-------");
+        }
+    }
+
+    @Test
+    void givesNoProcessTheInteriorOfAnotherGroupOrTheAdminToken() throws IOException {
+        Deployment deployment = createDeployment(HostList.createLoopback(17_000));
+        String token =
+                JsonFiles.read(deployment.getClientFile(), ClientConfig.class).token();
+
+        for (String process : List.of("controller-parent-1", "controller-carrier-1", "gateway-1")) {
+            for (Path file : listFiles(deployment.getProcess(process).path())) {
+                assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+                        .doesNotContain("north-a", "ring-1", token);
+            }
+        }
+        assertThat(deployment.getProcess("controller-north-1").readDomainInventory())
+                .isEqualTo(split.domains().get(0));
+    }
+
+    @Test
+    void spreadsEachGroupOverItsHosts() throws IOException {
+        Deployment deployment =
+                createDeployment(readHosts("\uFEFF# sites\r\nh1\r\nh2\r\n\r\nh3\r\nedge carrier, gateway-2\r\n"));
+
+        Map<String, List<Address>> addresses = deployment.readListenAddresses();
+        assertThat(ProcessNames.getReplicaNames("north"))
+                .map(name -> addresses.getOrDefault(name, List.of()).get(0).host())
+                .containsExactlyInAnyOrder("h1", "h2", "h3");
+        assertThat(List.of("controller-carrier-1", "controller-carrier-3", "gateway-2"))
+                .map(name -> addresses.getOrDefault(name, List.of()).get(0).host())
+                .containsOnly("edge");
+    }
+
+    @Test
+    void writesNothingIfAProcessHasNoHost() {
+        assertThatThrownBy(() -> createDeployment(readHosts("h1 parent gateway north\n")))
+                .hasMessage("the host list has no host for controller-carrier-1");
+        assertThat(root.resolve("utility")).doesNotExist();
+    }
+
+    @Test
+    void refusesToOverwriteADeployment() throws IOException {
+        createDeployment(HostList.createLoopback(17_000));
+
+        assertThatThrownBy(() -> createDeployment(HostList.createLoopback(17_000)))
+                .hasMessageContaining("already holds");
+    }
+
+    @Test
+    void namesTheFieldAndValueOfABadAddress() throws IOException {
+        ProcessDirectory replica =
+                createDeployment(HostList.createLoopback(17_000)).getProcess("controller-north-1");
+        String address = replica.readConfig(ControllerConfig.class)
+                .getListenAddress(Service.OPENFLOW)
+                .toString();
+        Files.writeString(
+                replica.getConfigFile(),
+                Files.readString(replica.getConfigFile()).replace(address, "6653"));
+
+        assertThatThrownBy(() -> replica.readConfig(ControllerConfig.class))
+                .hasMessageEndingWith("$.listen.openflow: address '6653' is not host:port");
+    }
+
+    @Test
+    void deploysAnExternalDomainFromItsBoundaryAndSigningRequests() throws IOException {
+        Deployment utility = Deployment.create(
+                root.resolve("utility"),
+                split.parent(),
+                split.domains().subList(0, 1),
+                1,
+                HostList.createLoopback(17_000));
+        String carrierView = TestNetworks.TWO_DOMAINS
+                .replaceAll(".*\"(pmu|ring-.)\".*\n", "")
+                .replace("\"switches\": [", "\"switches\": [{\"id\": \"core\", \"domain\": \"carrier\"},");
+        Deployment carrier = Deployment.createExternal(
+                root.resolve("carrier"),
+                JsonFiles.read(utility.getBoundaryFile("carrier"), DomainBoundary.class),
+                TestNetworks.split(root, carrierView).domains(),
+                HostList.createLoopback(18_000));
+        List<Path> requests = listFiles(carrier.root().resolve("requests"));
+
+        new Certificates(utility).sign("carrier", requests, root.resolve("signed"));
+        new Certificates(carrier).install(root.resolve("signed"));
+
+        ProcessDirectory replica = carrier.getProcess("controller-carrier-2");
+        try (Credentials credentials = replica.loadCredentials()) {
+            assertThat(credentials.getIdentity())
+                    .isEqualTo(new Identity(Role.CONTROLLER, "carrier", "controller-carrier-2"));
+        }
+        assertThat(replica.readDomainInventory().getSwitchesCount()).isEqualTo(2);
+        assertThat(replica.readDomainInventory().getEndpoints(0).getNumber()).isEqualTo(1);
+        assertThat(utility.listProcessNames()).noneMatch(name -> name.contains("carrier"));
+    }
+
+    @Test
+    void refusesToSignForAnotherDomain() throws IOException {
+        Deployment utility = Deployment.create(
+                root.resolve("utility"), split.parent(), List.of(), 1, HostList.createLoopback(17_000));
+        DomainBoundary boundary = JsonFiles.read(utility.getBoundaryFile("north"), DomainBoundary.class);
+        Deployment north = Deployment.createExternal(
+                root.resolve("north"), boundary, split.domains(), HostList.createLoopback(18_000));
+        List<Path> requests = List.of(north.getRequestFile("controller-north-1"));
+
+        assertThatThrownBy(() -> new Certificates(utility).sign("carrier", requests, root.resolve("signed")))
+                .hasMessageContaining("no process of carrier");
+        assertThat(root.resolve("signed")).doesNotExist();
+    }
+
+    @Test
+    void revokesOnlyTheCertificatesThatARotationReplaced() throws IOException {
+        Certificates certificates = new Certificates(createDeployment(HostList.createLoopback(17_000)));
+        var hosts = certificates.readCertificate("gateway-1").getExtensionValue("2.5.29.17");
+
+        certificates.rotate("gateway-1");
+
+        assertThat(certificates.revokeSuperseded()).map(Identity::name).containsExactly("gateway-1");
+        assertThat(certificates.revoke("gateway-1")).hasSize(1);
+        assertThat(certificates.readCertificate("gateway-1").getExtensionValue("2.5.29.17"))
+                .isEqualTo(hosts);
+    }
+
+    @Test
+    void movesAReplacedReplicaInEveryConfiguration() throws IOException {
+        Deployment deployment = createDeployment(HostList.createLoopback(17_000));
+
+        List<String> changed = new ReplicaReplacement(deployment, "controller-north-2").replace("spare");
+
+        assertThat(changed)
+                .containsExactly(
+                        "admin-north",
+                        "controller-north-1",
+                        "controller-north-2",
+                        "controller-north-3",
+                        "switches-north");
+        assertThat(deployment
+                        .getProcess("controller-north-1")
+                        .readConfig(ControllerConfig.class)
+                        .replicas())
+                .containsEntry(
+                        "controller-north-2",
+                        deployment
+                                .getProcess("controller-north-2")
+                                .readConfig(ControllerConfig.class)
+                                .getListenAddress(Service.RAFT))
+                .anySatisfy((name, address) -> assertThat(address.host()).isEqualTo("spare"));
+    }
+
+    private Deployment createDeployment(HostList hosts) throws IOException {
+        return Deployment.create(root.resolve("utility"), split.parent(), split.domains(), 2, hosts);
+    }
+
+    private HostList readHosts(String content) throws IOException {
+        return HostList.read(Files.writeString(root.resolve("hosts.txt"), content), 17_000);
+    }
+
+    private static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(Files::isRegularFile).toList();
+        }
+    }
+}

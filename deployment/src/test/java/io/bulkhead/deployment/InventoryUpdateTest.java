@@ -1,0 +1,86 @@
+package io.bulkhead.deployment;
+
+import static io.bulkhead.deployment.TestNetworks.TWO_DOMAINS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.deployment.inventory.InventoryChange;
+import io.bulkhead.deployment.inventory.InventoryDiff;
+import io.bulkhead.deployment.inventory.InventoryNumbers;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.network.Inventories;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class InventoryUpdateTest {
+    private final Path root;
+    private final ParentInventory parent;
+    private final DomainInventory north;
+
+    private record Update(ParentInventory parent, DomainInventory north) {}
+
+    InventoryUpdateTest(@TempDir Path root) throws IOException {
+        this.root = root;
+        Inventories split = TestNetworks.split(root, TWO_DOMAINS);
+        parent = split.parent();
+        north = split.domains().get(0);
+    }
+
+    @Test
+    void theSameNetworkGivesTheSameInventories() throws IOException {
+        assertThat(renumber(TWO_DOMAINS + "\n")).isEqualTo(new Update(parent, north));
+    }
+
+    @Test
+    void insertionsAndRemovalsKeepAllOtherNumbers() throws IOException {
+        Update update = renumber(TWO_DOMAINS
+                .replace("\"domains\": [", "\"domains\": [{\"id\": \"east\"},")
+                .replace("\"switches\": [", "\"switches\": [{\"id\": \"north-c\", \"domain\": \"north\"},")
+                .replaceAll(".*\"ring-1\".*\n", "")
+                .replace("{\"id\": \"pmu\"", "{\"id\": \"rtu\""));
+
+        assertThat(InventoryDiff.compare(parent, update.parent))
+                .map(InventoryChange::toString)
+                .containsExactly("remove endpoint pmu", "add domain east", "add endpoint rtu");
+        assertThat(InventoryDiff.compare(north, update.north))
+                .map(InventoryChange::toString)
+                .containsExactly("remove link ring-1", "remove endpoint pmu", "add switch north-c", "add endpoint rtu");
+        assertThat(update.north.getLinksList()).containsExactly(north.getLinks(1));
+        assertThat(InventoryNumbers.retainRemoved(parent, update.parent).getEndpointsList())
+                .map(EndpointEntry::getId)
+                .containsExactly("pmu", "pdc", "rtu");
+    }
+
+    @Test
+    void anSrlgThatBecomesSharedDoesNotModifyItsInteriorLink() throws IOException {
+        Update update =
+                renumber(TWO_DOMAINS.replace("\"latency_us\": 30,", "\"latency_us\": 30, \"srlgs\": [\"duct\"],"));
+
+        assertThat(update.north.getLinks(1).getSharedSrlgsList()).containsExactly(0);
+        assertThat(InventoryDiff.compare(north, update.north)).isEmpty();
+        assertThat(InventoryDiff.compare(parent, update.parent)).singleElement().matches(InventoryChange::isDisruptive);
+    }
+
+    @Test
+    void lessCapacityIsDisruptiveAndMoreIsNot() throws IOException {
+        Update more = renumber(TWO_DOMAINS.replace("\"capacity_mbps\": 100", "\"capacity_mbps\": 200"));
+
+        assertThat(InventoryDiff.compare(north, more.north)).hasSize(2).noneMatch(InventoryChange::isDisruptive);
+        assertThat(InventoryDiff.compare(more.parent, parent))
+                .singleElement()
+                .matches(InventoryChange::isDisruptive)
+                .hasToString("modify boundary link lease (capacity_kbps 200000 -> 100000)");
+    }
+
+    private Update renumber(String json) throws IOException {
+        Inventories split = TestNetworks.split(root, json);
+        ParentInventory newParent = InventoryNumbers.renumberParent(split.parent(), parent);
+        DomainBoundary boundary = DomainBoundary.extract(newParent, "north", List.of());
+        return new Update(
+                newParent, InventoryNumbers.renumberDomain(boundary.selectInventory(split.domains()), north, boundary));
+    }
+}

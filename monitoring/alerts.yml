@@ -1,0 +1,67 @@
+# Prometheus alert rules. They expect every process to be scraped by a job named "bulkhead".
+groups:
+  - name: bulkhead
+    rules:
+      - alert: BulkheadProcessDown
+        expr: up{job="bulkhead"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: BulkheadGroupWithoutLeader
+        expr: max by (group) (bulkhead_replica_leader) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} has no leader. Its rules keep forwarding, but it repairs nothing."
+      - alert: BulkheadReplicaNotReady
+        expr: bulkhead_replica_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with group {{ $labels.group }}."
+      - alert: BulkheadFrequentElections
+        expr: max by (group) (changes(bulkhead_replica_term[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} keeps changing its leader."
+      - alert: BulkheadDomainQuarantined
+        expr: bulkhead_domains_quarantined > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A domain is quarantined. 'bulkhead domain list' shows the evidence."
+      - alert: BulkheadDomainSuspect
+        expr: bulkhead_domains_suspect > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A domain is suspect. 'bulkhead domain list' shows the evidence."
+      - alert: BulkheadDomainUnreachable
+        expr: bulkhead_domains_unreachable > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The parent cannot reach a domain."
+      - alert: BulkheadFlowsRefused
+        expr: bulkhead_flows_refused > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} flows have no compliant path."
+      - alert: BulkheadSwitchUnavailable
+        expr: bulkhead_domain_unavailable_switches > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not control all its switches."
+      - alert: BulkheadLinkDown
+        expr: bulkhead_domain_down_links > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A link is down in the domain of {{ $labels.instance }}."
+      - alert: BulkheadCertificateExpiring
+        expr: bulkhead_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."

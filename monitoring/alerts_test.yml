@@ -1,0 +1,52 @@
+# Run with: promtool test rules monitoring/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy network raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="bulkhead", instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_replica_leader{group="north", instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_replica_leader{group="north", instance="b"}', values: 1+0x20}
+      - {series: 'bulkhead_replica_ready{group="north", instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_replica_term{group="north", instance="a"}', values: 3 4+0x19}
+      - {series: 'bulkhead_domains_quarantined{instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_domains_suspect{instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_domains_unreachable{instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_flows_refused{instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_domain_unavailable_switches{instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_domain_down_links{instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_certificate_expiry_timestamp_seconds{instance="a"}', values: 63072000+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="bulkhead", instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_replica_leader{group="north", instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_replica_leader{group="north", instance="b"}', values: 0+0x20}
+      - {series: 'bulkhead_replica_ready{group="north", instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_replica_term{group="north", instance="a"}', values: 3+1x20}
+      - {series: 'bulkhead_domains_quarantined{instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_domains_suspect{instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_domains_unreachable{instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_flows_refused{instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_domain_unavailable_switches{instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_domain_down_links{instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="BulkheadProcessDown"}', value: 1}
+          - {labels: '{alertname="BulkheadGroupWithoutLeader"}', value: 1}
+          - {labels: '{alertname="BulkheadReplicaNotReady"}', value: 1}
+          - {labels: '{alertname="BulkheadFrequentElections"}', value: 1}
+          - {labels: '{alertname="BulkheadDomainQuarantined"}', value: 1}
+          - {labels: '{alertname="BulkheadDomainSuspect"}', value: 1}
+          - {labels: '{alertname="BulkheadDomainUnreachable"}', value: 1}
+          - {labels: '{alertname="BulkheadFlowsRefused"}', value: 1}
+          - {labels: '{alertname="BulkheadSwitchUnavailable"}', value: 1}
+          - {labels: '{alertname="BulkheadLinkDown"}', value: 1}
+          - {labels: '{alertname="BulkheadCertificateExpiring"}', value: 1}

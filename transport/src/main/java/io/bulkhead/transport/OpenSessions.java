@@ -1,0 +1,63 @@
+package io.bulkhead.transport;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The peer certificate of each TLS session of a process. Ending a session at this level covers every protocol and
+ * library alike: its owner sees a failed connection. Thread-safe.
+ */
+final class OpenSessions {
+    private static final Logger LOG = LoggerFactory.getLogger(OpenSessions.class);
+
+    private final Map<SSLEngine, X509Certificate> engines = new WeakHashMap<>();
+    private final Map<Socket, X509Certificate> sockets = new WeakHashMap<>();
+
+    synchronized void addEngine(SSLEngine engine, X509Certificate peer) {
+        engines.put(engine, peer);
+    }
+
+    synchronized void addSocket(Socket socket, X509Certificate peer) {
+        sockets.put(socket, peer);
+    }
+
+    void closeRevoked(X509CRL revocations) {
+        // Without this object's lock, which a handshake takes while it holds the engine's.
+        selectRevoked(engines, revocations).forEach(OpenSessions::closeEngine);
+        selectRevoked(sockets, revocations).forEach(OpenSessions::closeSocket);
+    }
+
+    private synchronized <T> List<T> selectRevoked(Map<T, X509Certificate> sessions, X509CRL revocations) {
+        return sessions.entrySet().stream()
+                .filter(session -> revocations.isRevoked(session.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static void closeEngine(SSLEngine engine) {
+        engine.closeOutbound();
+        try {
+            engine.closeInbound();
+        } catch (SSLException e) {
+            LOG.debug("Closed a session before the peer's close_notify", e);
+        }
+    }
+
+    private static void closeSocket(Socket socket) {
+        try (socket) {
+            // Otherwise close waits for a thread that is blocked in a write.
+            socket.setSoLinger(true, 0);
+        } catch (IOException e) {
+            LOG.debug("The socket was already closed", e);
+        }
+    }
+}
