@@ -6,6 +6,13 @@ import io.bulkhead.cli.api.DomainCommand;
 import io.bulkhead.cli.api.FlowCommand;
 import io.bulkhead.cli.api.StatusCommand;
 import io.bulkhead.cli.api.TokenCommand;
+import io.bulkhead.cli.deployment.BackupCommand;
+import io.bulkhead.cli.deployment.CertificateCommand;
+import io.bulkhead.cli.deployment.ControllerCommand;
+import io.bulkhead.cli.deployment.InitCommand;
+import io.bulkhead.cli.deployment.NetworkCommand;
+import io.bulkhead.cli.deployment.ReplicaCommand;
+import io.bulkhead.cli.deployment.RestoreCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -28,6 +35,13 @@ import picocli.CommandLine.ScopeType;
             TokenCommand.class,
             AuditCommand.class,
             TestCommand.class,
+            InitCommand.class,
+            ControllerCommand.class,
+            NetworkCommand.class,
+            CertificateCommand.class,
+            ReplicaCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

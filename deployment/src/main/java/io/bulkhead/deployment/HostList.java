@@ -1,6 +1,5 @@
 package io.bulkhead.deployment;
 
-import io.bulkhead.model.io.InputFiles;
 import io.bulkhead.transport.Address;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.commons.io.input.BOMInputStream;
 
 /**
  * Places processes on hosts. Each line of a host list names a host, optionally followed by what it runs: process
@@ -39,7 +39,7 @@ public final class HostList implements AddressPlan {
 
     public static HostList read(Path file, int firstPort) throws IOException {
         List<String> lines;
-        try (InputStream input = InputFiles.open(file)) {
+        try (InputStream input = BOMInputStream.builder().setPath(file).get()) {
             lines = new String(input.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .toList();

@@ -1,0 +1,24 @@
+package io.bulkhead.cli.deployment;
+
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.replication.ReplicaStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "backup", description = "Copies the state of a running or stopped replica to a new file.")
+public final class BackupCommand implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The replica's directory.")
+    private Path directory;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "The ZIP file to create.")
+    private Path file;
+
+    @Override
+    public Integer call() throws IOException {
+        ReplicaStorage.backUp(new ProcessDirectory(directory).getDataDirectory(), file);
+        return 0;
+    }
+}

@@ -1,0 +1,126 @@
+package io.bulkhead.cli.deployment;
+
+import io.bulkhead.deployment.Certificates;
+import io.bulkhead.deployment.Deployment;
+import io.bulkhead.transport.Identity;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "certificate",
+        description = "Lists, rotates, revokes and signs certificates. No process needs a restart.")
+public final class CertificateCommand {
+    @Spec
+    private CommandSpec spec;
+
+    static final class DeploymentOption {
+        @Option(
+                names = "--directory",
+                required = true,
+                paramLabel = "DIRECTORY",
+                description = "The output of 'bulkhead init'.")
+        private Path directory;
+
+        Certificates openCertificates() throws IOException {
+            return new Certificates(Deployment.open(directory));
+        }
+    }
+
+    @Command(name = "list", description = "Prints when each process's certificate expires.")
+    void listCertificates(@Mixin DeploymentOption deployment) throws IOException {
+        Certificates certificates = deployment.openCertificates();
+        for (String process : certificates.deployment().listProcessNames()) {
+            getOutput()
+                    .printf(
+                            "%-32s %s%n",
+                            process,
+                            certificates.readCertificate(process).getNotAfter().toInstant());
+        }
+    }
+
+    @Command(
+            name = "rotate",
+            description = "Issues new keys and certificates. An external domain gets signing requests.")
+    void rotateCertificates(
+            @Mixin DeploymentOption deployment,
+            @Parameters(paramLabel = "PROCESS", arity = "0..*", description = "Default: all.") @Nullable
+                    List<String> names)
+            throws IOException {
+        Certificates certificates = deployment.openCertificates();
+        List<String> allNames = certificates.deployment().listProcessNames();
+        List<String> processes = names == null ? allNames : names;
+        for (String process : processes) {
+            if (!allNames.contains(process)) {
+                throw new IllegalArgumentException("the deployment has no process '" + process + "'");
+            }
+        }
+        for (String process : processes) {
+            getOutput().println("Wrote " + certificates.rotate(process));
+        }
+    }
+
+    @Command(name = "revoke", description = "Revokes every certificate of a process or of a whole group.")
+    void revokeCertificates(
+            @Mixin DeploymentOption deployment,
+            @Parameters(paramLabel = "NAME", description = "A process name or a group ID.") String name)
+            throws IOException {
+        List<Identity> revoked = deployment.openCertificates().revoke(name);
+        if (revoked.isEmpty()) {
+            throw new IllegalArgumentException("no valid certificate belongs to a process or group '" + name + "'");
+        }
+        printRevoked(revoked);
+    }
+
+    @Command(name = "revoke-superseded", description = "Revokes each certificate whose process has a newer one.")
+    void revokeSuperseded(@Mixin DeploymentOption deployment) throws IOException {
+        printRevoked(deployment.openCertificates().revokeSuperseded());
+    }
+
+    @Command(name = "sign", description = "Signs the requests of an external domain.")
+    void signRequests(
+            @Mixin DeploymentOption deployment,
+            @Option(names = "--domain", required = true, paramLabel = "DOMAIN", description = "Who sent the requests.")
+                    String domain,
+            @Option(
+                            names = "--output",
+                            required = true,
+                            paramLabel = "OUTPUT",
+                            description = "The directory to send back.")
+                    Path output,
+            @Parameters(paramLabel = "REQUEST", arity = "1..*", description = "The .csr files.") List<Path> requests)
+            throws IOException {
+        deployment
+                .openCertificates()
+                .sign(domain, requests, output)
+                .forEach(identity -> getOutput().println("Signed " + identity));
+    }
+
+    @Command(name = "install", description = "Installs an external domain's signed certificates.")
+    void installCertificates(
+            @Mixin DeploymentOption deployment,
+            @Parameters(paramLabel = "SIGNED", description = "The output of 'certificate sign'.") Path signedDirectory)
+            throws IOException {
+        deployment
+                .openCertificates()
+                .install(signedDirectory)
+                .forEach(process -> getOutput().println("Installed " + process));
+    }
+
+    private void printRevoked(List<Identity> revoked) {
+        revoked.forEach(identity -> getOutput().println("Revoked " + identity));
+        getOutput().println("Copy authority/crl.pem into the tls directory of each process that runs elsewhere.");
+    }
+
+    private PrintWriter getOutput() {
+        return spec.commandLine().getOut();
+    }
+}

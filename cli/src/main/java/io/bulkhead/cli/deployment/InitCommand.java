@@ -1,0 +1,92 @@
+package io.bulkhead.cli.deployment;
+
+import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.DomainBoundary;
+import io.bulkhead.deployment.HostList;
+import io.bulkhead.deployment.JsonFiles;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.NetworkFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "init",
+        description = "Writes one directory per process, with its configuration, keys and systemd unit.")
+public final class InitCommand implements Callable<Integer> {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "NETWORK", description = "The network.json file.")
+    private Path networkFile;
+
+    @Option(
+            names = "--directory",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "Where to write the deployment.")
+    private Path directory;
+
+    @Option(names = "--gateways", paramLabel = "COUNT", description = "Default: ${DEFAULT-VALUE}.")
+    private int gatewayCount = Deployment.DEFAULT_GATEWAY_COUNT;
+
+    @Option(
+            names = "--boundary",
+            paramLabel = "FILE",
+            description = "Deploy only the external domain of this boundary file, and request its certificates.")
+    private @Nullable Path boundaryFile;
+
+    @Mixin
+    private PlacementOptions placement;
+
+    @Override
+    public Integer call() throws IOException {
+        Network network = NetworkFile.read(networkFile);
+        HostList hosts = placement.readHosts(network);
+        Set<String> externalDomains = placement.getExternalDomains(network);
+        Inventories split = splitNetwork(network);
+        Deployment deployment;
+        if (boundaryFile == null) {
+            List<DomainInventory> ownDomains = split.domains().stream()
+                    .filter(domain -> !externalDomains.contains(domain.getId()))
+                    .toList();
+            deployment = Deployment.create(directory, split.parent(), ownDomains, gatewayCount, hosts);
+        } else {
+            DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
+            deployment = Deployment.createExternal(directory, boundary, split.domains(), hosts);
+        }
+        NetworkFile.write(network, deployment.getNetworkFile());
+
+        PrintWriter output = spec.commandLine().getOut();
+        deployment
+                .readListenAddresses()
+                .forEach((name, addresses) ->
+                        output.printf("%-32s %s%n", name, addresses.get(0).host()));
+        output.println("Wrote " + directory + ". Copy each process's directory to its host.");
+        externalDomains.forEach(domain ->
+                output.println("Send " + deployment.getBoundaryFile(domain) + " to the operator of " + domain + "."));
+        if (boundaryFile != null) {
+            output.println("First have the parent's operator sign the files in " + directory.resolve("requests") + ".");
+        }
+        return 0;
+    }
+
+    static Inventories splitNetwork(Network network) {
+        return Inventories.split(network, RANDOM);
+    }
+}

@@ -1,0 +1,86 @@
+package io.bulkhead.cli.deployment;
+
+import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.DomainBoundary;
+import io.bulkhead.deployment.HostList;
+import io.bulkhead.deployment.JsonFiles;
+import io.bulkhead.deployment.administration.NetworkUpdate;
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.NetworkFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "apply", description = "Shows how a network file differs from the running network; --yes applies it.")
+final class NetworkApplyCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "NETWORK", description = "An edited copy of the deployment's network.json.")
+    private Path networkFile;
+
+    @Option(
+            names = "--directory",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "The output of 'bulkhead init'.")
+    private Path directory;
+
+    @Option(names = "--yes", description = "Make the changes.")
+    private boolean isConfirmed;
+
+    @Option(
+            names = "--boundary",
+            paramLabel = "FILE",
+            description = "For an external domain: its latest boundary file.")
+    private @Nullable Path boundaryFile;
+
+    @Mixin
+    private PlacementOptions placement;
+
+    @Override
+    public Integer call() throws IOException {
+        Network network = NetworkFile.read(networkFile);
+        HostList hosts = placement.readHosts(network);
+        Deployment deployment = Deployment.open(directory);
+        PrintWriter output = spec.commandLine().getOut();
+        try (NetworkUpdate update = new NetworkUpdate(deployment)) {
+            planUpdate(update, deployment, network);
+            update.getChanges()
+                    .forEach((group, changes) -> changes.forEach(change -> output.println(group + ": " + change)));
+            update.getNewDomainIds().forEach(domain -> output.println(domain + ": write its directories"));
+            update.check();
+            if (isConfirmed) {
+                update.apply(hosts);
+                NetworkFile.write(network, deployment.getNetworkFile());
+            }
+            if (update.getChanges().isEmpty() && update.getNewDomainIds().isEmpty()) {
+                output.println("No changes.");
+            } else {
+                output.println(isConfirmed ? "Applied." : "Nothing was changed. Add --yes to apply.");
+            }
+        }
+        return 0;
+    }
+
+    private void planUpdate(NetworkUpdate update, Deployment deployment, Network network) throws IOException {
+        Inventories split = InitCommand.splitNetwork(network);
+        if (boundaryFile != null) {
+            DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
+            update.planDomain(boundary.selectInventory(split.domains()), boundary);
+        } else if (deployment.hasGroup(Network.PARENT_GROUP)) {
+            update.planNetwork(split, placement.getExternalDomains(network));
+        } else {
+            throw new IllegalArgumentException(directory + " holds an external domain, which needs --boundary");
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.bulkhead.cli.deployment;
+
+import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.deployment.ReplicaReplacement;
+import io.bulkhead.replication.ReplicaStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "replica", description = "Replaces a lost replica, or forces the recovery of its group.")
+public final class ReplicaCommand {
+    @Spec
+    private CommandSpec spec;
+
+    @Command(
+            name = "replace",
+            description = "Revokes a lost replica's key, and prepares its directory for another machine.")
+    void replaceReplica(
+            @Option(
+                            names = "--directory",
+                            required = true,
+                            paramLabel = "DIRECTORY",
+                            description = "The output of 'bulkhead init'.")
+                    Path directory,
+            @Option(
+                            names = "--host",
+                            paramLabel = "HOST",
+                            description = "The new machine, if its name or address differs.")
+                    @Nullable
+                    String host,
+            @Parameters(paramLabel = "REPLICA", description = "For example controller-parent-2.") String name)
+            throws IOException {
+        List<String> changed = new ReplicaReplacement(Deployment.open(directory), name).replace(host);
+        var output = spec.commandLine().getOut();
+        output.println("Start " + name + " from its directory, without data. It copies the state from its group.");
+        output.println("Copy authority/crl.pem into the tls directory of each process that runs elsewhere.");
+        changed.forEach(process -> output.println("Changed config.json of " + process));
+    }
+
+    @Command(
+            name = "force-recovery",
+            description = "Lets a recovering replica proceed without its absent peer."
+                    + " Writes that only the absent peer has are lost.")
+    void forceRecovery(
+            @Parameters(paramLabel = "DIRECTORY", description = "The running replica's directory.") Path directory)
+            throws IOException {
+        ReplicaStorage.forceRecovery(new ProcessDirectory(directory).getDataDirectory());
+    }
+}

@@ -1,0 +1,2 @@
+/** Commands that prepare, run and maintain a deployment. */
+package io.bulkhead.cli.deployment;

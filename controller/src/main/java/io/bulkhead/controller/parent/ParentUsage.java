@@ -1,0 +1,46 @@
+package io.bulkhead.controller.parent;
+
+import com.google.protobuf.ByteString;
+import io.bulkhead.controller.InventoryUsage;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.List;
+
+/** Finds what the parent's store refers to, and a later inventory must therefore keep. */
+public final class ParentUsage {
+    private ParentUsage() {}
+
+    public static InventoryUsage read(ParentInventory inventory, StoreContents store) {
+        BoundaryTopology topology = new BoundaryTopology(inventory);
+        InventoryUsage usage = new InventoryUsage();
+        for (ByteString value : store.getTable(LogBatch.FLOW_TABLE).values()) {
+            FlowRecord record = LogBatch.parseValue(FlowRecord.parser(), value);
+            if (record.getState() != FlowState.DELETED) {
+                addEndpoint(usage, topology.getEndpoint(record.getSpec().getSource()));
+                addEndpoint(usage, topology.getEndpoint(record.getSpec().getDestination()));
+                addPaths(usage, topology, record.getPathsList());
+                addPaths(usage, topology, record.getOfferedPathsList());
+            }
+        }
+        return usage;
+    }
+
+    private static void addEndpoint(InventoryUsage usage, EndpointEntry endpoint) {
+        usage.endpoints().set(endpoint.getNumber());
+        usage.domains().set(endpoint.getDomain());
+    }
+
+    private static void addPaths(InventoryUsage usage, BoundaryTopology topology, List<PathRecord> paths) {
+        for (PathRecord path : paths) {
+            for (int directedLink : path.getRoute().getLinksList()) {
+                usage.boundaryLinks().set(directedLink >> 1);
+                usage.domains().set(topology.getToDomain(directedLink));
+            }
+        }
+    }
+}

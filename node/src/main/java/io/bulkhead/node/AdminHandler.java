@@ -1,0 +1,115 @@
+package io.bulkhead.node;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.controller.InventoryUsage;
+import io.bulkhead.deployment.administration.AdminReply;
+import io.bulkhead.deployment.administration.AdminRequest;
+import io.bulkhead.deployment.administration.ApplyInventory;
+import io.bulkhead.deployment.inventory.InventoryChange;
+import io.bulkhead.node.Leadership.Term;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.replication.Replica;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.transport.Identity;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers the group's administrator, on the controller's thread.
+ *
+ * <p>A controller's inventory never changes. To apply another, the leader stops its controller, checks the store, logs
+ * the inventory and steps down. The next leader starts from it as after any failover, which disturbs no flow.
+ */
+record AdminHandler(Tier tier, Leadership leadership, Replica replica)
+        implements ConnectionListener<AdminRequest, AdminReply> {
+    private static final Logger LOG = LoggerFactory.getLogger(AdminHandler.class);
+    private static final int MAX_LISTED_CONFLICTS = 20;
+
+    @Override
+    public void onConnected(Connection<AdminReply> connection, Identity peer) {}
+
+    @Override
+    public void onDisconnected(Connection<AdminReply> connection) {}
+
+    @Override
+    public void onMessage(Connection<AdminReply> connection, AdminRequest request) {
+        Consumer<AdminReply.Builder> reply = body ->
+                connection.send(body.setRequestId(request.getRequestId()).build());
+        Term term = leadership.getTerm();
+        ApplyInventory apply = request.getApplyInventory();
+        if (term == null) {
+            reply.accept(AdminReply.newBuilder().setNotLeader(true));
+        } else if (!request.hasApplyInventory() || apply.getInventory().equals(term.inventory())) {
+            confirmInventory(term, reply);
+        } else {
+            String refusal = findRefusal(term.inventory(), apply);
+            if (refusal != null) {
+                reply.accept(AdminReply.newBuilder().setRefusal(refusal));
+            } else if (apply.getDryRun()) {
+                confirmInventory(term, reply);
+            } else {
+                leadership.stopController();
+                term.log().append(List.of(), () -> storeInventory(term, apply, reply));
+            }
+        }
+    }
+
+    /** A deposed leader, whose inventory may be old, cannot commit and so never replies. */
+    private static void confirmInventory(Term term, Consumer<AdminReply.Builder> reply) {
+        term.log().append(List.of(), () -> reply.accept(AdminReply.newBuilder().setInventory(term.inventory())));
+    }
+
+    /** Runs when the stopped controller's last write is in the store, so that this check is final. */
+    private void storeInventory(Term term, ApplyInventory apply, Consumer<AdminReply.Builder> reply) {
+        String refusal = findRefusal(term.inventory(), apply);
+        if (refusal != null) {
+            reply.accept(AdminReply.newBuilder().setRefusal(refusal));
+            replica.stepDown();
+            return;
+        }
+        term.log().append(List.of(StoredInventory.createWrite(apply.getInventory())), () -> {
+            LOG.info("Stored a new inventory of {} bytes", apply.getInventory().size());
+            // The administrator repeats the request, and the next leader confirms it once it uses the inventory.
+            replica.stepDown();
+        });
+    }
+
+    private @Nullable String findRefusal(ByteString present, ApplyInventory apply) {
+        if (!apply.getExpectedInventory().equals(present)) {
+            return "its inventory has changed meanwhile";
+        }
+        try {
+            List<InventoryChange> disruptive = tier.compareInventories(present, apply.getInventory()).stream()
+                    .filter(InventoryChange::isDisruptive)
+                    .toList();
+            if (disruptive.isEmpty()) {
+                return null;
+            }
+            InventoryUsage usage = tier.readUsage(present, replica.readContents());
+            String conflicts = disruptive.stream()
+                    .filter(change -> selectNumbers(usage, change.kind()).get(change.number()))
+                    .limit(MAX_LISTED_CONFLICTS)
+                    .map(InventoryChange::toString)
+                    .collect(Collectors.joining("; "));
+            return conflicts.isEmpty() ? null : "flows still use the elements of: " + conflicts;
+        } catch (InvalidProtocolBufferException e) {
+            return "the inventory is malformed: " + e.getMessage();
+        }
+    }
+
+    private static BitSet selectNumbers(InventoryUsage usage, InventoryChange.Kind kind) {
+        return switch (kind) {
+            case DOMAIN -> usage.domains();
+            case BOUNDARY_LINK -> usage.boundaryLinks();
+            case ENDPOINT -> usage.endpoints();
+            case SWITCH -> usage.switches();
+            case LINK -> usage.links();
+        };
+    }
+}

@@ -1,0 +1,105 @@
+package io.bulkhead.node;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.InventoryUsage;
+import io.bulkhead.controller.domain.DomainUsage;
+import io.bulkhead.deployment.ControllerConfig;
+import io.bulkhead.deployment.Service;
+import io.bulkhead.deployment.inventory.InventoryChange;
+import io.bulkhead.deployment.inventory.InventoryDiff;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.node.DomainFactory.DomainLeader;
+import io.bulkhead.openflow.server.OpenFlowServer;
+import io.bulkhead.openflow.session.SwitchDriver;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.MessageProtocol;
+import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.Transport;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.ObjDoubleConsumer;
+
+/** Serves the domain's switches, and stays connected to every replica of the parent. */
+final class DomainTier implements Tier {
+    private final DomainFactory factory;
+    private final SwitchDriver switches;
+    /** The parent's leader welcomes every replica once, usually long before this one is elected. */
+    private final PeerRouter<ParentMessage, ChildMessage> parents =
+            new PeerRouter<>(ParentMessage::hasWelcome, name -> {});
+
+    DomainTier(
+            ControllerConfig config,
+            DomainInventory inventory,
+            Credentials credentials,
+            Transport transport,
+            Executor loop,
+            DomainFactory factory)
+            throws IOException {
+        this.factory = factory;
+        switches = new SwitchDriver(inventory, loop);
+        SslContext context = credentials.createServerContext(peer -> peer.isSwitchOf(config.group()));
+        OpenFlowServer.start(
+                new ServerBootstrap().group(transport.getEventLoopGroup()).channel(NioServerSocketChannel.class),
+                config.getListenAddress(Service.OPENFLOW).toSocketAddress(),
+                new OpenFlowServer.Tls(
+                        () -> context,
+                        certificate -> Identity.fromSubject(certificate.getSubjectX500Principal())
+                                .isSwitchOf(config.group())),
+                switches,
+                loop);
+        var protocol = new MessageProtocol<>(
+                ParentMessage.parser(),
+                peer -> peer.isControllerOf(Identity.PARENT_GROUP),
+                PeerLimits.TRUSTED,
+                loop,
+                parents);
+        for (Address address : config.parents()) {
+            transport.connect(address, protocol);
+        }
+    }
+
+    @Override
+    public Controller startTerm(ByteString inventory, StoreContents store, Environment environment)
+            throws InvalidProtocolBufferException {
+        DomainInventory domain = DomainInventory.parseFrom(inventory);
+        switches.setInventory(domain);
+        DomainLeader leader = factory.createLeader(domain, store, environment, switches.openDataPlane());
+        parents.attachHandler(leader.parentHandler());
+        return leader.controller();
+    }
+
+    @Override
+    public void endTerm() {
+        parents.detachHandler();
+        switches.closeDataPlane();
+    }
+
+    @Override
+    public List<InventoryChange> compareInventories(ByteString previous, ByteString next)
+            throws InvalidProtocolBufferException {
+        return InventoryDiff.compare(DomainInventory.parseFrom(previous), DomainInventory.parseFrom(next));
+    }
+
+    @Override
+    public InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
+        return DomainUsage.read(DomainInventory.parseFrom(inventory), store);
+    }
+
+    @Override
+    public void collectMetrics(ObjDoubleConsumer<String> collector) {
+        collector.accept("bulkhead_connections{peer=\"parent\"}", parents.getConnectionCount());
+        collector.accept("bulkhead_connections{peer=\"switch\"}", switches.getConnectedSwitchCount());
+    }
+}

@@ -1,0 +1,29 @@
+package io.bulkhead.node;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.InventoryUsage;
+import io.bulkhead.deployment.inventory.InventoryChange;
+import io.bulkhead.replication.StoreContents;
+import java.util.List;
+import java.util.function.ObjDoubleConsumer;
+
+/** What differs between a parent replica and a domain replica. Every method runs on the controller's thread. */
+interface Tier {
+    /** Builds the controller of a new term, and connects it to the peers. */
+    Controller startTerm(ByteString inventory, StoreContents store, Environment environment)
+            throws InvalidProtocolBufferException;
+
+    /** Undoes as much of {@link #startTerm} as succeeded. */
+    void endTerm();
+
+    List<InventoryChange> compareInventories(ByteString previous, ByteString next)
+            throws InvalidProtocolBufferException;
+
+    InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException;
+
+    /** Reports the metrics that a follower has too. */
+    void collectMetrics(ObjDoubleConsumer<String> collector);
+}
