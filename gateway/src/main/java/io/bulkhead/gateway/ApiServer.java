@@ -11,6 +11,7 @@ import io.bulkhead.gateway.http.Tokens;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.gateway.resource.AlarmResource;
 import io.bulkhead.gateway.resource.AuditResource;
+import io.bulkhead.gateway.resource.ConsoleResource;
 import io.bulkhead.gateway.resource.EventStreams;
 import io.bulkhead.gateway.resource.FlowChanges;
 import io.bulkhead.gateway.resource.FlowQueries;
@@ -109,7 +110,9 @@ final class ApiServer extends VerticleBase {
         new TokenResource(parent, sender, tokens, clock).bindOperations(api);
         new AuditResource(parent).bindOperations(api);
         new MonitoringResource(parent, events, credentials, registry).bindOperations(api);
-        return api.buildRouter();
+        Router router = api.buildRouter();
+        new ConsoleResource().addRoutes(router);
+        return router;
     }
 
     private static JsonNode readOpenApiDocument() throws IOException {

@@ -51,6 +51,7 @@ public final class FlowMirror {
     private final List<Listener> listeners = new ArrayList<>();
     private long sequence;
     private long purgedSequence;
+    private boolean hasMore;
 
     public void addListener(Listener listener) {
         listeners.add(listener);
@@ -100,12 +101,18 @@ public final class FlowMirror {
         return flows;
     }
 
+    /** Returns whether every flow is at least as new as it was at {@code requiredSequence}. */
+    boolean hasReached(long requiredSequence) {
+        return !hasMore && sequence >= requiredSequence;
+    }
+
     void applyFeed(FlowFeed feed) {
         if (feed.getReset()) {
             clear();
         }
         feed.getFlowsList().forEach(this::applyRecord);
         sequence = Math.max(sequence, feed.getSequence());
+        hasMore = feed.getHasMore();
         listeners.forEach(listener -> listener.onFlowsChanged(feed.getFlowsList()));
         purgeDeletions(feed.getPurgedSequence());
         if (log.size() > 2 * slots.size() + MIN_COMPACTION_SIZE) {

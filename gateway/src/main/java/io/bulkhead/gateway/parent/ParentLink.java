@@ -96,7 +96,7 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     public Future<Void> awaitCurrentMirror() {
         return sendRequest(createSequenceRequest()).compose(reply -> {
             SequenceWaiter waiter = new SequenceWaiter(reply.getSequenceReply().getSequence(), Promise.promise());
-            if (waiter.sequence() <= mirror.getSequence()) {
+            if (mirror.hasReached(waiter.sequence())) {
                 return Future.succeededFuture();
             }
             sequenceWaiters.add(waiter);
@@ -168,9 +168,9 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
         if (message.hasFeed()) {
             mirror.applyFeed(message.getFeed());
             List<SequenceWaiter> satisfied = sequenceWaiters.stream()
-                    .filter(waiter -> waiter.sequence() <= mirror.getSequence())
+                    .filter(waiter -> mirror.hasReached(waiter.sequence()))
                     .toList();
-            sequenceWaiters.removeIf(waiter -> waiter.sequence() <= mirror.getSequence());
+            sequenceWaiters.removeIf(waiter -> mirror.hasReached(waiter.sequence()));
             satisfied.forEach(waiter -> waiter.promise().tryComplete());
         } else if (message.hasTokenSet()) {
             tokenSet = message.getTokenSet();

@@ -1,0 +1,96 @@
+import { getJson } from "./api.js";
+import {
+  createDefinitions,
+  createElement,
+  createHint,
+  createStateLabel,
+  formatCount,
+  formatLatency,
+  formatPath,
+  formatTime,
+} from "./dom.js";
+import { FORMS } from "./forms.js";
+
+const createButtonRow = (...buttons) => createElement("div", { className: "buttons" }, ...buttons);
+const createList = (title, items) =>
+  items.length > 0 ? [createElement("h3", {}, title), createElement("ul", {}, ...items)] : [];
+
+function describeHistoryEntry(entry) {
+  const outcome = entry.reason ? `${entry.reason}: ${entry.detail}` : entry.paths.map(formatPath).join("; ");
+  const summary = ` after ${entry.cause.replace("_", " ")}, ${formatTime(entry.changed_at_ms)}`;
+  return createElement("li", {}, createStateLabel(entry.state), summary, createHint(outcome));
+}
+
+async function describeFlow(id, topology, createFormButton) {
+  const path = `/v1/flows/${encodeURIComponent(id)}`;
+  const [flow, history] = await Promise.all([getJson(path, { include_deleted: true }), getJson(`${path}/history`)]);
+  const { spec } = flow;
+  const definitions = createDefinitions([
+    ["State", createStateLabel(flow.state)],
+    ["Reason", flow.reason ? `${flow.reason}: ${flow.detail}` : ""],
+    ["Match", `${spec.source} › ${spec.destination}, ${spec.protocol}/${spec.port}`],
+    ["Rules", `${formatCount(spec.bandwidth_kbps)} kbit/s within ${formatLatency(spec.max_latency_us)}`],
+    ["Priority", String(spec.priority)],
+    ["Diversity", spec.diversity.join(", ")],
+    ["Excludes", spec.exclude_domains.join(", ")],
+    ...flow.paths.map((item) => [item.role === "active" ? "Active" : "Standby", formatPath(item)]),
+  ]);
+  return {
+    paths: flow.paths,
+    content: [
+      definitions,
+      createButtonRow(flow.state !== "deleted" && createFormButton(FORMS.deleteFlow, { id })),
+      ...createList("History", history.entries.toReversed().map(describeHistoryEntry)),
+    ],
+  };
+}
+
+function describeDomain(id, topology, createFormButton) {
+  const domain = topology.domains.find((candidate) => candidate.id === id);
+  const evidence = domain.evidence.map(({ kind, detail, observed_at_ms: timeMs }) =>
+    createElement("li", {}, `${kind}, ${formatTime(timeMs)}`, createHint(detail)),
+  );
+  return {
+    content: [
+      createDefinitions([
+        ["State", createStateLabel(domain.state)],
+        ["Kind", domain.kind],
+      ]),
+      createButtonRow(
+        domain.state !== "quarantined" && createFormButton(FORMS.quarantine, { domain: id }),
+        ["suspect", "quarantined"].includes(domain.state) && createFormButton(FORMS.release, { domain: id }),
+      ),
+      ...createList("Evidence", evidence),
+    ],
+  };
+}
+
+function describeLink(id, topology) {
+  const link = topology.boundary_links.find((candidate) => candidate.id === id);
+  const formatLoad = (from, to) =>
+    `${Math.round((100 * from.reserved_kbps) / link.capacity_kbps)}% from ${from.domain} to ${to.domain}`;
+  const definitions = createDefinitions([
+    ["State", createStateLabel(link.state)],
+    ["Latency", formatLatency(link.latency_us)],
+    ["Capacity", `${formatCount(link.capacity_kbps / 1000)} Mbit/s`],
+    ["Reserved", `${formatLoad(link.a, link.b)}; ${formatLoad(link.b, link.a)}`],
+    ["SRLGs", link.srlgs.join(", ")],
+  ]);
+  return { content: [definitions] };
+}
+
+const KINDS = {
+  flow: { title: "Flow", describe: describeFlow },
+  domain: { title: "Domain", describe: describeDomain },
+  link: { title: "Boundary link", describe: describeLink },
+};
+
+/** Returns the `content` of the details panel, and the `paths` to draw on the map. */
+export async function describeSelection(selection, topology, createFormButton) {
+  if (!selection) {
+    return { content: [createHint("Select a domain or link on the map, or a flow in the table.")] };
+  }
+  const { title, describe } = KINDS[selection.kind];
+  const { content, paths } = await describe(selection.id, topology, createFormButton);
+  return { content: [createElement("h2", {}, `${title} ${selection.id}`), ...content], paths };
+}

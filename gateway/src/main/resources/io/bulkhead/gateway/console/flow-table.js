@@ -1,0 +1,89 @@
+import { getJson } from "./api.js";
+import { createStateLabel, formatPath } from "./dom.js";
+import { TabulatorFull as Tabulator } from "./tabulator.js";
+
+const PAGE_SIZE = 100;
+
+// Tabulator's default formatter escapes markup, and the only other one returns an element.
+const COLUMNS = [
+  { title: "ID", field: "id", widthGrow: 1.5 },
+  { title: "State", field: "state", width: 85, formatter: (cell) => createStateLabel(cell.getValue()) },
+  { title: "Source", field: "spec.source", widthGrow: 1.5 },
+  { title: "Destination", field: "spec.destination", widthGrow: 1.5 },
+  { title: "kbit/s", field: "spec.bandwidth_kbps", width: 70, hozAlign: "right" },
+  { title: "Priority", field: "spec.priority", width: 75, hozAlign: "right" },
+  { title: "Active path, or reason", field: "summary", widthGrow: 5 },
+];
+
+const summarizeFlow = (flow) => flow.reason ?? (flow.forwarding ? formatPath(flow.paths[0]) : "");
+
+/** One page of flows. The gateway filters and pages, so the cost is the same for any number of flows. */
+export class FlowTable {
+  #filterForm = document.getElementById("flow-filter");
+  #scopeButton = document.getElementById("flow-scope");
+  #previousButton = document.getElementById("previous-page");
+  #nextButton = document.getElementById("next-page");
+  #table;
+  #isBuilt;
+  #cursors = [""];
+  #nextCursor = null;
+  #scope = {};
+  #requestCount = 0;
+  #shownJson = "";
+
+  /** `onQueryChanged` must lead to a call of `refreshRows`. */
+  constructor(onSelect, onQueryChanged) {
+    this.#table = new Tabulator("#flows", {
+      columns: COLUMNS,
+      columnDefaults: { headerSort: false },
+      layout: "fitColumns",
+      height: "100%",
+      placeholder: "No flow matches.",
+    });
+    this.#isBuilt = new Promise((resolve) => this.#table.on("tableBuilt", resolve));
+    this.#table.on("rowClick", (event, row) => onSelect({ kind: "flow", id: row.getData().id }));
+
+    const showPage = (cursors) => {
+      this.#cursors = cursors;
+      this.#nextButton.disabled = true;
+      onQueryChanged();
+    };
+    this.#filterForm.onsubmit = (event) => event.preventDefault();
+    this.#filterForm.oninput = () => showPage([""]);
+    this.#previousButton.onclick = () => showPage(this.#cursors.slice(0, -1));
+    this.#nextButton.onclick = () => showPage([...this.#cursors, this.#nextCursor]);
+    this.#scopeButton.onclick = () => this.setScope(null);
+  }
+
+  /** Lists only the flows of a domain or link, or all flows for null. */
+  setScope(selection) {
+    this.#scope = selection ? { [selection.kind]: selection.id } : {};
+    this.#scopeButton.hidden = !selection;
+    this.#scopeButton.textContent = selection ? `${selection.kind} ${selection.id} ×` : "";
+    this.#filterForm.oninput();
+  }
+
+  async refreshRows() {
+    const requestNumber = ++this.#requestCount;
+    const filter = Object.fromEntries(new FormData(this.#filterForm));
+    const page = await getJson("/v1/flows", {
+      ...filter,
+      ...this.#scope,
+      search: filter.search.trim(),
+      cursor: this.#cursors.at(-1),
+      limit: PAGE_SIZE,
+    });
+    await this.#isBuilt;
+    if (requestNumber !== this.#requestCount) {
+      return;
+    }
+    this.#nextCursor = page.next_cursor;
+    this.#nextButton.disabled = page.next_cursor === null;
+    this.#previousButton.disabled = this.#cursors.length <= 1;
+    const json = JSON.stringify(page.flows);
+    if (json !== this.#shownJson) {
+      this.#shownJson = json;
+      await this.#table.replaceData(page.flows.map((flow) => ({ ...flow, summary: summarizeFlow(flow) })));
+    }
+  }
+}

@@ -1,0 +1,123 @@
+import { callApi } from "./api.js";
+import { createElement, createHint } from "./dom.js";
+
+const splitList = (text) => text.split(/[\s,|]+/).filter(Boolean);
+const getFlowPath = (id) => `/v1/flows/${encodeURIComponent(id)}`;
+const getQuarantinePath = (domain) => `/v1/domains/${encodeURIComponent(domain)}/quarantine`;
+
+/**
+ * The console's forms. A field has the attributes of its input, and `parse` if its value is not text. `submit` gets the
+ * values by name, and may return what to select next. A form with `isInHeader` has a button in the header.
+ */
+export const FORMS = {
+  requestFlow: {
+    title: "Request flow",
+    isInHeader: true,
+    fields: [
+      { name: "id", label: "ID", required: true },
+      { name: "source", label: "Source", required: true, placeholder: "endpoint" },
+      { name: "destination", label: "Destination", required: true, placeholder: "endpoint" },
+      { name: "protocol", label: "Protocol", options: ["udp", "tcp"] },
+      { name: "port", label: "Port", type: "number", min: 1, max: 65535, required: true, parse: Number },
+      { name: "bandwidth_kbps", label: "Bandwidth (kbit/s)", type: "number", min: 1, required: true, parse: Number },
+      { name: "max_latency_us", label: "Max latency (µs)", type: "number", min: 1, required: true, parse: Number },
+      { name: "priority", label: "Priority", type: "number", min: 0, max: 7, value: 0, parse: Number },
+      { name: "diversity", label: "Diversity", placeholder: "link, node, srlg, domain", parse: splitList },
+      { name: "exclude_domains", label: "Excluded domains", parse: splitList },
+    ],
+    async submit(spec) {
+      await callApi("PUT", getFlowPath(spec.id), spec, { "If-None-Match": "*" });
+      return { kind: "flow", id: spec.id };
+    },
+  },
+  deleteFlow: {
+    title: "Delete flow",
+    hint: "Its traffic stops.",
+    fields: [{ name: "id", label: "ID", readOnly: true }],
+    async submit({ id }) {
+      await callApi("DELETE", getFlowPath(id));
+    },
+  },
+  quarantine: {
+    title: "Quarantine",
+    hint: "The domain gets no new transit. Its present flows stay.",
+    isInHeader: true,
+    fields: [
+      { name: "domain", label: "Domain", required: true },
+      { name: "reason", label: "Reason", maxLength: 500 },
+    ],
+    async submit({ domain, reason }) {
+      await callApi("PUT", getQuarantinePath(domain), { reason });
+      return { kind: "domain", id: domain };
+    },
+  },
+  release: {
+    title: "Release",
+    hint: "Lifts the quarantine, and clears the domain's suspicion and evidence.",
+    fields: [{ name: "domain", label: "Domain", readOnly: true }],
+    async submit({ domain }) {
+      await callApi("DELETE", getQuarantinePath(domain));
+    },
+  },
+};
+
+function createInput({ label, options, parse, ...attributes }, initialValue) {
+  const input = options
+    ? createElement("select", attributes, ...options.map((option) => createElement("option", {}, option)))
+    : createElement("input", attributes);
+  if (initialValue !== undefined) {
+    input.value = initialValue;
+  }
+  return createElement("label", {}, label, input);
+}
+
+function readValues(form, formElement) {
+  return Object.fromEntries(
+    form.fields.map(({ name, type, parse = String }) => {
+      const input = formElement.elements.namedItem(name);
+      return [name, type === "checkbox" ? input.checked : parse(input.value.trim())];
+    }),
+  );
+}
+
+/** Shows `form` in a dialog, which stays open with the API's message if the request fails. */
+function openForm(form, initialValues, onSubmitted) {
+  const error = createElement("p", { className: "error", role: "alert" });
+  const submitButton = createElement("button", { className: "primary" }, form.title);
+  const cancelButton = createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
+  const formElement = createElement(
+    "form",
+    {},
+    createElement("h2", {}, form.title),
+    createHint(form.hint ?? ""),
+    ...form.fields.map((field) => createInput(field, initialValues[field.name])),
+    error,
+    createElement("div", { className: "buttons" }, submitButton, cancelButton),
+  );
+  const dialog = createElement("dialog", { onclose: () => dialog.remove() }, formElement);
+  formElement.onsubmit = async (event) => {
+    event.preventDefault();
+    submitButton.disabled = true;
+    try {
+      const selection = await form.submit(readValues(form, formElement));
+      dialog.close();
+      onSubmitted(selection);
+    } catch (failure) {
+      error.textContent = failure.message;
+      formElement.elements.namedItem(failure.field)?.focus();
+      submitButton.disabled = false;
+    }
+  };
+  document.body.append(dialog);
+  dialog.showModal();
+}
+
+/** Returns a function that creates the button of a form. The buttons are disabled unless `canOperate`. */
+export function createFormButtonFactory(canOperate, onSubmitted) {
+  return (form, initialValues = {}) =>
+    createElement(
+      "button",
+      { disabled: !canOperate, onclick: () => openForm(form, initialValues, onSubmitted) },
+      form.title,
+    );
+}

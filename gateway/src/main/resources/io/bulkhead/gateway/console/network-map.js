@@ -1,0 +1,121 @@
+import cytoscape from "./cytoscape.js";
+
+const PADDING = 24;
+const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+const getMean = (values) => values.reduce((sum, value) => sum + value, 0) / values.length;
+
+function createStyle() {
+  const createPathStyle = (color) => ({ "line-color": getColor(color), width: 5, "z-index": 10 });
+  return Object.entries({
+    node: {
+      label: "data(label)",
+      width: 18,
+      height: 18,
+      "background-color": (node) => getColor(node.data("state")),
+      "font-size": 11,
+      "text-valign": "bottom",
+      "text-margin-y": 2,
+      "text-outline-color": "white",
+      "text-outline-width": 2,
+    },
+    "node[domainKind = 'carrier']": { shape: "diamond", width: 24, height: 24 },
+    "node.on-path, node.highlighted": { "border-width": 3, "border-color": getColor("accent") },
+    edge: {
+      "curve-style": "bezier",
+      "control-point-step-size": 9,
+      width: "mapData(load, 0, 1, 1, 3)",
+      "line-color": `mapData(load, 0, 1, ${getColor("load-low")}, ${getColor("load-high")})`,
+    },
+    "edge[state = 'unconfirmed']": { "line-style": "dotted" },
+    "edge[state = 'down']": { "line-style": "dashed", "line-color": getColor("quarantined"), width: 2, "z-index": 5 },
+    "edge.standby": createPathStyle("standby"),
+    "edge.active, edge.highlighted": createPathStyle("accent"),
+  }).map(([selector, style]) => ({ selector, style }));
+}
+
+/** The domains and boundary links, with their state and load. */
+export class NetworkMap {
+  #graph;
+  #elementIds = "";
+  #links = [];
+
+  /** `onSelect` gets `{kind, id}` for a domain or link, or null for the background. */
+  constructor(container, onSelect) {
+    this.#graph = cytoscape({ container, style: createStyle(), autounselectify: true, minZoom: 0.2, maxZoom: 4 });
+    this.#graph.on("tap", ({ target }) =>
+      onSelect(target === this.#graph ? null : { kind: target.isNode() ? "domain" : "link", id: target.data("label") }),
+    );
+    new ResizeObserver(() => this.#arrangeDomains()).observe(container);
+  }
+
+  showTopology({ domains, boundary_links: links }) {
+    const elements = [
+      ...domains.map(({ id, kind, state }) => ({ id: `domain:${id}`, label: id, domainKind: kind, state })),
+      ...links.map(({ id, a, b, state, capacity_kbps: capacity }) => ({
+        id: `link:${id}`,
+        label: id,
+        source: `domain:${a.domain}`,
+        target: `domain:${b.domain}`,
+        state,
+        load: Math.min(1, Math.max(a.reserved_kbps, b.reserved_kbps) / capacity),
+      })),
+    ];
+    const elementIds = elements.map(({ id }) => id).join();
+    if (elementIds === this.#elementIds) {
+      this.#graph.batch(() => elements.forEach((data) => this.#graph.getElementById(data.id).data(data)));
+      return;
+    }
+    this.#elementIds = elementIds;
+    this.#links = links;
+    this.#graph.elements().remove();
+    this.#graph.add(elements.map((data) => ({ data })));
+    this.#arrangeDomains();
+  }
+
+  /** Highlights the selected domain or link, and draws `paths`. */
+  showSelection(selection, paths = []) {
+    const addClass = (kind, id, name) => this.#graph.getElementById(`${kind}:${id}`).addClass(name);
+    this.#graph.batch(() => {
+      this.#graph.elements().removeClass("highlighted on-path active standby");
+      if (selection) {
+        addClass(selection.kind, selection.id, "highlighted");
+      }
+      for (const path of paths) {
+        path.domains.forEach((id) => addClass("domain", id, "on-path"));
+        path.boundary_links.forEach((id) => addClass("link", id, path.role));
+      }
+    });
+  }
+
+  /** Places each domain at the center of its boundary sites, or by a force layout if a domain has no coordinates. */
+  #arrangeDomains() {
+    const nodes = this.#graph.resize().nodes();
+    if (nodes.empty()) {
+      return;
+    }
+    const ends = this.#links.flatMap(({ a, b }) => [a, b]).filter((end) => end.latitude !== null);
+    const getSites = (node) => ends.filter((end) => end.domain === node.data("label"));
+    if (nodes.every((node) => getSites(node).length > 0)) {
+      nodes.positions((node) => ({
+        x: getMean(getSites(node).map((site) => site.longitude)),
+        y: -getMean(getSites(node).map((site) => site.latitude)),
+      }));
+    } else {
+      this.#graph.layout({ name: "circle" }).run();
+      this.#graph.layout({ name: "cose", animate: false, nodeRepulsion: 400000, idealEdgeLength: 120 }).run();
+    }
+    this.#stretchToContainer(nodes);
+  }
+
+  #stretchToContainer(nodes) {
+    const createScale = (axis, length) => {
+      const values = nodes.map((node) => node.position(axis));
+      const [minimum, maximum] = [Math.min(...values), Math.max(...values)];
+      return (value) => (maximum > minimum ? (value - minimum) / (maximum - minimum) : 0.5) * (length - 3 * PADDING);
+    };
+    const scaleX = createScale("x", this.#graph.width() - 2 * PADDING);
+    const scaleY = createScale("y", this.#graph.height());
+    nodes.positions((node) => ({ x: scaleX(node.position("x")), y: scaleY(node.position("y")) }));
+    this.#graph.zoom(1).center();
+  }
+}

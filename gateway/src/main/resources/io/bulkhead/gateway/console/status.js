@@ -1,0 +1,64 @@
+import { createElement, createHint, createStateLabel, formatCount, formatTime, updateChildren } from "./dom.js";
+
+const sumCounts = (counts) => Object.values(counts).reduce((sum, count) => sum + count, 0);
+
+export function showCounts({ flows, domains, boundary_links: links, alarm_count: alarmCount }) {
+  const counts = [
+    ["Installed", formatCount(flows.installed)],
+    ["Refused", formatCount(flows.refused)],
+    ["Pending", formatCount(flows.pending)],
+    ["Domains healthy", `${domains.healthy} / ${sumCounts(domains)}`],
+    ["Links up", `${links.up} / ${sumCounts(links)}`],
+    ["Alarms", formatCount(alarmCount)],
+  ];
+  updateChildren(
+    document.getElementById("counts"),
+    counts.map(([term, value]) => createElement("div", {}, createElement("dt", {}, term), createElement("dd", {}, value))),
+  );
+}
+
+/** Shows the progress of a reroute. One that ends between two polls still shows as its number of flow changes. */
+export class UpdateProgress {
+  #label = document.querySelector("#updates span");
+  #bar = document.querySelector("#updates progress");
+  #idleSequence = null;
+  #peakCount = 0;
+
+  showStatus({ sequence, active_update_count: activeCount }) {
+    this.#peakCount = activeCount > 0 ? Math.max(this.#peakCount, activeCount) : 0;
+    this.#bar.value = activeCount > 0 ? 1 - activeCount / this.#peakCount : 1;
+    if (activeCount > 0) {
+      this.#label.textContent = `Updating: ${formatCount(activeCount)} of ${formatCount(this.#peakCount)} flows remain`;
+      return;
+    }
+    if (this.#idleSequence === null) {
+      this.#label.textContent = "No update in progress";
+    } else if (sequence !== this.#idleSequence || this.#label.textContent.startsWith("Updating")) {
+      const changeCount = formatCount(sequence - this.#idleSequence);
+      this.#label.textContent = `Done: ${changeCount} flow changes, ${formatTime(Date.now())}`;
+    }
+    this.#idleSequence = sequence;
+  }
+}
+
+/** `onAcknowledge` is null if the user's role cannot acknowledge. */
+export function showAlarms(alarms, onAcknowledge) {
+  const items = alarms.map((alarm) =>
+    createElement(
+      "li",
+      { id: `alarm-${alarm.id}` },
+      alarm.state === "raised" &&
+        createElement("button", { disabled: !onAcknowledge, onclick: () => onAcknowledge(alarm.id) }, "Acknowledge"),
+      createElement("strong", {}, `${alarm.kind} ${alarm.subject}`),
+      createElement("div", {}, alarm.detail),
+      createElement(
+        "div",
+        { className: "hint" },
+        createStateLabel(alarm.state),
+        alarm.acknowledged_by ? ` by ${alarm.acknowledged_by}` : "",
+        `, since ${formatTime(alarm.raised_at_ms)}`,
+      ),
+    ),
+  );
+  updateChildren(document.getElementById("alarms"), items.length > 0 ? items : [createHint("None.")]);
+}

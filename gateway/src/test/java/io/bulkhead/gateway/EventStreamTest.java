@@ -1,0 +1,125 @@
+package io.bulkhead.gateway;
+
+import static io.bulkhead.gateway.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.EventStream;
+import io.bulkhead.client.FlowEvent;
+import io.bulkhead.client.FlowEventListener;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
+import java.io.IOException;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class EventStreamTest extends GatewayTestBase {
+    private final BlockingQueue<FlowEvent> events = new LinkedBlockingQueue<>();
+    private final AtomicInteger resetCount = new AtomicInteger();
+    private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+    private final List<EventStream> streams = new ArrayList<>();
+    private final FlowEventListener recorder = new FlowEventListener() {
+        @Override
+        public void onEvent(FlowEvent event) {
+            events.add(event);
+        }
+
+        @Override
+        public void onReset() {
+            resetCount.incrementAndGet();
+        }
+
+        @Override
+        public void onFailure(IOException cause) {
+            failure.complete(cause);
+        }
+    };
+
+    @AfterEach
+    void closeStreams() throws IOException {
+        for (EventStream stream : streams) {
+            stream.close();
+        }
+    }
+
+    @Test
+    void resumesOnAnotherGatewayWithoutLossOrRepetition() throws Exception {
+        cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        String id = cluster.putFlows(1).get(0);
+        streams.add(cluster.createClient().openEventStream(0, recorder));
+        assertThat(events.take()).isEqualTo(new FlowEvent(1, id, 1, FlowState.PENDING, null, false));
+        cluster.installFlows(List.of(id));
+        assertThat(events.take()).isEqualTo(new FlowEvent(2, id, 1, FlowState.INSTALLED, null, true));
+
+        cluster.stopGateway(0);
+        cluster.refuseFlows(List.of(id), "too far");
+
+        assertThat(events.take())
+                .isEqualTo(new FlowEvent(3, id, 1, FlowState.REFUSED, RefusalReason.LATENCY_BOUND, false));
+        assertThat(resetCount).hasValue(0);
+    }
+
+    @Test
+    void resetsSubscriberThatMissedPurgedDelete() throws Exception {
+        List<String> ids = cluster.putFlows(2);
+        BulkheadClient client = cluster.createClient();
+        client.deleteFlow(ids.get(1));
+        cluster.parent.purgeDeletedFlows();
+
+        streams.add(client.openEventStream(2, recorder));
+
+        assertThat(events.take().id()).isEqualTo(ids.get(0));
+        assertThat(resetCount).hasValue(1);
+    }
+
+    @Test
+    void slowSubscriberSkipsToLatestEventsAndDelaysNoOther() throws Exception {
+        List<String> ids = cluster.putFlows(5_000);
+        int roundCount = 40;
+        long lastSequence = ids.size() * (roundCount + 1L);
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        CompletableFuture<Void> fastSubscriberDone = new CompletableFuture<>();
+        BulkheadClient client = cluster.createClient();
+        streams.add(client.openEventStream(0, event -> {
+            events.add(event);
+            release.join();
+        }));
+        streams.add(client.openEventStream(0, event -> {
+            if (event.sequence() == lastSequence) {
+                fastSubscriberDone.complete(null);
+            }
+        }));
+        events.take();
+
+        for (int round = 0; round < roundCount; round++) {
+            cluster.installFlows(ids);
+        }
+        fastSubscriberDone.get();
+        release.complete(null);
+
+        await().atMost(TIMEOUT).until(() -> events.stream().anyMatch(event -> event.sequence() == lastSequence));
+        List<Long> sequences = events.stream().map(FlowEvent::sequence).toList();
+        assertThat(sequences.size()).isLessThan((int) lastSequence - 1);
+        assertThat(sequences.get(sequences.size() - ids.size())).isEqualTo(lastSequence - ids.size() + 1);
+    }
+
+    @Test
+    void endsStreamOfRevokedToken() throws Exception {
+        String successor = cluster.createToken("successor", "admin");
+        cluster.putFlows(1);
+        streams.add(cluster.createClient().openEventStream(0, recorder));
+        events.take();
+
+        cluster.sendRequest(0, successor, "DELETE", "/v1/tokens/admin", "");
+
+        assertThat(failure.get()).hasMessageContaining("revoked");
+    }
+}

@@ -1,0 +1,101 @@
+package io.bulkhead.gateway;
+
+import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
+import static io.bulkhead.gateway.TestCluster.SPEC_JSON;
+import static io.bulkhead.gateway.TestCluster.TIMEOUT;
+import static io.bulkhead.gateway.TestCluster.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.Change;
+import io.bulkhead.gateway.TestCluster.Response;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest extends GatewayTestBase {
+    @Test
+    void resendsUnansweredChangeToNewLeaderAndAppliesItOnce() throws Exception {
+        BulkheadClient client = cluster.createClient();
+        cluster.parent.stopReplies();
+        FutureTask<Long> put = new FutureTask<>(
+                () -> client.submitChange(Change.createPut(createSpec("f1")).withExpectedRevision(0L)));
+        new Thread(put).start();
+        await().atMost(TIMEOUT).until(() -> cluster.parent.getSubmitCount() == 1);
+
+        cluster.parent.electLeader(1, 2);
+
+        assertThat(put.get()).isEqualTo(1);
+        assertThat(cluster.parent.getSubmitCount()).isEqualTo(1);
+        assertThat(client.getStatus().term()).isEqualTo(2);
+    }
+
+    @Test
+    void ignoresAnnouncementOfDeposedLeader() throws Exception {
+        BulkheadClient client = cluster.createClient();
+        cluster.parent.electLeader(1, 5);
+        assertThat(client.getStatus().term()).isEqualTo(5);
+
+        cluster.parent.announceLeadership(0, 4);
+
+        await().atMost(TIMEOUT)
+                .during(Duration.ofMillis(300))
+                .until(() -> client.getStatus().term() == 5);
+    }
+
+    @Test
+    void followsLowerTermThatProvesItsLeadership() throws Exception {
+        BulkheadClient client = cluster.createClient();
+        cluster.parent.electLeader(1, 5);
+        client.putFlow(createSpec("f1"));
+
+        cluster.parent.electLeader(2, 1);
+
+        assertThat(client.getStatus().term()).isEqualTo(1);
+        assertThat(client.getFlow("f1", Duration.ZERO).revision()).isEqualTo(1);
+    }
+
+    @Test
+    void answersUnavailableWhenLeaderIsSilent() throws Exception {
+        int gatewayIndex = cluster.startGateway(Clock.systemUTC(), Duration.ofSeconds(1));
+        cluster.parent.stopReplies();
+
+        Response response = cluster.sendRequest(gatewayIndex, ADMIN_TOKEN, "GET", "/v1/flows", "");
+
+        assertThat(response.getStatus()).isEqualTo(503);
+        assertThat(response.getHeader("Retry-After")).isEqualTo("1");
+        assertThat(cluster.sendRequest(gatewayIndex, "", "GET", "/readyz", "").getStatus())
+                .isEqualTo(503);
+        assertThat(cluster.sendRequest(gatewayIndex, "", "GET", "/healthz", "").getStatus())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void lateAttemptThroughAnotherGatewayDoesNotUndoLaterChange() throws Exception {
+        int lateIndex = cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        cluster.send("PUT", "/v1/flows/f1", SPEC_JSON, "Idempotency-Key", "first");
+        cluster.send("PUT", "/v1/flows/f1", SPEC_JSON.replace("256", "512"), "Idempotency-Key", "second");
+
+        Response late = cluster.sendRequest(
+                lateIndex, ADMIN_TOKEN, "PUT", "/v1/flows/f1", SPEC_JSON, "Idempotency-Key", "first");
+
+        assertThat(late.getJson().path("revision").asLong()).isEqualTo(1);
+        assertThat(cluster.createClient().getFlow("f1", Duration.ZERO).spec().getBandwidthKbps())
+                .isEqualTo(512);
+        assertProblem(
+                cluster.send("DELETE", "/v1/flows/f1", "", "Idempotency-Key", "first"), 422, "Idempotency-Key", "");
+    }
+
+    @Test
+    void clientMovesToNextGateway() throws Exception {
+        cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        BulkheadClient client = cluster.createClient();
+        client.putFlow(createSpec("f1"));
+
+        cluster.stopGateway(0);
+
+        assertThat(client.deleteFlow("f1")).isEqualTo(2);
+    }
+}

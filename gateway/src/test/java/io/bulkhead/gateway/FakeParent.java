@@ -1,0 +1,305 @@
+package io.bulkhead.gateway;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.parent.access.AccessServices;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.FlowFeed;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.Leadership;
+import io.bulkhead.protocol.LinkStatus;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Overview;
+import io.bulkhead.protocol.SetQuarantine;
+import io.bulkhead.protocol.SubmitReply;
+import io.bulkhead.protocol.TrustState;
+import io.bulkhead.replication.LeaderLog;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.transport.Identity;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The parent's side of gateway.proto, with real access services and no routing: flows stay pending until a test
+ * changes them. Its replicas share one state, as if every write had been replicated.
+ */
+final class FakeParent implements Environment {
+    private static final int FEED_MESSAGE_SIZE = 2_000;
+
+    private final ParentInventory inventory;
+    private final Overview.Builder overview = Overview.newBuilder();
+    private final AccessServices access;
+    private final Map<String, FlowRecord> flows = new HashMap<>();
+    private final TreeMap<Long, FlowRecord> feed = new TreeMap<>();
+    private final Map<Connection<LeaderMessage>, Integer> replicaIndexes = new LinkedHashMap<>();
+    private final Map<Connection<LeaderMessage>, Long> cursors = new LinkedHashMap<>();
+    private int leaderIndex;
+    private long term = 1;
+    private long revision;
+    private long sequence;
+    private long purgedSequence;
+    private int submitCount;
+    private boolean isOverloaded;
+    private boolean isReplying = true;
+    private boolean isFeeding = true;
+
+    FakeParent(ParentInventory inventory) {
+        this.inventory = inventory;
+        access = new AccessServices(
+                table -> Long2ObjectMaps.emptyMap(), this, write -> {}, this::broadcast, overview::getAlarmsList);
+        inventory
+                .getDomainsList()
+                .forEach(domain -> overview.addDomainsBuilder().setNumber(domain.getNumber()));
+        inventory
+                .getBoundaryLinksList()
+                .forEach(link ->
+                        overview.addLinksBuilder().setNumber(link.getNumber()).setState(LinkStatus.State.UP));
+    }
+
+    ConnectionListener<GatewayMessage, LeaderMessage> createReplica(int index) {
+        return new ConnectionListener<>() {
+            @Override
+            public void onConnected(Connection<LeaderMessage> connection, Identity peer) {
+                addConnection(connection, index);
+            }
+
+            @Override
+            public void onMessage(Connection<LeaderMessage> connection, GatewayMessage message) {
+                handleMessage(connection, message, index);
+            }
+
+            @Override
+            public void onDisconnected(Connection<LeaderMessage> connection) {
+                removeConnection(connection);
+            }
+        };
+    }
+
+    /** The earlier leader goes silent and keeps its connections open, as a paused process does. */
+    synchronized void electLeader(int index, long newTerm) {
+        leaderIndex = index;
+        term = newTerm;
+        isReplying = true;
+        cursors.clear();
+        announceLeadership(index, newTerm);
+    }
+
+    synchronized void announceLeadership(int index, long announcedTerm) {
+        replicaIndexes.forEach((connection, replicaIndex) -> {
+            if (replicaIndex == index) {
+                connection.send(createLeadership(announcedTerm));
+            }
+        });
+    }
+
+    /** The leader executes requests, and its replies are lost. */
+    synchronized void stopReplies() {
+        isReplying = false;
+    }
+
+    synchronized void setFeeding(boolean value) {
+        isFeeding = value;
+        sendFeed();
+    }
+
+    synchronized void setOverloaded(boolean value) {
+        isOverloaded = value;
+    }
+
+    synchronized int getSubmitCount() {
+        return submitCount;
+    }
+
+    synchronized void updateOverview(Consumer<Overview.Builder> update) {
+        update.accept(overview);
+    }
+
+    synchronized void updateFlows(List<String> ids, Consumer<FlowRecord.Builder> update) {
+        for (String id : ids) {
+            FlowRecord.Builder flow = Objects.requireNonNull(flows.get(id)).toBuilder();
+            update.accept(flow);
+            publishFlow(flow);
+        }
+        sendFeed();
+    }
+
+    synchronized void purgeDeletedFlows() {
+        flows.values().removeIf(flow -> flow.getState() == FlowState.DELETED);
+        feed.values().removeIf(flow -> flow.getState() == FlowState.DELETED);
+        purgedSequence = sequence;
+        FlowFeed.Builder message = FlowFeed.newBuilder().setSequence(sequence).setPurgedSequence(sequence);
+        broadcast(LeaderMessage.newBuilder().setFeed(message).build());
+    }
+
+    private synchronized void addConnection(Connection<LeaderMessage> connection, int index) {
+        replicaIndexes.put(connection, index);
+        if (index == leaderIndex) {
+            connection.send(createLeadership(term));
+        }
+    }
+
+    private synchronized void removeConnection(Connection<LeaderMessage> connection) {
+        replicaIndexes.remove(connection);
+        cursors.remove(connection);
+    }
+
+    private synchronized void handleMessage(Connection<LeaderMessage> connection, GatewayMessage message, int index) {
+        if (index != leaderIndex) {
+            return;
+        }
+        if (message.hasSubscribe()) {
+            cursors.put(connection, message.getSubscribe().getAfterSequence());
+        } else {
+            LeaderMessage reply = access.executeRequest(message, this::executeRoutingRequest);
+            if (isReplying) {
+                connection.send(
+                        reply.toBuilder().setRequestId(message.getRequestId()).build());
+            }
+        }
+        sendFeed();
+    }
+
+    private LeaderMessage executeRoutingRequest(GatewayMessage message) {
+        LeaderMessage.Builder reply = LeaderMessage.newBuilder();
+        switch (message.getBodyCase()) {
+            case SUBMIT -> {
+                submitCount++;
+                SubmitReply.Builder outcomes = reply.getSubmitReplyBuilder();
+                for (FlowChange change : message.getSubmit().getChangesList()) {
+                    outcomes.addOutcomes(applyChange(change, message.getSubmit().getDryRun()));
+                }
+            }
+            case GET_SEQUENCE -> reply.getSequenceReplyBuilder().setSequence(sequence);
+            case GET_OVERVIEW -> reply.setOverview(overview);
+            case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
+            default -> throw new AssertionError("unexpected request " + message.getBodyCase());
+        }
+        return reply.build();
+    }
+
+    private Outcome setQuarantine(SetQuarantine request) {
+        for (int index = 0; index < inventory.getDomainsCount(); index++) {
+            if (inventory.getDomains(index).getId().equals(request.getDomain())) {
+                overview.getDomainsBuilder(index)
+                        .setState(request.getQuarantined() ? TrustState.QUARANTINED : TrustState.HEALTHY);
+                return Outcome.getDefaultInstance();
+            }
+        }
+        return createRejection(Outcome.Code.NOT_FOUND, "domain", request.getDomain());
+    }
+
+    private Outcome applyChange(FlowChange change, boolean isDryRun) {
+        String id = change.hasPut() ? change.getPut().getId() : change.getDelete();
+        FlowRecord stored = flows.getOrDefault(id, FlowRecord.getDefaultInstance());
+        FlowSpec spec = change.hasPut() ? change.getPut() : stored.getSpec();
+        if (isOverloaded) {
+            return createRejection(Outcome.Code.OVERLOADED, "", "");
+        } else if (!change.hasPut() && !stored.hasSpec()) {
+            return createRejection(Outcome.Code.NOT_FOUND, "id", id);
+        } else if (change.hasExpectedRevision() && change.getExpectedRevision() != stored.getRevision()) {
+            return createRejection(Outcome.Code.REVISION_MISMATCH, "revision", "" + change.getExpectedRevision());
+        } else if (spec.getSource().equals("unknown")) {
+            return createRejection(Outcome.Code.INVALID, "source", spec.getSource());
+        } else if (isDryRun) {
+            return Outcome.getDefaultInstance();
+        }
+        publishFlow(FlowRecord.newBuilder()
+                .setSpec(spec)
+                .setRevision(++revision)
+                .setState(change.hasPut() ? FlowState.PENDING : FlowState.DELETED));
+        return Outcome.newBuilder().setRevision(revision).build();
+    }
+
+    private void publishFlow(FlowRecord.Builder builder) {
+        feed.remove(flows.getOrDefault(builder.getSpec().getId(), FlowRecord.getDefaultInstance())
+                .getSequence());
+        FlowRecord flow =
+                builder.setSequence(++sequence).setChangedAtMs(getWallTimeMs()).build();
+        flows.put(flow.getSpec().getId(), flow);
+        feed.put(sequence, flow);
+        access.recordFlowChange(flow);
+    }
+
+    private void sendFeed() {
+        for (Map.Entry<Connection<LeaderMessage>, Long> cursor : cursors.entrySet()) {
+            while (isFeeding && cursor.getValue() < sequence) {
+                List<FlowRecord> records = new ArrayList<>();
+                for (FlowRecord flow : feed.tailMap(cursor.getValue(), false).values()) {
+                    if (records.size() == FEED_MESSAGE_SIZE) {
+                        break;
+                    }
+                    records.add(flow);
+                }
+                cursor.setValue(
+                        records.size() < FEED_MESSAGE_SIZE
+                                ? sequence
+                                : records.get(records.size() - 1).getSequence());
+                FlowFeed.Builder message = FlowFeed.newBuilder()
+                        .addAllFlows(records)
+                        .setSequence(cursor.getValue())
+                        .setPurgedSequence(purgedSequence)
+                        .setHasMore(cursor.getValue() < sequence);
+                cursor.getKey().send(LeaderMessage.newBuilder().setFeed(message).build());
+            }
+        }
+    }
+
+    private void broadcast(LeaderMessage message) {
+        cursors.keySet().forEach(connection -> connection.send(message));
+    }
+
+    private LeaderMessage createLeadership(long announcedTerm) {
+        Leadership.Builder leadership = Leadership.newBuilder()
+                .setTerm(announcedTerm)
+                .setInventory(inventory)
+                .setTokenSet(access.getTokenSet());
+        return LeaderMessage.newBuilder().setLeadership(leadership).build();
+    }
+
+    private static Outcome createRejection(Outcome.Code code, String field, String value) {
+        return Outcome.newBuilder()
+                .setCode(code)
+                .setField(field)
+                .setValue(value)
+                .setDetail("is rejected")
+                .build();
+    }
+
+    @Override
+    public long getTimeNs() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getWallTimeMs() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        throw new AssertionError("the access services use no random numbers");
+    }
+
+    @Override
+    public LeaderLog getLog() {
+        throw new AssertionError("the access services write through their writer");
+    }
+
+    @Override
+    public void runOnWorker(Runnable task, Runnable onDone) {
+        throw new AssertionError("the access services use no worker");
+    }
+}

@@ -1,0 +1,241 @@
+package io.bulkhead.gateway;
+
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.client.ApiJson;
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.Change;
+import io.bulkhead.client.ClientConfig;
+import io.bulkhead.deployment.ApiToken;
+import io.bulkhead.deployment.GatewayConfig;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.CertificateAuthority;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.MessageProtocol;
+import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.PemFiles;
+import io.bulkhead.transport.Role;
+import io.bulkhead.transport.Transport;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import okhttp3.tls.Certificates;
+import okhttp3.tls.HandshakeCertificates;
+
+/** Real gateways in front of a {@link FakeParent}, over TLS on loopback. Domains west, core and east form a triangle. */
+final class TestCluster implements AutoCloseable {
+    static final String ADMIN_TOKEN = "admin-secret";
+    static final Duration TIMEOUT = Duration.ofSeconds(30);
+    static final String SPEC_JSON = """
+            {"source": "pmu-1", "destination": "pdc-1", "protocol": "udp", "port": 4713, "bandwidth_kbps": 256,
+             "max_latency_us": 20000}""";
+
+    private static final int REPLICA_COUNT = 3;
+
+    record Response(HttpResponse<String> raw) {
+        int getStatus() {
+            return raw.statusCode();
+        }
+
+        String getHeader(String name) {
+            return raw.headers().firstValue(name).orElse("");
+        }
+
+        JsonNode getJson() throws IOException {
+            return ApiJson.MAPPER.readTree(raw.body());
+        }
+    }
+
+    final FakeParent parent = new FakeParent(createInventory());
+
+    private final Path directory;
+    private final Credentials parentCredentials;
+    private final Transport parentTransport;
+    private final List<Address> parentAddresses = new ArrayList<>();
+    private final List<Gateway> gateways = new ArrayList<>();
+    private final List<BulkheadClient> clients = new ArrayList<>();
+    private final CertificateAuthority authority;
+    private final HttpClient httpClient;
+
+    /** Starts the parent and gateway 0. */
+    TestCluster(Path directory) throws IOException {
+        this.directory = directory;
+        authority = CertificateAuthority.create(directory.resolve("authority"));
+        parentCredentials = issueCredentials(Role.CONTROLLER, "controller-parent-1");
+        parentTransport = new Transport(parentCredentials, 1);
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            var protocol = new MessageProtocol<>(
+                    GatewayMessage.parser(),
+                    peer -> true,
+                    PeerLimits.TRUSTED,
+                    Runnable::run,
+                    parent.createReplica(index));
+            int port = parentTransport
+                    .listen(new Address(Address.LOOPBACK, 0), protocol)
+                    .getPort();
+            parentAddresses.add(new Address(Address.LOOPBACK, port));
+        }
+        httpClient = HttpClient.newBuilder().sslContext(createSslContext()).build();
+        startGateway(Clock.systemUTC(), TIMEOUT);
+    }
+
+    /** Returns the new gateway's index once it serves requests. */
+    int startGateway(Clock clock, Duration parentTimeout) throws IOException {
+        int index = gateways.size();
+        String name = "gateway-" + index;
+        List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(ADMIN_TOKEN)));
+        GatewayConfig config = new GatewayConfig(name, new Address(Address.LOOPBACK, 0), parentAddresses, tokens);
+        gateways.add(new Gateway(config, issueCredentials(Role.GATEWAY, name), clock, parentTimeout));
+        await().atMost(TIMEOUT)
+                .until(() -> sendRequest(index, "", "GET", "/readyz", "").getStatus() == 200);
+        return index;
+    }
+
+    void stopGateway(int index) {
+        gateways.get(index).close();
+    }
+
+    String getUrl(int index) {
+        return "https://" + Address.LOOPBACK + ":" + gateways.get(index).getPort();
+    }
+
+    /** Returns an admin's client of all gateways that have been started. */
+    BulkheadClient createClient() throws IOException {
+        List<String> urls =
+                IntStream.range(0, gateways.size()).mapToObj(this::getUrl).toList();
+        BulkheadClient client = new BulkheadClient(new ClientConfig(urls, ADMIN_TOKEN, getAuthorityFile()), TIMEOUT);
+        clients.add(client);
+        return client;
+    }
+
+    SSLContext createSslContext() throws IOException {
+        return new HandshakeCertificates.Builder()
+                .addTrustedCertificate(Certificates.decodeCertificatePem(Files.readString(getAuthorityFile())))
+                .build()
+                .sslContext();
+    }
+
+    /** Sends as the admin to gateway 0. {@code headers} alternates names and values. */
+    Response send(String method, String path, String body, String... headers) throws IOException, InterruptedException {
+        return sendRequest(0, ADMIN_TOKEN, method, path, body, headers);
+    }
+
+    Response sendRequest(int gatewayIndex, String token, String method, String path, String body, String... headers)
+            throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(getUrl(gatewayIndex) + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body));
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        if (headers.length > 0) {
+            request.headers(headers);
+        }
+        return new Response(httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString()));
+    }
+
+    String createToken(String name, String role) throws IOException, InterruptedException {
+        String body = "{\"name\": \"%s\", \"role\": \"%s\"}".formatted(name, role);
+        return send("POST", "/v1/tokens", body).getJson().required("secret").asText();
+    }
+
+    /** Puts flows {@code f000000} and up, and returns their IDs. */
+    List<String> putFlows(int count) throws IOException {
+        List<String> ids =
+                IntStream.range(0, count).mapToObj("f%06d"::formatted).toList();
+        BulkheadClient client = createClient();
+        for (int start = 0; start < count; start += BulkheadClient.MAX_BATCH_SIZE) {
+            List<String> batch = ids.subList(start, Math.min(count, start + BulkheadClient.MAX_BATCH_SIZE));
+            client.submitBatch(
+                    batch.stream().map(id -> Change.createPut(createSpec(id))).toList(), false);
+        }
+        return ids;
+    }
+
+    /** The active path is west-east; the standby crosses core. */
+    void installFlows(List<String> ids) {
+        parent.updateFlows(ids, flow -> {
+            flow.setState(FlowState.INSTALLED).clearPaths();
+            flow.addPathsBuilder().setLatencyUs(1_500).getRouteBuilder().addLinks(5);
+            flow.addPathsBuilder()
+                    .setLatencyUs(2_500)
+                    .getRouteBuilder()
+                    .addLinks(0)
+                    .addLinks(2);
+        });
+    }
+
+    void refuseFlows(List<String> ids, String detail) {
+        parent.updateFlows(
+                ids,
+                flow -> flow.setState(FlowState.REFUSED)
+                        .clearPaths()
+                        .getRefusalBuilder()
+                        .setReason(RefusalReason.LATENCY_BOUND)
+                        .setDetail(detail));
+    }
+
+    static FlowSpec createSpec(String id) {
+        return FlowSpec.newBuilder()
+                .setId(id)
+                .setSource("pmu-1")
+                .setDestination("pdc-1")
+                .setPort(4713)
+                .setBandwidthKbps(256)
+                .setMaxLatencyUs(20_000)
+                .build();
+    }
+
+    private Path getAuthorityFile() {
+        return directory.resolve("authority").resolve(PemFiles.AUTHORITY);
+    }
+
+    private Credentials issueCredentials(Role role, String name) throws IOException {
+        Identity identity = new Identity(role, Identity.PARENT_GROUP, name);
+        authority.issueCredentials(identity, List.of(Address.LOOPBACK), directory.resolve(name));
+        return Credentials.load(directory.resolve(name));
+    }
+
+    private static ParentInventory createInventory() {
+        List<String> domains = List.of("west", "core", "east");
+        ParentInventory.Builder inventory = ParentInventory.newBuilder();
+        for (int number = 0; number < domains.size(); number++) {
+            int next = (number + 1) % domains.size();
+            inventory.addDomainsBuilder().setNumber(number).setId(domains.get(number));
+            inventory
+                    .addBoundaryLinksBuilder()
+                    .setNumber(number)
+                    .setId(domains.get(number) + "-" + domains.get(next))
+                    .setDomainA(number)
+                    .setDomainB(next)
+                    .setCapacityKbps(1_000_000);
+        }
+        inventory.addEndpointsBuilder().setNumber(0).setId("pmu-1").setDomain(0);
+        inventory.addEndpointsBuilder().setNumber(1).setId("pdc-1").setDomain(2);
+        return inventory.build();
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(BulkheadClient::close);
+        gateways.forEach(Gateway::close);
+        parentTransport.close();
+        parentCredentials.close();
+    }
+}
