@@ -1,0 +1,49 @@
+package io.bulkhead.controller;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the model of the update and failover protocol with Spin. */
+class UpdateModelTest {
+    private static final Path MODEL = Path.of("src/test/resources/models/update.pml").toAbsolutePath();
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void requireSpin() throws Exception {
+        assumeTrue(runShell("command -v spin && command -v gcc").lines().count() == 2, "skipped: spin and gcc are not installed");
+    }
+
+    @Test
+    void noPacketLosesItsPath() throws Exception {
+        assertThat(checkModel("UNCHANGED")).contains("errors: 0").doesNotContain("too small", "not completed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COMMIT_BEFORE_PREPARE", "RETIRE_BEFORE_DRAIN", "NO_FENCING", "NO_VOTE_GATE"})
+    void brokenProtocolIsCaught(String defect) throws Exception {
+        assertThat(checkModel(defect)).contains("assertion violated has_hop[packet_version]");
+    }
+
+    /** A deposed leader blocks for ever, so -E accepts blocked processes in an end state. */
+    private String checkModel(String macro) throws IOException, InterruptedException {
+        return runShell("spin -D" + macro + " -a '" + MODEL + "' && gcc -DSAFETY -w -o pan pan.c && ./pan -E");
+    }
+
+    private String runShell(String command) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder("sh", "-c", command).directory(directory.toFile()).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        process.waitFor();
+        return output;
+    }
+}

@@ -1,0 +1,64 @@
+package io.bulkhead.controller.parent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class LossMeterTest {
+    private static final long MISSING = -1;
+
+    private final LossMeter meter = new LossMeter(3);
+
+    private LossMeter.@Nullable Loss closeRound(long... counts) {
+        for (int index = 0; index < counts.length; index++) {
+            if (counts[index] != MISSING) {
+                meter.recordCount(index, counts[index]);
+            }
+        }
+        return meter.closeRound();
+    }
+
+    @Test
+    void countersReadAtDifferentInstantsShowNoLoss() {
+        Random random = new Random(1);
+        long roundStartCount = 0;
+        for (int round = 0; round < 10_000; round++) {
+            int sentCount = random.nextInt(3) == 0 ? 0 : random.nextInt(1_000);
+            long[] counts = new long[3];
+            for (int index = 0; index < counts.length; index++) {
+                long offset = 1_000L * index;
+                counts[index] = random.nextInt(10) == 0 ? MISSING : offset + roundStartCount + random.nextInt(sentCount + 1);
+            }
+            assertThat(closeRound(counts)).as("round %d", round).isNull();
+            roundStartCount += sentCount;
+        }
+    }
+
+    @Test
+    void oneLostPacketIsLocated() {
+        closeRound(5, 7, 9);
+        closeRound(5, 7, 9);
+        assertThat(closeRound(6, 8, 9)).isNull();
+        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, false));
+        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, true));
+    }
+
+    @Test
+    void observersStraddleASilentDomain() {
+        closeRound(0, MISSING, 0);
+        closeRound(0, MISSING, 0);
+        closeRound(4, MISSING, 0);
+        assertThat(closeRound(8, MISSING, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 4, false));
+    }
+
+    @Test
+    void recreatedCounterIsNoLoss() {
+        closeRound(50, 50, 50);
+        closeRound(50, 50, 50);
+        for (int count = 0; count < 5; count++) {
+            assertThat(closeRound(50 + count, count, 50 + count)).isNull();
+        }
+    }
+}

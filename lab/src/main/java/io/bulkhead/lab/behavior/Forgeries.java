@@ -1,0 +1,96 @@
+package io.bulkhead.lab.behavior;
+
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.PortStatus;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.ReserveReply;
+import java.util.Collections;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Builds the false messages of a compromised domain from its true ones. */
+final class Forgeries {
+    private static final int NEAR_ZERO_US = 1;
+    private static final int PHANTOM_PORT_COUNT = 8;
+    private static final int FIRST_PHANTOM_PORT = 900_000;
+    private static final int ACCUSED_PORT_COUNT = 1_000;
+    private static final int ACCUSED_ROUTE_COUNT = 60_000;
+
+    private Forgeries() {}
+
+    static CostAdvertisement lowerCosts(CostAdvertisement costs) {
+        return costs.toBuilder()
+                .clearPortLatenciesUs()
+                .addAllPortLatenciesUs(Collections.nCopies(costs.getPortLatenciesUsCount(), NEAR_ZERO_US))
+                .build();
+    }
+
+    /** Makes the real controller find legs whatever their latency and bandwidth. */
+    static Commands relaxReserves(Commands commands) {
+        Commands.Builder relaxed = commands.toBuilder();
+        for (Reserve.Builder reserve : relaxed.getReservesBuilderList()) {
+            LegRequest.Builder request = reserve.getRequestBuilder().setBandwidthKbps(1);
+            request.getSidesBuilderList().forEach(side -> side.setTargetUs(1_000_000).setLimitUs(1_000_000));
+        }
+        return relaxed.build();
+    }
+
+    static Report lowerLatencies(Report report) {
+        Report.Builder lowered = report.toBuilder();
+        if (report.hasCosts()) {
+            lowered.setCosts(lowerCosts(report.getCosts()));
+        }
+        for (ReserveReply.Builder reply : lowered.getRepliesBuilderList()) {
+            reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.setLatencyUs(NEAR_ZERO_US));
+        }
+        return lowered.build();
+    }
+
+    /** Adds ports that are up, corroborate each other, and reach every real port at no cost. */
+    static Report addPhantomPorts(CostAdvertisement costs) {
+        Report.Builder report = Report.newBuilder();
+        CostAdvertisement.Builder phantom = costs.toBuilder().clearPortLatenciesUs();
+        for (int port = FIRST_PHANTOM_PORT; port < FIRST_PHANTOM_PORT + PHANTOM_PORT_COUNT; port++) {
+            report.addPorts(PortStatus.newBuilder().setPort(port).setSentToken(1).setReceivedToken(1));
+            phantom.addPorts(port);
+            phantom.getAccessCostsBuilderList().forEach(access -> access.addLatenciesUs(NEAR_ZERO_US));
+        }
+        int realCount = costs.getPortsCount();
+        for (int row = 0; row < phantom.getPortsCount(); row++) {
+            for (int column = 0; column < phantom.getPortsCount(); column++) {
+                boolean isReal = row < realCount && column < realCount;
+                phantom.addPortLatenciesUs(isReal ? costs.getPortLatenciesUs(row * realCount + column) : NEAR_ZERO_US);
+            }
+        }
+        return report.setCosts(phantom).build();
+    }
+
+    /** Returns costs that are plausible and never the same twice, and the failure of a random route. */
+    static Report createChurn(CostAdvertisement costs, RandomGenerator random) {
+        CostAdvertisement.Builder changed = costs.toBuilder();
+        int extraUs = random.nextInt(500);
+        for (int index = 0; index < costs.getPortLatenciesUsCount(); index++) {
+            int latencyUs = costs.getPortLatenciesUs(index);
+            changed.setPortLatenciesUs(index, latencyUs == 0 ? 0 : latencyUs + extraUs);
+        }
+        return Report.newBuilder()
+                .setCosts(changed)
+                .addFailedRoutes(DataPlane.MIN_LABEL + random.nextInt(ACCUSED_ROUTE_COUNT))
+                .setResourcesFreed(true)
+                .build();
+    }
+
+    /** Declares every boundary link and every route dead, whoever they belong to. */
+    static Report accuseAll() {
+        Report.Builder report = Report.newBuilder();
+        for (int port = 0; port < ACCUSED_PORT_COUNT; port++) {
+            report.addPorts(PortStatus.newBuilder().setPort(port).setDown(true));
+        }
+        IntStream.range(0, ACCUSED_ROUTE_COUNT).forEach(index -> report.addFailedRoutes(DataPlane.MIN_LABEL + index));
+        return report.build();
+    }
+}
