@@ -14,14 +14,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the model of the update and failover protocol with Spin. */
 class UpdateModelTest {
-    private static final Path MODEL = Path.of("src/test/resources/models/update.pml").toAbsolutePath();
+    private static final Path MODEL =
+            Path.of("src/test/resources/models/update.pml").toAbsolutePath();
 
     @TempDir
     Path directory;
 
     @BeforeEach
     void requireSpin() throws Exception {
-        assumeTrue(runShell("command -v spin && command -v gcc").lines().count() == 2, "skipped: spin and gcc are not installed");
+        assumeTrue(
+                runShell("command -v spin && command -v gcc").lines().count() == 2,
+                "skipped: spin and gcc are not installed");
     }
 
     @Test
@@ -41,7 +44,10 @@ class UpdateModelTest {
     }
 
     private String runShell(String command) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder("sh", "-c", command).directory(directory.toFile()).redirectErrorStream(true).start();
+        Process process = new ProcessBuilder("sh", "-c", command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         process.waitFor();
         return output;

@@ -29,7 +29,8 @@ class LossMeterTest {
             long[] counts = new long[3];
             for (int index = 0; index < counts.length; index++) {
                 long offset = 1_000L * index;
-                counts[index] = random.nextInt(10) == 0 ? MISSING : offset + roundStartCount + random.nextInt(sentCount + 1);
+                counts[index] =
+                        random.nextInt(10) == 0 ? MISSING : offset + roundStartCount + random.nextInt(sentCount + 1);
             }
             assertThat(closeRound(counts)).as("round %d", round).isNull();
             roundStartCount += sentCount;

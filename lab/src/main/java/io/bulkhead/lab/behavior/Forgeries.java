@@ -34,7 +34,8 @@ final class Forgeries {
         Commands.Builder relaxed = commands.toBuilder();
         for (Reserve.Builder reserve : relaxed.getReservesBuilderList()) {
             LegRequest.Builder request = reserve.getRequestBuilder().setBandwidthKbps(1);
-            request.getSidesBuilderList().forEach(side -> side.setTargetUs(1_000_000).setLimitUs(1_000_000));
+            request.getSidesBuilderList()
+                    .forEach(side -> side.setTargetUs(1_000_000).setLimitUs(1_000_000));
         }
         return relaxed.build();
     }
@@ -55,7 +56,8 @@ final class Forgeries {
         Report.Builder report = Report.newBuilder();
         CostAdvertisement.Builder phantom = costs.toBuilder().clearPortLatenciesUs();
         for (int port = FIRST_PHANTOM_PORT; port < FIRST_PHANTOM_PORT + PHANTOM_PORT_COUNT; port++) {
-            report.addPorts(PortStatus.newBuilder().setPort(port).setSentToken(1).setReceivedToken(1));
+            report.addPorts(
+                    PortStatus.newBuilder().setPort(port).setSentToken(1).setReceivedToken(1));
             phantom.addPorts(port);
             phantom.getAccessCostsBuilderList().forEach(access -> access.addLatenciesUs(NEAR_ZERO_US));
         }

@@ -17,7 +17,9 @@ public final class LieFile {
 
     public void write(Optional<Lie> lie) throws IOException {
         Path temporary = path.resolveSibling("lie.tmp");
-        Files.writeString(temporary, lie.map(told -> told.behavior() + " " + told.hasHonestCosts()).orElse(""));
+        Files.writeString(
+                temporary,
+                lie.map(told -> told.behavior() + " " + told.hasHonestCosts()).orElse(""));
         Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
     }
 
@@ -26,6 +28,8 @@ public final class LieFile {
         int separatorIndex = text.indexOf(' ');
         return separatorIndex < 0
                 ? Optional.empty()
-                : Optional.of(new Lie(Behavior.valueOf(text.substring(0, separatorIndex)), Boolean.parseBoolean(text.substring(separatorIndex + 1))));
+                : Optional.of(new Lie(
+                        Behavior.valueOf(text.substring(0, separatorIndex)),
+                        Boolean.parseBoolean(text.substring(separatorIndex + 1))));
     }
 }

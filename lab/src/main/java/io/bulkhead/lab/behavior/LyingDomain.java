@@ -39,10 +39,16 @@ public final class LyingDomain implements Controller, PeerHandler<ParentMessage,
     private @Nullable Connection<ChildMessage> session;
     private long nextRepeatNs;
 
-    public LyingDomain(DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane, Supplier<Optional<Lie>> lies) {
+    public LyingDomain(
+            DomainInventory inventory,
+            StoreContents store,
+            Environment environment,
+            DataPlane dataPlane,
+            Supplier<Optional<Lie>> lies) {
         this.environment = environment;
         this.lies = lies;
-        this.dataPlane = new WithholdingDataPlane(dataPlane, () -> lies.get().map(Lie::behavior).equals(Optional.of(Behavior.FALSE_ACK)));
+        this.dataPlane = new WithholdingDataPlane(
+                dataPlane, () -> lies.get().map(Lie::behavior).equals(Optional.of(Behavior.FALSE_ACK)));
         controller = new DomainController(inventory, store, environment, this.dataPlane);
         nextRepeatNs = environment.getTimeNs();
     }
@@ -65,7 +71,9 @@ public final class LyingDomain implements Controller, PeerHandler<ParentMessage,
     @Override
     public void onMessage(Connection<ChildMessage> connection, ParentMessage message) {
         ParentMessage heard = message.hasCommands() && isFalsifyingCosts()
-                ? ParentMessage.newBuilder().setCommands(Forgeries.relaxReserves(message.getCommands())).build()
+                ? ParentMessage.newBuilder()
+                        .setCommands(Forgeries.relaxReserves(message.getCommands()))
+                        .build()
                 : message;
         Runnable delivery = () -> {
             LyingConnection lying = connections.get(connection);
@@ -118,7 +126,11 @@ public final class LyingDomain implements Controller, PeerHandler<ParentMessage,
             } else if (lie.behavior() == Behavior.FALSE_WITNESS) {
                 sendReport(parent, Forgeries.accuseAll());
             } else if (lie.falsifiesCosts()) {
-                sendReport(parent, Report.newBuilder().setCosts(Forgeries.lowerCosts(trueCosts)).build());
+                sendReport(
+                        parent,
+                        Report.newBuilder()
+                                .setCosts(Forgeries.lowerCosts(trueCosts))
+                                .build());
             }
         }
         return false;

@@ -70,7 +70,8 @@ final class WithholdingDataPlane implements DataPlane {
     }
 
     @Override
-    public void putIngress(FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+    public void putIngress(
+            FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         apply(() -> dataPlane.putIngress(match, meterId, rateKbps, active, standby));
     }
 
