@@ -47,6 +47,9 @@ final class CommandProcessor {
                 session.reserveIndex = -1;
                 session.queuedCommands.remove();
                 commands.getProbesList().forEach(this::sendProbe);
+                if (commands.getCounterRound() != 0) {
+                    context.dataPlane.requestHopCounters(commands.getCounterRound());
+                }
                 scheduleAcknowledgement(session, commands);
             }
         }

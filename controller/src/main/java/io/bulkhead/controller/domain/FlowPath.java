@@ -20,11 +20,15 @@ final class FlowPath {
 
     final int bandwidthKbps;
 
-    FlowPath(long version, InstalledLeg installedLeg, @Nullable Route route, int bandwidthKbps) {
+    /** 0 if there is no route. */
+    final int exitMeterId;
+
+    FlowPath(long version, InstalledLeg installedLeg, @Nullable Route route, int bandwidthKbps, int exitMeterId) {
         this.version = version;
         this.installedLeg = installedLeg;
         this.route = route;
         this.bandwidthKbps = bandwidthKbps;
+        this.exitMeterId = exitMeterId;
     }
 
     static @Nullable FlowPath findVersion(List<FlowPath> paths, long version) {

@@ -113,7 +113,8 @@ final class IngressFlow {
                     .setVersion(path.version)
                     .setLegId(path.getLeg().getId())
                     .setRouteLabel(path.getRouteLabel())
-                    .setBandwidthKbps(path.bandwidthKbps));
+                    .setBandwidthKbps(path.bandwidthKbps)
+                    .setExitMeterId(path.exitMeterId));
         }
         if (refusal != null) {
             stored.setRefusal(refusal);

@@ -33,6 +33,7 @@ final class IngressTable {
     private final RouteTable routes;
     private final ReportBuffer reports;
     private final IdPool[] meterPools;
+    private final ExitCounters exitCounters;
     private final Consumer<IngressFlow> changeListener;
     private final Long2ObjectMap<IngressFlow> flows = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<FlowMatch, IngressFlow> flowsByMatch = new HashMap<>();
@@ -48,6 +49,7 @@ final class IngressTable {
         routes = context.routes;
         reports = context.reports;
         meterPools = context.meterPools;
+        exitCounters = new ExitCounters(context);
         this.changeListener = changeListener;
     }
 
@@ -62,13 +64,7 @@ final class IngressTable {
             flow.pathsRevision = stored.getPathsRevision();
             flow.adoptedVersions = stored.getAdoptedVersionsList();
             flow.refusal = stored.hasRefusal() ? stored.getRefusal() : null;
-            flow.paths = stored.getPathsList().stream()
-                    .map(path -> createPath(
-                            path.getVersion(),
-                            legs.acquireRestored(path.getLegId()),
-                            path.getRouteLabel(),
-                            path.getBandwidthKbps()))
-                    .toList();
+            flow.paths = stored.getPathsList().stream().map(this::restorePath).toList();
             flow.loggedPaths = flow.paths;
             flow.confirmedStatus = flow.createStatus();
             if (!flow.paths.isEmpty()) {
@@ -76,6 +72,14 @@ final class IngressTable {
             }
             changeListener.accept(flow);
         }
+    }
+
+    private FlowPath restorePath(StoredPath stored) {
+        InstalledLeg leg = legs.acquireRestored(stored.getLegId());
+        if (stored.getRouteLabel() != DataPlane.NO_LABEL) {
+            exitCounters.restore(stored.getRouteLabel(), leg.leg, stored.getExitMeterId());
+        }
+        return createPath(stored.getVersion(), leg, stored.getRouteLabel(), stored.getBandwidthKbps());
     }
 
     @Nullable
@@ -128,9 +132,12 @@ final class IngressTable {
 
     /** Creates a path that owns the reference {@code leg}, and reserves its bandwidth. */
     FlowPath createPath(long version, InstalledLeg leg, int routeLabel, int bandwidthKbps) {
-        Route route = routeLabel == DataPlane.NO_LABEL ? null : routes.acquire(routeLabel, leg.leg);
         interior.reserve(leg.leg, bandwidthKbps);
-        return new FlowPath(version, leg, route, bandwidthKbps);
+        if (routeLabel == DataPlane.NO_LABEL) {
+            return new FlowPath(version, leg, null, bandwidthKbps, 0);
+        }
+        Route route = routes.acquire(routeLabel, leg.leg);
+        return new FlowPath(version, leg, route, bandwidthKbps, exitCounters.acquire(routeLabel, leg.leg));
     }
 
     /** Frees a path that no ingress entry ever selected. */
@@ -167,6 +174,7 @@ final class IngressTable {
         Route route = path.route;
         if (route != null) {
             routes.release(route);
+            exitCounters.release(route.label, path.getLeg());
         }
     }
 

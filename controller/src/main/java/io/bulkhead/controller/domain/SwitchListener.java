@@ -50,6 +50,6 @@ final class SwitchListener implements DataPlane.Listener {
 
     @Override
     public void onHopCounters(long round, List<HopCounter> counters) {
-        // This controller never requests them.
+        context.reports.addCounters(round, counters);
     }
 }

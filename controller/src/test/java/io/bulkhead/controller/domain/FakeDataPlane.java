@@ -33,6 +33,7 @@ final class FakeDataPlane implements DataPlane {
     final Map<SegmentKey, SegmentRule> segments = new HashMap<>();
     final Map<RouteKey, HopRule> hops = new HashMap<>();
     final Map<FlowMatch, IngressRule> ingresses = new HashMap<>();
+    final Map<RouteKey, Integer> exitMeterIds = new HashMap<>();
     final List<SentFrame> sentFrames = new ArrayList<>();
     final List<RouteKey> sentProbes = new ArrayList<>();
     private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
@@ -111,11 +112,22 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
-    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {}
+    public void requestHopCounters(long round) {
+        getListener()
+                .onHopCounters(
+                        round,
+                        exitMeterIds.keySet().stream()
+                                .map(key -> new HopCounter(key.boundaryPort(), key.routeLabel(), 0))
+                                .toList());
+    }
 
     @Override
-    public void removeExitCounter(int boundaryPort, int routeLabel) {}
+    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
+        exitMeterIds.put(new RouteKey(boundaryPort, routeLabel), meterId);
+    }
 
     @Override
-    public void requestHopCounters(long round) {}
+    public void removeExitCounter(int boundaryPort, int routeLabel) {
+        assertThat(exitMeterIds.remove(new RouteKey(boundaryPort, routeLabel))).isNotNull();
+    }
 }

@@ -165,6 +165,22 @@ class IngressTest {
     }
 
     @Test
+    void countsEachRouteAtItsExitWhileAnyPathUsesIt() {
+        installPair();
+        domain.apply(Commands.newBuilder().addFailedRoutes(100));
+        domain.apply(Commands.newBuilder().setCounterRound(7));
+        assertThat(domain.collect(Report::getCountersList)).singleElement().satisfies(counters -> {
+            assertThat(counters.getRound()).isEqualTo(7);
+            assertThat(counters.getRouteLabelsList()).containsExactly(101);
+            assertThat(counters.getPortsList()).containsExactly(SOUTH);
+        });
+
+        FakeDataPlane previous = domain.dataPlane;
+        domain.failOver();
+        assertThat(domain.dataPlane.exitMeterIds).isEqualTo(previous.exitMeterIds);
+    }
+
+    @Test
     void ignoresOlderEpoch() {
         domain.apply(reserveSinglePath(KEY, 5, 100, 1));
         domain.apply(reserveSinglePath(KEY, 4, 100, 2));
