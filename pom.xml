@@ -21,6 +21,7 @@
     <module>gateway</module>
     <module>client</module>
     <module>softswitch</module>
+    <module>simulator</module>
     <module>lab</module>
     <module>cli</module>
   </modules>

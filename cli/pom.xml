@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.bulkhead</groupId>
+      <artifactId>bulkhead-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.bulkhead</groupId>
       <artifactId>bulkhead-lab</artifactId>
       <version>${project.version}</version>
     </dependency>

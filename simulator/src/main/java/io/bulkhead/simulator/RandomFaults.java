@@ -1,0 +1,105 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.simulator.cluster.Cluster;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Injects faults of a few kinds, chosen per run, so that rare combinations are not drowned by the others. */
+final class RandomFaults {
+    private static final long MAX_DURATION_NS = 2_500 * MILLISECOND_NS;
+    private static final long SILENT_DETECTION_NS = 150 * MILLISECOND_NS;
+
+    private final Scheduler scheduler;
+    private final Fabric fabric;
+    private final Cluster cluster;
+    private final List<Runnable> enabledFaults = new ArrayList<>();
+    private long lastEndNs;
+
+    RandomFaults(Simulation simulation) {
+        scheduler = simulation.scheduler();
+        fabric = simulation.fabric();
+        cluster = simulation.cluster();
+        List<Runnable> faults = List.of(
+                () -> failGroup(cluster.getGroup(Network.PARENT_GROUP)),
+                () -> failGroup(scheduler.drawElement(cluster.getGroups())),
+                () -> scheduler.drawElement(cluster.getGroups()).closeConnections(),
+                this::cutLinks,
+                this::rebootSwitch,
+                this::disconnectSwitch);
+        while (enabledFaults.isEmpty()) {
+            faults.stream().filter(fault -> scheduler.drawChance(0.5)).forEach(enabledFaults::add);
+        }
+        fabric.setControlFrameFaultRate(scheduler.drawChance(0.5) ? 0.2 : 0);
+    }
+
+    void injectFault() {
+        scheduler.drawElement(enabledFaults).run();
+    }
+
+    /** Returns when the last fault ends, apart from the cuts that stay. */
+    long getLastEndNs() {
+        return lastEndNs;
+    }
+
+    private long drawFaultDuration() {
+        long durationNs = scheduler.drawDuration(10 * MILLISECOND_NS, MAX_DURATION_NS);
+        lastEndNs = Math.max(lastEndNs, scheduler.getNowNs() + durationNs + SILENT_DETECTION_NS);
+        return durationNs;
+    }
+
+    private long drawDetectionTime() {
+        return scheduler.drawChance(0.3) ? SILENT_DETECTION_NS : MILLISECOND_NS;
+    }
+
+    private void failGroup(Group group) {
+        group.injectFault(
+                scheduler.drawElement(List.of(Group.Fault.values())), drawFaultDuration(), scheduler.drawChance(0.25));
+    }
+
+    private void cutLinks() {
+        Link link = scheduler.drawElement(fabric.getNetwork().links());
+        List<Link> links = link.srlgs().isEmpty()
+                ? List.of(link)
+                : fabric.getNetwork().getSrlgLinks(link.srlgs().get(0));
+        long detectionNs = drawDetectionTime();
+        long durationNs = drawFaultDuration();
+        links.forEach(member -> fabric.setLinkCut(member.id(), true, detectionNs));
+        if (scheduler.drawChance(0.6)) {
+            scheduler.schedule(
+                    durationNs, () -> links.forEach(member -> fabric.setLinkCut(member.id(), false, detectionNs)));
+        }
+    }
+
+    private void rebootSwitch() {
+        SwitchNode node = scheduler.drawElement(fabric.getSwitches());
+        long detectionNs = drawDetectionTime();
+        fabric.setSwitchDown(node, true, detectionNs);
+        scheduler.schedule(drawFaultDuration(), () -> fabric.setSwitchDown(node, false, detectionNs));
+    }
+
+    /** The switch goes on forwarding. */
+    private void disconnectSwitch() {
+        Host host = scheduler.drawElement(fabric.getSwitches()).getHost();
+        boolean isReset = scheduler.drawChance(0.5);
+        scheduler.trace(() -> "isolate " + host + (isReset ? " and reset its connections" : ""));
+        if (isReset) {
+            host.closeConnections();
+        }
+        // The delay lets the reset reach the controllers first.
+        long startNs = isReset ? scheduler.drawDuration(MILLISECOND_NS / 10, 5 * MILLISECOND_NS) : 0;
+        scheduler.schedule(startNs, () -> host.setIsolated(true));
+        scheduler.schedule(drawFaultDuration(), () -> {
+            scheduler.trace(() -> "reconnect " + host);
+            host.setIsolated(false);
+        });
+    }
+}

@@ -1,0 +1,94 @@
+package io.bulkhead.simulator;
+
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.simulator.cluster.Operator;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An operator who creates, modifies and deletes flows at random. */
+final class RandomRequests {
+    private static final List<Integer> BANDWIDTHS_KBPS = List.of(1_000, 1_000, 2_000, 4_000);
+
+    private final Scheduler scheduler;
+    private final Network network;
+    private final Operator operator;
+    private final List<FlowSpec> flows = new ArrayList<>();
+    private final List<FlowSpec> deletedFlows = new ArrayList<>();
+    private int lastPort;
+
+    RandomRequests(Simulation simulation) {
+        scheduler = simulation.scheduler();
+        network = simulation.fabric().getNetwork();
+        operator = simulation.getOperator();
+    }
+
+    void createFlow() {
+        putFlow(drawRules(drawMatch(FlowSpec.newBuilder().setId("flow-" + (lastPort + 1)))));
+    }
+
+    void sendRequest() {
+        int choice = scheduler.getRandom().nextInt(10);
+        if (choice < 2 || flows.isEmpty()) {
+            createFlow();
+        } else if (choice == 2 && !deletedFlows.isEmpty()) {
+            putFlow(deletedFlows.remove(deletedFlows.size() - 1).toBuilder());
+        } else {
+            FlowSpec spec = flows.remove(scheduler.getRandom().nextInt(flows.size()));
+            switch (choice) {
+                case 3, 4 -> deleteFlow(spec);
+                case 5 -> putFlow(drawMatch(spec.toBuilder()));
+                case 6, 7 -> putFlow(spec.toBuilder().setBandwidthKbps(scheduler.drawElement(BANDWIDTHS_KBPS)));
+                default -> putFlow(drawRules(spec.toBuilder()));
+            }
+        }
+    }
+
+    void deleteAllFlows() {
+        flows.forEach(this::deleteFlow);
+        flows.clear();
+    }
+
+    private void putFlow(FlowSpec.Builder spec) {
+        flows.add(spec.build());
+        operator.putFlow(spec.build());
+    }
+
+    private void deleteFlow(FlowSpec spec) {
+        deletedFlows.add(spec);
+        operator.deleteFlow(spec.getId());
+    }
+
+    private FlowSpec.Builder drawMatch(FlowSpec.Builder spec) {
+        List<Endpoint> endpoints = network.endpoints();
+        int sourceIndex = scheduler.getRandom().nextInt(endpoints.size());
+        // Endpoints are in order of their domains, so the next one is often in the same domain.
+        int offset = scheduler.drawChance(0.3) ? 1 : scheduler.getRandom().nextInt(1, endpoints.size());
+        return spec.setSource(endpoints.get(sourceIndex).id())
+                .setDestination(
+                        endpoints.get((sourceIndex + offset) % endpoints.size()).id())
+                .setProtocol(scheduler.drawChance(0.5) ? IpProtocol.UDP : IpProtocol.TCP)
+                .setPort(++lastPort);
+    }
+
+    private FlowSpec.Builder drawRules(FlowSpec.Builder spec) {
+        spec.setBandwidthKbps(scheduler.drawElement(BANDWIDTHS_KBPS))
+                .setMaxLatencyUs(scheduler.getRandom().nextInt(1, 9) * RandomNetwork.MAX_LINK_LATENCY_US)
+                .setPriority(scheduler.getRandom().nextInt(8))
+                .clearDiversity()
+                .clearExcludeDomains();
+        for (Diversity diversity : List.of(Diversity.LINK, Diversity.NODE, Diversity.SRLG, Diversity.DOMAIN)) {
+            if (scheduler.drawChance(0.2)) {
+                spec.addDiversity(diversity);
+            }
+        }
+        if (scheduler.drawChance(0.15)) {
+            spec.addExcludeDomains(scheduler.drawElement(network.domains()).id());
+        }
+        return spec;
+    }
+}

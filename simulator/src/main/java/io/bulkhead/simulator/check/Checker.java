@@ -1,0 +1,191 @@
+package io.bulkhead.simulator.check;
+
+import static io.bulkhead.simulator.check.Violation.Invariant.ABSTRACTION;
+import static io.bulkhead.simulator.check.Violation.Invariant.NO_OVERLOAD;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.protobuf.Message;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.simulator.cluster.Cluster;
+import io.bulkhead.simulator.cluster.Operator;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the safety invariants as a run proceeds, from the switches' tables, real packets and the operator's view. It
+ * throws a {@link Violation} from the event that breaks one.
+ */
+public final class Checker implements Fabric.Listener, Operator.Listener {
+    /** Every switch ID and interior link ID contains this, so that one search finds any of them in a message. */
+    public static final String INTERIOR_MARKER = "interior-";
+
+    private final Scheduler scheduler;
+    private final Fabric fabric;
+    private final Map<String, RequestHistory> histories = new LinkedHashMap<>();
+    private final Map<FlowKey, FlowMonitor> monitors = new LinkedHashMap<>();
+    private long packetIntervalNs = 100 * MILLISECOND_NS;
+    private long lastTableChangeNs;
+    private long tableChangeCount;
+
+    public Checker(Scheduler scheduler, Fabric fabric, Cluster cluster) {
+        this.scheduler = scheduler;
+        this.fabric = fabric;
+        Network network = fabric.getNetwork();
+        Stream.concat(
+                        network.switches().stream().map(Switch::id),
+                        network.links().stream()
+                                .filter(link -> !network.isBoundary(link))
+                                .map(Link::id))
+                .filter(id -> !id.contains(INTERIOR_MARKER))
+                .findFirst()
+                .ifPresent(id -> {
+                    throw new IllegalArgumentException("id " + id + " does not contain " + INTERIOR_MARKER);
+                });
+        fabric.addListener(this);
+        cluster.getOperator().addListener(this);
+        cluster.setParentInputListener(Checker::checkAbstraction);
+        scheduler.schedule(0, this::sendPackets);
+    }
+
+    /** Sets how often each flow sends a packet, apart from those sent just before its ingress switch changes. */
+    public void setPacketInterval(long intervalNs) {
+        packetIntervalNs = intervalNs;
+    }
+
+    private static void checkAbstraction(Message message) {
+        if (new String(message.toByteArray(), ISO_8859_1).contains(INTERIOR_MARKER)) {
+            throw new Violation(ABSTRACTION, "the parent received an interior ID in " + message);
+        }
+    }
+
+    private void sendPackets() {
+        monitors.values().forEach(FlowMonitor::sendPacket);
+        scheduler.schedule(packetIntervalNs, this::sendPackets);
+    }
+
+    /** The last packet on an old path is the one that a short drain time would lose. */
+    @Override
+    public void beforeTableChanges(SwitchNode node) {
+        for (FlowMonitor monitor : monitors.values()) {
+            if (monitor.ingress.equals(node)) {
+                monitor.sendPacket();
+            }
+        }
+    }
+
+    @Override
+    public void onTableChange(SwitchNode node) {
+        lastTableChangeNs = scheduler.getNowNs();
+        tableChangeCount++;
+        boolean isPathChanged = false;
+        for (FlowMonitor monitor : monitors.values()) {
+            isPathChanged |= monitor.dependsOn(node) && monitor.checkTables();
+        }
+        if (isPathChanged) {
+            checkActiveLoad();
+        }
+    }
+
+    private void checkActiveLoad() {
+        long[] loadsKbps = new long[fabric.getWires().size()];
+        for (FlowMonitor monitor : monitors.values()) {
+            Walk active = monitor.active;
+            if (active == null) {
+                continue;
+            }
+            for (Wire wire : active.wires()) {
+                if (!fabric.isUp(wire)) {
+                    break;
+                }
+                loadsKbps[wire.index()] += monitor.getBandwidthKbps(active);
+                if (loadsKbps[wire.index()] > wire.link().capacityKbps()) {
+                    throw new Violation(
+                            NO_OVERLOAD,
+                            "active paths put %d kbps on link %s from %s, whose capacity is %d kbps"
+                                    .formatted(
+                                            loadsKbps[wire.index()],
+                                            wire,
+                                            wire.from(),
+                                            wire.link().capacityKbps()));
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onRequest(String flowId, @Nullable FlowSpec spec) {
+        RequestHistory history = histories.computeIfAbsent(flowId, RequestHistory::new);
+        history.addRequest(spec);
+        for (FlowMonitor monitor : monitors.values()) {
+            monitor.isBystander &= !monitor.history.equals(history);
+        }
+        if (spec != null) {
+            monitors.computeIfAbsent(FlowKey.of(spec), key -> new FlowMonitor(scheduler, fabric, key, history));
+        }
+    }
+
+    @Override
+    public void onAcknowledged(String flowId, Outcome outcome) {
+        Objects.requireNonNull(histories.get(flowId)).addAcknowledgement(outcome);
+    }
+
+    @Override
+    public void onRecord(FlowRecord record) {
+        Objects.requireNonNull(histories.get(record.getSpec().getId())).addRecord(record);
+    }
+
+    /** From now on, a change of an installed flow's paths needs a request or a failure on them. */
+    void markBystanders(Operator operator) {
+        for (FlowMonitor monitor : monitors.values()) {
+            monitor.isBystander = operator.findState(monitor.history.flowId) == FlowState.INSTALLED;
+        }
+    }
+
+    /** Returns the active path that the tables give a match that was requested. */
+    public @Nullable Walk findActivePath(FlowSpec spec) {
+        return getMonitor(spec).active;
+    }
+
+    public long countDeliveredPackets() {
+        return monitors.values().stream()
+                .mapToLong(monitor -> monitor.deliveredCount)
+                .sum();
+    }
+
+    public long getTableChangeCount() {
+        return tableChangeCount;
+    }
+
+    FlowMonitor getMonitor(FlowSpec spec) {
+        return Objects.requireNonNull(monitors.get(FlowKey.of(spec)));
+    }
+
+    Collection<FlowMonitor> getMonitors() {
+        return monitors.values();
+    }
+
+    Collection<RequestHistory> getHistories() {
+        return histories.values();
+    }
+
+    long getLastTableChangeNs() {
+        return lastTableChangeNs;
+    }
+}

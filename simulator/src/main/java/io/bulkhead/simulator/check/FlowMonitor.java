@@ -1,0 +1,194 @@
+package io.bulkhead.simulator.check;
+
+import static io.bulkhead.simulator.check.Violation.Invariant.FAIL_STATIC;
+import static io.bulkhead.simulator.check.Violation.Invariant.WHOLE_PATH;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Packet;
+import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks FailStatic and WholePath for one match, after every table change and for every packet. */
+final class FlowMonitor {
+    /** A controller that was stalled may act on an outage this long after it ended. */
+    private static final long STALE_NEWS_NS = 4 * SECOND_NS;
+
+    /** Keeps the packets within the meters' bursts. */
+    private static final long MIN_PACKET_INTERVAL_NS = MILLISECOND_NS;
+
+    private static final class Version {
+        /** The longest walk seen. */
+        Walk reference;
+
+        final long firstSeenNs;
+        final int bandwidthKbps;
+        final int oldestRequestIndex;
+        boolean isRemoved;
+
+        Version(Walk reference, long firstSeenNs, int bandwidthKbps, int oldestRequestIndex) {
+            this.reference = reference;
+            this.firstSeenNs = firstSeenNs;
+            this.bandwidthKbps = bandwidthKbps;
+            this.oldestRequestIndex = oldestRequestIndex;
+        }
+    }
+
+    final FlowKey key;
+    final SwitchNode ingress;
+    final RequestHistory history;
+
+    @Nullable
+    Walk active;
+
+    @Nullable
+    Walk standby;
+
+    /** The flow was installed at the last quiescence, and no request has changed it since. */
+    boolean isBystander;
+
+    long deliveredCount;
+
+    private final Scheduler scheduler;
+    private final Fabric fabric;
+    private final Long2ObjectMap<Version> versions = new Long2ObjectOpenHashMap<>();
+    private long nextPacketNs;
+
+    FlowMonitor(Scheduler scheduler, Fabric fabric, FlowKey key, RequestHistory history) {
+        this.scheduler = scheduler;
+        this.fabric = fabric;
+        this.key = key;
+        this.history = history;
+        ingress = fabric.getEndpointSwitch(key.source());
+    }
+
+    List<Walk> getWalks() {
+        return Stream.of(active, standby).filter(Objects::nonNull).toList();
+    }
+
+    boolean dependsOn(SwitchNode node) {
+        return ingress.equals(node)
+                || (active != null && active.crosses(node))
+                || (standby != null && standby.crosses(node));
+    }
+
+    /** Walks the tables again, and returns whether the flow's paths have changed. */
+    boolean checkTables() {
+        Walk newActive = fabric.walkTables(key, false);
+        Walk newStandby = newActive == null ? null : fabric.walkTables(key, true);
+        if (Objects.equals(newActive, active) && Objects.equals(newStandby, standby)) {
+            return false;
+        }
+        scheduler.trace(() -> "tables of " + history.flowId + ": active " + newActive + ", standby " + newStandby);
+        checkWalk(newActive);
+        checkWalk(newStandby);
+        checkTransition(newActive, newStandby);
+        for (Walk previous : getWalks()) {
+            if (!hasVersion(newActive, previous) && !hasVersion(newStandby, previous)) {
+                // A standby can lack an entry for one message while it becomes active.
+                getVersion(previous).isRemoved = previous.equals(active);
+            }
+        }
+        active = newActive;
+        standby = newStandby;
+        return true;
+    }
+
+    private static boolean hasVersion(@Nullable Walk walk, Walk other) {
+        return walk != null && walk.version() == other.version();
+    }
+
+    private void checkWalk(@Nullable Walk walk) {
+        if (walk == null) {
+            return;
+        }
+        if (!versions.containsKey(walk.version())) {
+            int index = history.getOldestLiveIndex();
+            versions.put(
+                    walk.version(),
+                    new Version(walk, scheduler.getNowNs(), history.getMinBandwidthKbps(key, index), index));
+        }
+        Version version = getVersion(walk);
+        if (!version.reference.isComplete() && startsWith(walk.wires(), version.reference.wires())) {
+            version.reference = walk;
+        }
+        if (walk.hasLoop() || !startsWith(version.reference.wires(), walk.wires())) {
+            throw createViolation(
+                    WHOLE_PATH, walk + " loops or mixes with another version; it was " + version.reference);
+        }
+        if (!walk.isComplete() && !isExcused(walk)) {
+            throw createViolation(WHOLE_PATH, walk + " has an ingress entry, and no failure explains its end");
+        }
+        if (version.isRemoved && !isExcused(walk)) {
+            throw createViolation(WHOLE_PATH, walk + " was selected again after its removal");
+        }
+    }
+
+    private static boolean startsWith(List<Wire> wires, List<Wire> prefix) {
+        return wires.size() >= prefix.size() && wires.subList(0, prefix.size()).equals(prefix);
+    }
+
+    private void checkTransition(@Nullable Walk newActive, @Nullable Walk newStandby) {
+        if (active != null && newActive == null && !isExcused(active)) {
+            throw createViolation(FAIL_STATIC, "the healthy active " + active + " was removed");
+        }
+        isBystander &= (active == null || !isExcused(active)) && (standby == null || !isExcused(standby));
+        if (isBystander) {
+            throw createViolation(
+                    FAIL_STATIC,
+                    "with no request or failure, %s and %s became %s and %s"
+                            .formatted(active, standby, newActive, newStandby));
+        }
+    }
+
+    /** Returns whether a failure on the path, or a request that withdraws the match, allows the path to break. */
+    private boolean isExcused(Walk walk) {
+        Version version = getVersion(walk);
+        long sinceNs = version.firstSeenNs - STALE_NEWS_NS;
+        // A commit can race the removal of a failed route. The failure is then beyond the part that the tables show.
+        boolean mayHideFailure = !version.reference.isComplete() && fabric.getLastOutageNs() >= sinceNs;
+        return mayHideFailure
+                || fabric.wasDownSince(version.reference, sinceNs)
+                || history.isWithdrawnSince(key, version.oldestRequestIndex);
+    }
+
+    void sendPacket() {
+        Walk expected = active;
+        if (expected == null || scheduler.getNowNs() < nextPacketNs) {
+            return;
+        }
+        nextPacketNs = scheduler.getNowNs() + MIN_PACKET_INTERVAL_NS;
+        fabric.sendPacket(key, (wires, outcome) -> {
+            boolean isDelivered = outcome.equals(Packet.DELIVERED);
+            Walk reference = getVersion(expected).reference;
+            if (isDelivered && (wires.equals(reference.wires()) || !reference.isComplete())) {
+                deliveredCount++;
+            } else if (isDelivered || !isExcused(expected)) {
+                throw createViolation(WHOLE_PATH, "a packet of " + expected + " took " + wires + " and was " + outcome);
+            }
+        });
+    }
+
+    /** Returns a lower bound, because the tables do not say which revision a path implements. */
+    int getBandwidthKbps(Walk walk) {
+        return getVersion(walk).bandwidthKbps;
+    }
+
+    private Version getVersion(Walk walk) {
+        return Objects.requireNonNull(versions.get(walk.version()));
+    }
+
+    private Violation createViolation(Violation.Invariant invariant, String detail) {
+        return new Violation(invariant, "flow " + history.flowId + ": " + detail);
+    }
+}

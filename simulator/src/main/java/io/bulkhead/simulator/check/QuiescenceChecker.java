@@ -1,0 +1,262 @@
+package io.bulkhead.simulator.check;
+
+import static io.bulkhead.simulator.check.Violation.Invariant.COMPLETENESS;
+import static io.bulkhead.simulator.check.Violation.Invariant.COMPLIANCE;
+import static io.bulkhead.simulator.check.Violation.Invariant.DURABILITY;
+import static io.bulkhead.simulator.check.Violation.Invariant.NO_LEAK;
+import static io.bulkhead.simulator.check.Violation.Invariant.NO_OVERLOAD;
+import static io.bulkhead.simulator.check.Violation.Invariant.QUIESCENCE;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.DomainStatus;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.LinkStatus;
+import io.bulkhead.protocol.Overview;
+import io.bulkhead.protocol.TrustState;
+import io.bulkhead.simulator.cluster.Cluster;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.Operator;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what must hold once the faults have ended: each wait runs until it does, or throws what still does not. */
+public final class QuiescenceChecker {
+    private static final long TIMEOUT_NS = 30 * SECOND_NS;
+    private static final long POLL_INTERVAL_NS = 100 * MILLISECOND_NS;
+    private static final long QUIET_PERIOD_NS = 250 * MILLISECOND_NS;
+    private static final List<String> DOMAIN_GAUGES =
+            List.of("flows", "legs", "segments", "labels", "meters", "routes", "hops", "holds", "reserved_kbps");
+
+    private final Scheduler scheduler;
+    private final Fabric fabric;
+    private final Cluster cluster;
+    private final Operator operator;
+    private final Checker checker;
+    private List<Integer> idleRuleCounts = List.of();
+
+    public QuiescenceChecker(Scheduler scheduler, Fabric fabric, Cluster cluster, Checker checker) {
+        this.scheduler = scheduler;
+        this.fabric = fabric;
+        this.cluster = cluster;
+        this.operator = cluster.getOperator();
+        this.checker = checker;
+    }
+
+    /** Waits until a new cluster has confirmed every boundary link, and records its idle rule counts. */
+    public void waitUntilStarted() {
+        waitUntilPassing(() -> {
+            Overview overview = checkControllers();
+            if (overview.getLinksList().stream().anyMatch(link -> link.getState() != LinkStatus.State.UP)) {
+                throw new Violation(QUIESCENCE, "a boundary link is not up: " + overview.getLinksList());
+            }
+        });
+        idleRuleCounts =
+                fabric.getSwitches().stream().map(SwitchNode::countRules).toList();
+    }
+
+    /** Waits until every flow is deleted, compliant or rightly refused. The installed ones become bystanders. */
+    public void waitUntilResolved() {
+        waitUntilPassing(() -> {
+            checkRequests();
+            checkPaths();
+            checkRefusals();
+            checkControllers();
+        });
+        checker.markBystanders(operator);
+    }
+
+    /** Waits until nothing is left of the flows, which must all have been deleted. */
+    public void waitUntilEmpty() {
+        waitUntilPassing(() -> {
+            checkRequests();
+            checkResources(checkControllers());
+        });
+    }
+
+    private void waitUntilPassing(Runnable check) {
+        long deadlineNs = scheduler.getNowNs() + TIMEOUT_NS;
+        while (true) {
+            scheduler.runFor(POLL_INTERVAL_NS);
+            boolean isTimedOut = scheduler.getNowNs() >= deadlineNs;
+            if (isTimedOut || isQuiet()) {
+                try {
+                    check.run();
+                    return;
+                } catch (Violation violation) {
+                    if (isTimedOut) {
+                        throw violation;
+                    }
+                }
+            }
+        }
+    }
+
+    private boolean isQuiet() {
+        return scheduler.getNowNs() - checker.getLastTableChangeNs() >= QUIET_PERIOD_NS
+                && cluster.getGroups().stream().allMatch(Group::isHealthy);
+    }
+
+    private Overview checkControllers() {
+        Overview overview = operator.findOverview();
+        if (overview == null || overview.getActiveUpdateCount() > 0 || !isQuiet()) {
+            throw new Violation(QUIESCENCE, "updates are still in progress, or the parent does not answer");
+        }
+        for (DomainStatus domain : overview.getDomainsList()) {
+            String id = fabric.getNetwork().domains().get(domain.getNumber()).id();
+            boolean hasSwitch = fabric.getSwitches().stream()
+                    .anyMatch(node -> node.getDomain().equals(id) && !node.isDown());
+            boolean isAcceptable = domain.getState() == TrustState.UNREACHABLE
+                    ? !hasSwitch
+                    : domain.getState() != TrustState.QUARANTINED;
+            if (!isAcceptable) {
+                throw new Violation(QUIESCENCE, "the honest domain " + id + " is " + domain.getState());
+            }
+        }
+        return overview;
+    }
+
+    private void checkRequests() {
+        if (operator.hasUnacknowledgedRequests()) {
+            throw new Violation(QUIESCENCE, "a request is still not acknowledged");
+        }
+        for (RequestHistory history : checker.getHistories()) {
+            FlowSpec spec = history.getLatestSpec();
+            FlowRecord record = operator.findRecord(history.flowId);
+            boolean isResolved = spec == null
+                    ? record == null || record.getState() == FlowState.DELETED
+                    : record != null
+                            && record.getSpec().equals(spec)
+                            && record.getRevision() == history.getLatestRevision()
+                            && (record.getState() == FlowState.INSTALLED || record.hasRefusal())
+                            && record.getState() != FlowState.PENDING;
+            if (!isResolved) {
+                throw new Violation(
+                        DURABILITY,
+                        "revision %d of flow %s was acknowledged, but the flow is %s"
+                                .formatted(
+                                        history.getLatestRevision(),
+                                        history.flowId,
+                                        record == null
+                                                ? "missing"
+                                                : record.getState() + " at revision " + record.getRevision()));
+            }
+        }
+    }
+
+    private void checkPaths() {
+        for (FlowMonitor monitor : checker.getMonitors()) {
+            FlowSpec spec = monitor.history.getLatestSpec();
+            boolean isInstalled = operator.findState(monitor.history.flowId) == FlowState.INSTALLED;
+            if (spec != null && isInstalled && FlowKey.of(spec).equals(monitor.key)) {
+                checkCompliance(monitor, spec);
+            } else if (monitor.active != null && (spec == null || isInstalled)) {
+                throw new Violation(DURABILITY, "a withdrawn match of flow " + monitor.history.flowId + " has a path");
+            }
+        }
+        long[] residualsKbps = computeResiduals(null, true);
+        for (Wire wire : fabric.getWires()) {
+            if (residualsKbps[wire.index()] < 0) {
+                throw new Violation(
+                        NO_OVERLOAD, "active and standby paths exceed link " + wire + " from " + wire.from());
+            }
+        }
+    }
+
+    private void checkCompliance(FlowMonitor monitor, FlowSpec spec) {
+        PathRules rules = new PathRules(fabric, spec);
+        Walk active = monitor.active;
+        Walk standby = monitor.standby;
+        boolean isCompliant = active != null
+                && isCompliant(rules, active)
+                && (rules.needsStandby()
+                        ? standby != null
+                                && isCompliant(rules, standby)
+                                && rules.areDiverse(active.wires(), standby.wires())
+                        : standby == null);
+        if (!isCompliant) {
+            throw new Violation(
+                    COMPLIANCE, "flow %s is installed with %s and standby %s".formatted(spec.getId(), active, standby));
+        }
+    }
+
+    private static boolean isCompliant(PathRules rules, Walk walk) {
+        return walk.isComplete() && rules.isCompliant(walk.wires());
+    }
+
+    /** Returns what all paths but those of {@code excluded} leave on each wire. A refused flow counts with a bound. */
+    private long[] computeResiduals(@Nullable FlowMonitor excluded, boolean usesLowerBound) {
+        long[] residualsKbps = fabric.getWires().stream()
+                .mapToLong(wire -> wire.link().capacityKbps())
+                .toArray();
+        for (FlowMonitor monitor : checker.getMonitors()) {
+            FlowSpec spec = monitor.history.getLatestSpec();
+            boolean isInstalled = operator.findState(monitor.history.flowId) == FlowState.INSTALLED;
+            for (Walk walk : monitor.equals(excluded) ? List.<Walk>of() : monitor.getWalks()) {
+                long boundKbps =
+                        usesLowerBound ? monitor.getBandwidthKbps(walk) : monitor.history.getMaxBandwidthKbps();
+                long bandwidthKbps = spec != null && isInstalled ? spec.getBandwidthKbps() : boundKbps;
+                walk.wires().forEach(wire -> residualsKbps[wire.index()] -= bandwidthKbps);
+            }
+        }
+        return residualsKbps;
+    }
+
+    private void checkRefusals() {
+        for (RequestHistory history : checker.getHistories()) {
+            FlowSpec spec = history.getLatestSpec();
+            FlowRecord record = operator.findRecord(history.flowId);
+            if (spec == null || record == null || record.getState() != FlowState.REFUSED) {
+                continue;
+            }
+            RefusalReason reason = record.getRefusal().getReason();
+            List<List<Wire>> witness = reason == RefusalReason.SEARCH_LIMIT
+                    ? null
+                    : new PathRules(fabric, spec).findWitness(computeResiduals(checker.getMonitor(spec), false));
+            if (witness != null) {
+                throw new Violation(
+                        COMPLETENESS,
+                        "flow %s is refused with %s (%s), but could use %s"
+                                .formatted(
+                                        history.flowId,
+                                        reason,
+                                        record.getRefusal().getDetail(),
+                                        witness));
+            }
+        }
+    }
+
+    private void checkResources(Overview overview) {
+        boolean hasReservation = overview.getLinksList().stream()
+                .anyMatch(link -> link.getReservedAToBKbps() != 0 || link.getReservedBToAKbps() != 0);
+        if (hasReservation || overview.getRouteCount() != 0) {
+            throw new Violation(
+                    NO_LEAK, "the parent has " + overview.getRouteCount() + " routes; reservations: " + hasReservation);
+        }
+        for (Group group : cluster.getGroups().subList(1, cluster.getGroups().size())) {
+            Map<String, Double> metrics = group.collectMetrics();
+            for (String gauge : DOMAIN_GAUGES) {
+                double value = Objects.requireNonNull(metrics.get("bulkhead_domain_" + gauge));
+                if (value != 0) {
+                    throw new Violation(NO_LEAK, "domain " + group.getId() + " has " + gauge + "=" + (long) value);
+                }
+            }
+        }
+        List<Integer> ruleCounts =
+                fabric.getSwitches().stream().map(SwitchNode::countRules).toList();
+        if (!ruleCounts.equals(idleRuleCounts)) {
+            throw new Violation(NO_LEAK, "the switches have " + ruleCounts + " rules; expected " + idleRuleCounts);
+        }
+    }
+}

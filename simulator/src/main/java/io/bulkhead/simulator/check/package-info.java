@@ -1,0 +1,2 @@
+/** The named invariants. */
+package io.bulkhead.simulator.check;

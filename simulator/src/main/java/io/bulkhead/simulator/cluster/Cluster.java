@@ -1,0 +1,148 @@
+package io.bulkhead.simulator.cluster;
+
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.domain.DomainController;
+import io.bulkhead.controller.parent.ParentController;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.session.SwitchDriver;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.simulator.network.ControlConnection;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.runtime.Endpoint;
+import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** The controller groups of a network, the operator, and the connections among them. */
+public final class Cluster {
+    private record Peer<I, O>(Host host, String name, PeerHandler<I, O> handler) {}
+
+    private final Scheduler scheduler;
+    private final Fabric fabric;
+    private final DomainWrapper wrapper;
+    private final ParentInventory parentInventory;
+    private final Operator operator;
+    private final List<Group> groups = new ArrayList<>();
+    private final List<Peer<ChildMessage, ParentMessage>> parentLeaders = new ArrayList<>();
+    private final List<Peer<ParentMessage, ChildMessage>> domainLeaders = new ArrayList<>();
+    private Consumer<Message> parentInputListener = message -> {};
+
+    public Cluster(Scheduler scheduler, Fabric fabric, DomainWrapper wrapper) {
+        this.scheduler = scheduler;
+        this.fabric = fabric;
+        this.wrapper = wrapper;
+        Inventories inventories = Inventories.split(fabric.getNetwork(), scheduler.getRandom());
+        parentInventory = inventories.parent();
+        operator = new Operator(scheduler);
+        groups.add(new Group(scheduler, Network.PARENT_GROUP, host -> this::createParent));
+        for (DomainInventory inventory : inventories.domains()) {
+            groups.add(new Group(scheduler, inventory.getId(), host -> startDomainReplica(inventory, host)));
+        }
+    }
+
+    public Operator getOperator() {
+        return operator;
+    }
+
+    /** Returns the parent, then the domains. */
+    public List<Group> getGroups() {
+        return groups;
+    }
+
+    public Group getGroup(String id) {
+        return groups.stream()
+                .filter(group -> group.getId().equals(id))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the cluster has no group with id " + id));
+    }
+
+    /** {@code listener} gets the parent's inventory now, and then each message that reaches it. */
+    public void setParentInputListener(Consumer<Message> listener) {
+        parentInputListener = listener;
+        listener.accept(parentInventory);
+    }
+
+    private Controller createParent(Leader leader, StoreContents store) {
+        ParentController controller = new ParentController(parentInventory, store, leader);
+        Peer<ChildMessage, ParentMessage> parent =
+                new Peer<>(leader.host, Network.PARENT_GROUP, controller.getChildHandler());
+        parentLeaders.add(parent);
+        domainLeaders.forEach(domain -> scheduleConnect(domain, parent));
+        scheduleConnect(
+                new Peer<>(operator.getHost(), "gateway", operator),
+                new Peer<>(leader.host, Network.PARENT_GROUP, controller.getGatewayHandler()));
+        return controller;
+    }
+
+    private BiFunction<Leader, StoreContents, Controller> startDomainReplica(DomainInventory inventory, Host host) {
+        String id = inventory.getId();
+        SwitchDriver driver = new SwitchDriver(inventory, task -> host.schedule(0, task));
+        host.repeat(SwitchDriver.TICK_INTERVAL_MS * MILLISECOND_NS, driver::tick);
+        for (SwitchNode node : fabric.getSwitches()) {
+            if (node.getDomain().equals(id)) {
+                new ControlConnection(scheduler, fabric, node, host, driver).scheduleConnect();
+            }
+        }
+        return (leader, store) -> {
+            DataPlane dataPlane = wrapper.wrapDataPlane(id, driver.openDataPlane());
+            DomainController controller = new DomainController(inventory, store, leader, dataPlane);
+            Peer<ParentMessage, ChildMessage> domain =
+                    new Peer<>(host, id, wrapper.wrapParentHandler(id, controller.getParentHandler()));
+            domainLeaders.add(domain);
+            parentLeaders.forEach(parent -> scheduleConnect(domain, parent));
+            return controller;
+        };
+    }
+
+    /** Keeps the two connected for as long as both live. */
+    private <U extends Message, D extends Message> void scheduleConnect(Peer<D, U> client, Peer<U, D> server) {
+        scheduler.schedule(scheduler.drawDuration(MILLISECOND_NS, 100 * MILLISECOND_NS), () -> {
+            if (client.host.isReachable() && server.host.isReachable()) {
+                connect(client, server);
+            } else if (client.host.isAlive() && server.host.isAlive()) {
+                scheduleConnect(client, server);
+            }
+        });
+    }
+
+    private <U extends Message, D extends Message> void connect(Peer<D, U> client, Peer<U, D> server) {
+        Endpoint.Pair<U, D> ends = Endpoint.connect(scheduler, client.host, server.host);
+        ends.client().setPeerReceiver(message -> {
+            traceMessage(client, server, message);
+            parentInputListener.accept(message);
+            server.handler.onMessage(ends.server(), message);
+        });
+        ends.server().setPeerReceiver(message -> {
+            traceMessage(server, client, message);
+            client.handler.onMessage(ends.client(), message);
+        });
+        ends.server().setCloseListener(() -> server.handler.onDisconnected(ends.server()));
+        ends.client().setCloseListener(() -> {
+            scheduler.trace(() -> client.host + " lost its connection to " + server.host);
+            client.handler.onDisconnected(ends.client());
+            scheduleConnect(client, server);
+        });
+        server.host.schedule(0, () -> server.handler.onConnected(ends.server(), client.name));
+        client.host.schedule(0, () -> client.handler.onConnected(ends.client(), server.name));
+    }
+
+    private void traceMessage(Peer<?, ?> sender, Peer<?, ?> receiver, Message message) {
+        scheduler.trace(() -> sender.host + " -> " + receiver.host + ": "
+                + TextFormat.printer().emittingSingleLine(true).printToString(message));
+    }
+}

@@ -1,0 +1,79 @@
+package io.bulkhead.simulator.cluster;
+
+import io.bulkhead.openflow.DataPlane;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every call on, so that a {@link DomainWrapper} overrides only those that it alters. */
+public class ForwardingDataPlane implements DataPlane {
+    private final DataPlane delegate;
+
+    public ForwardingDataPlane(DataPlane delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public void start(long term, Listener listener) {
+        delegate.start(term, listener);
+    }
+
+    @Override
+    public void putSegment(int switchNumber, int label, int nextLabel, int outPort) {
+        delegate.putSegment(switchNumber, label, nextLabel, outPort);
+    }
+
+    @Override
+    public void removeSegment(int switchNumber, int label) {
+        delegate.removeSegment(switchNumber, label);
+    }
+
+    @Override
+    public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
+        delegate.putHop(boundaryPort, routeLabel, meterId, rateKbps, start);
+    }
+
+    @Override
+    public void removeHop(int boundaryPort, int routeLabel) {
+        delegate.removeHop(boundaryPort, routeLabel);
+    }
+
+    @Override
+    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
+        delegate.putExitCounter(boundaryPort, routeLabel, meterId);
+    }
+
+    @Override
+    public void removeExitCounter(int boundaryPort, int routeLabel) {
+        delegate.removeExitCounter(boundaryPort, routeLabel);
+    }
+
+    @Override
+    public void putIngress(
+            FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        delegate.putIngress(match, meterId, rateKbps, active, standby);
+    }
+
+    @Override
+    public void removeIngress(FlowMatch match) {
+        delegate.removeIngress(match);
+    }
+
+    @Override
+    public void flush(Runnable onConfirmed) {
+        delegate.flush(onConfirmed);
+    }
+
+    @Override
+    public void sendToNeighbour(int boundaryPort, byte[] payload) {
+        delegate.sendToNeighbour(boundaryPort, payload);
+    }
+
+    @Override
+    public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
+        delegate.sendProbe(boundaryPort, routeLabel, nonce);
+    }
+
+    @Override
+    public void requestHopCounters(long round) {
+        delegate.requestHopCounters(round);
+    }
+}

@@ -1,0 +1,125 @@
+package io.bulkhead.simulator.cluster;
+
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+
+import io.bulkhead.controller.Controller;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.simulator.runtime.ReplicatedStore;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A controller group: one replicated store, and a succession of leaders that suffer faults. */
+public final class Group {
+    /** What can happen to a leader. */
+    public enum Fault {
+        KILL,
+        PAUSE,
+        ISOLATE,
+        /** It loses an election while it still reaches its peers and switches, and notices only later. */
+        DEPOSE
+    }
+
+    /** Starts a follower on a host, and returns how it creates its controller once it is elected. */
+    interface ReplicaFactory extends Function<Host, BiFunction<Leader, StoreContents, Controller>> {}
+
+    private static final long MIN_ELECTION_NS = 100 * MILLISECOND_NS;
+    private static final long MAX_ELECTION_NS = 500 * MILLISECOND_NS;
+
+    private final Scheduler scheduler;
+    private final String id;
+    private final ReplicaFactory replicaFactory;
+    private final ReplicatedStore store;
+    private @Nullable Leader leader;
+    private int replicaCount;
+    private int activeFaultCount;
+    private boolean isElecting;
+
+    Group(Scheduler scheduler, String id, ReplicaFactory replicaFactory) {
+        this.scheduler = scheduler;
+        this.id = id;
+        this.replicaFactory = replicaFactory;
+        store = new ReplicatedStore(scheduler);
+        startElection(0);
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    /**
+     * Applies {@code fault} for {@code durationNs}. It does nothing while the group has no leader.
+     *
+     * @param hitsAllReplicas if true no other replica can take over until the fault ends
+     */
+    public void injectFault(Fault fault, long durationNs, boolean hitsAllReplicas) {
+        Leader target = leader;
+        if (target == null || isElecting || !target.host.isReachable()) {
+            return;
+        }
+        scheduler.trace(() -> "%s %s for %d ms%s"
+                .formatted(fault, target.host, durationNs / MILLISECOND_NS, hitsAllReplicas ? ", all replicas" : ""));
+        activeFaultCount++;
+        target.host.setPaused(fault == Fault.PAUSE);
+        target.host.setIsolated(fault == Fault.ISOLATE);
+        if (fault == Fault.KILL) {
+            target.host.kill();
+        }
+        boolean isOutlasted = !hitsAllReplicas && durationNs > MAX_ELECTION_NS;
+        boolean isReplaced = fault == Fault.KILL || fault == Fault.DEPOSE || isOutlasted;
+        if (isReplaced) {
+            startElection(hitsAllReplicas ? durationNs : 0);
+        }
+        scheduler.schedule(durationNs, () -> {
+            target.host.setIsolated(false);
+            target.host.setPaused(false);
+            scheduler.schedule(isReplaced ? scheduler.drawDuration(MILLISECOND_NS, MAX_ELECTION_NS) : 0, () -> {
+                activeFaultCount--;
+                if (isReplaced) {
+                    target.host.kill();
+                }
+            });
+        });
+    }
+
+    /** Resets every connection of the leader. */
+    public void closeConnections() {
+        if (leader != null) {
+            Host host = leader.host;
+            scheduler.trace(() -> "reset the connections of " + host);
+            host.closeConnections();
+        }
+    }
+
+    private void startElection(long delayNs) {
+        isElecting = true;
+        scheduler.schedule(delayNs, () -> {
+            Host host = new Host(scheduler, id + "#" + ++replicaCount);
+            BiFunction<Leader, StoreContents, Controller> controllerFactory = replicaFactory.apply(host);
+            scheduler.schedule(scheduler.drawDuration(MIN_ELECTION_NS, MAX_ELECTION_NS), () -> {
+                scheduler.trace(() -> host + " is elected");
+                Leader elected = new Leader(scheduler, host, store.startTerm(host));
+                leader = elected;
+                isElecting = false;
+                elected.startController(controllerFactory.apply(elected, store.copyContents()));
+            });
+        });
+    }
+
+    /** Returns whether the group has a leader, and no fault or deposed leader is left. */
+    public boolean isHealthy() {
+        return !isElecting && activeFaultCount == 0;
+    }
+
+    /** Returns the metrics of the latest leader. */
+    public Map<String, Double> collectMetrics() {
+        Map<String, Double> metrics = new TreeMap<>();
+        Objects.requireNonNull(Objects.requireNonNull(leader).getController()).collectMetrics(metrics::put);
+        return metrics;
+    }
+}

@@ -1,0 +1,189 @@
+package io.bulkhead.simulator.cluster;
+
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.Caller;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.FlowFeed;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.GetOverview;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Overview;
+import io.bulkhead.protocol.Submit;
+import io.bulkhead.protocol.Subscribe;
+import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A client and its gateway in one. It sends each flow's requests in order until they are acknowledged. */
+public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage> {
+    /** Observes the requests and their results. */
+    public interface Listener {
+        /** {@code spec} is null for a delete. */
+        void onRequest(String flowId, @Nullable FlowSpec spec);
+
+        /** The oldest unacknowledged request of the flow was answered. */
+        void onAcknowledged(String flowId, Outcome outcome);
+
+        void onRecord(FlowRecord record);
+    }
+
+    private static final long OVERVIEW_INTERVAL_NS = 100 * MILLISECOND_NS;
+
+    private final Scheduler scheduler;
+    private final Host host;
+    private final List<Listener> listeners = new ArrayList<>();
+    private final Map<String, ArrayDeque<GatewayMessage>> requestsByFlow = new LinkedHashMap<>();
+    private final Map<Long, String> flowIdsByRequest = new HashMap<>();
+    private final Map<String, FlowRecord> records = new HashMap<>();
+    private @Nullable Connection<GatewayMessage> leader;
+    private @Nullable Overview overview;
+    private long leaderTerm;
+    private long feedSequence;
+    private long lastRequestId;
+
+    Operator(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        host = new Host(scheduler, "operator");
+        host.repeat(
+                OVERVIEW_INTERVAL_NS,
+                () -> send(createRequest()
+                        .setGetOverview(GetOverview.getDefaultInstance())
+                        .build()));
+    }
+
+    public Host getHost() {
+        return host;
+    }
+
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    public void putFlow(FlowSpec spec) {
+        listeners.forEach(listener -> listener.onRequest(spec.getId(), spec));
+        submitChange(spec.getId(), FlowChange.newBuilder().setPut(spec));
+    }
+
+    public void deleteFlow(String flowId) {
+        listeners.forEach(listener -> listener.onRequest(flowId, null));
+        submitChange(flowId, FlowChange.newBuilder().setDelete(flowId));
+    }
+
+    /** Returns the flow's latest record in the change feed. */
+    public @Nullable FlowRecord findRecord(String flowId) {
+        return records.get(flowId);
+    }
+
+    public @Nullable FlowState findState(String flowId) {
+        FlowRecord record = records.get(flowId);
+        return record == null ? null : record.getState();
+    }
+
+    /** Returns the current leader's latest overview. */
+    public @Nullable Overview findOverview() {
+        return overview;
+    }
+
+    public boolean hasUnacknowledgedRequests() {
+        return !requestsByFlow.isEmpty();
+    }
+
+    private GatewayMessage.Builder createRequest() {
+        return GatewayMessage.newBuilder().setRequestId(++lastRequestId);
+    }
+
+    private void submitChange(String flowId, FlowChange.Builder change) {
+        GatewayMessage.Builder request = createRequest();
+        request.setSubmit(Submit.newBuilder().addChanges(change))
+                .setCaller(Caller.newBuilder().setName("operator").setIdempotencyKey(request.getRequestId()));
+        flowIdsByRequest.put(request.getRequestId(), flowId);
+        ArrayDeque<GatewayMessage> queue = requestsByFlow.computeIfAbsent(flowId, unused -> new ArrayDeque<>());
+        queue.add(request.build());
+        if (queue.size() == 1) {
+            send(queue.element());
+        }
+    }
+
+    private void send(GatewayMessage message) {
+        if (leader != null) {
+            leader.send(message);
+        }
+    }
+
+    @Override
+    public void onConnected(Connection<GatewayMessage> connection, String peerName) {
+        // The connection is of use only once its leader has announced itself.
+    }
+
+    @Override
+    public void onMessage(Connection<GatewayMessage> connection, LeaderMessage message) {
+        if (message.hasLeadership() && message.getLeadership().getTerm() >= leaderTerm) {
+            leaderTerm = message.getLeadership().getTerm();
+            leader = connection;
+            overview = null;
+            Subscribe.Builder subscribe = Subscribe.newBuilder().setAfterSequence(feedSequence);
+            send(createRequest().setSubscribe(subscribe).build());
+            requestsByFlow.values().forEach(queue -> send(queue.element()));
+        } else if (message.hasSubmitReply()) {
+            // An acknowledgement binds the system, even if it comes from a deposed leader.
+            acknowledgeRequest(message.getRequestId(), message.getSubmitReply().getOutcomes(0));
+        } else if (message.hasFeed() && connection.equals(leader)) {
+            applyFeed(message.getFeed());
+        } else if (message.hasOverview() && connection.equals(leader)) {
+            overview = message.getOverview();
+        }
+    }
+
+    private void acknowledgeRequest(long requestId, Outcome outcome) {
+        String flowId = flowIdsByRequest.get(requestId);
+        ArrayDeque<GatewayMessage> queue = flowId == null ? null : requestsByFlow.get(flowId);
+        if (flowId == null || queue == null) {
+            return;
+        }
+        if (outcome.getCode() == Outcome.Code.OVERLOADED) {
+            GatewayMessage request = queue.element();
+            scheduler.schedule(OVERVIEW_INTERVAL_NS, () -> send(request));
+            return;
+        }
+        flowIdsByRequest.remove(requestId);
+        queue.remove();
+        if (queue.isEmpty()) {
+            requestsByFlow.remove(flowId);
+        } else {
+            send(queue.element());
+        }
+        listeners.forEach(listener -> listener.onAcknowledged(flowId, outcome));
+    }
+
+    private void applyFeed(FlowFeed feed) {
+        if (feed.getReset()) {
+            records.clear();
+        }
+        for (FlowRecord record : feed.getFlowsList()) {
+            records.put(record.getSpec().getId(), record);
+            listeners.forEach(listener -> listener.onRecord(record));
+        }
+        feedSequence = feed.getSequence();
+    }
+
+    @Override
+    public void onDisconnected(Connection<GatewayMessage> connection) {
+        if (connection.equals(leader)) {
+            leader = null;
+            overview = null;
+        }
+    }
+}

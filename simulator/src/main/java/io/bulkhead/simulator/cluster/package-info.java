@@ -1,0 +1,2 @@
+/** Controller groups and the operator. */
+package io.bulkhead.simulator.cluster;

@@ -1,0 +1,258 @@
+package io.bulkhead.simulator.network;
+
+import static io.bulkhead.simulator.runtime.Scheduler.MICROSECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+
+import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.softswitch.core.Port;
+import io.bulkhead.softswitch.core.SwitchOutput;
+import io.bulkhead.softswitch.pipeline.DropReason;
+import io.bulkhead.softswitch.pipeline.Frame;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** All switches and links of a network, with their failures. */
+public final class Fabric {
+    /** Observes the switches' tables. */
+    public interface Listener {
+        /** A batch of changes is about to be executed. */
+        void beforeTableChanges(SwitchNode node);
+
+        void onTableChange(SwitchNode node);
+    }
+
+    private static final int FRAME_LENGTH = 64;
+    private static final int IP_HEADER_LENGTH = 20;
+
+    private final Scheduler scheduler;
+    private final Network network;
+    private final List<SwitchNode> switches = new ArrayList<>();
+    private final List<Wire> wires = new ArrayList<>();
+    private final List<Listener> listeners = new ArrayList<>();
+    private final boolean[] cutLinks;
+    private final long[] lastCutNs;
+    private long lastOutageNs = Long.MIN_VALUE;
+    private double controlFrameFaultRate;
+
+    /** The packet that a switch is forwarding; null for a controller's frame. */
+    private @Nullable Packet currentPacket;
+
+    public Fabric(Scheduler scheduler, Network network) {
+        this.scheduler = scheduler;
+        this.network = network;
+        for (Switch element : network.switches()) {
+            switches.add(new SwitchNode(element, new Host(scheduler, element.id()), Output::new));
+        }
+        for (Link link : network.links()) {
+            addWire(link, getSwitch(link.a()), link.portA(), getSwitch(link.b()), link.portB());
+            addWire(link, getSwitch(link.b()), link.portB(), getSwitch(link.a()), link.portA());
+        }
+        for (Endpoint endpoint : network.endpoints()) {
+            SwitchNode node = getSwitch(endpoint.switchId());
+            node.core.addPort(endpoint.port(), 0);
+            node.endpoints.put(endpoint.port(), endpoint);
+        }
+        cutLinks = new boolean[network.links().size()];
+        lastCutNs = new long[cutLinks.length];
+        Arrays.fill(lastCutNs, Long.MIN_VALUE);
+    }
+
+    private void addWire(Link link, SwitchNode from, int fromPort, SwitchNode to, int toPort) {
+        Wire wire = new Wire(wires.size(), link, from, fromPort, to, toPort);
+        wires.add(wire);
+        from.core.addPort(fromPort, link.capacityKbps());
+        from.wires.put(fromPort, wire);
+    }
+
+    public Network getNetwork() {
+        return network;
+    }
+
+    public List<SwitchNode> getSwitches() {
+        return switches;
+    }
+
+    public SwitchNode getSwitch(String id) {
+        return switches.get(network.getSwitchIndex(id));
+    }
+
+    public SwitchNode getEndpointSwitch(String endpointId) {
+        return getSwitch(network.getEndpoint(endpointId).switchId());
+    }
+
+    /** Returns both directions of every link, by {@link Wire#index}. */
+    public List<Wire> getWires() {
+        return wires;
+    }
+
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    List<Listener> getListeners() {
+        return listeners;
+    }
+
+    /** Sets the probability with which a link loses, duplicates or delays a frame between neighbouring controllers. */
+    public void setControlFrameFaultRate(double probability) {
+        controlFrameFaultRate = probability;
+    }
+
+    /** Cuts or repairs a link. Each end notices within {@code maxDetectionNs}. */
+    public void setLinkCut(String linkId, boolean isCut, long maxDetectionNs) {
+        scheduler.trace(() -> (isCut ? "cut " : "repair ") + linkId);
+        int index = network.getLinkIndex(linkId);
+        if (cutLinks[index] != isCut) {
+            cutLinks[index] = isCut;
+            lastCutNs[index] = scheduler.getNowNs();
+            detectChange(wires.get(2 * index), maxDetectionNs);
+        }
+    }
+
+    /** Powers a switch off, or on again with empty tables. */
+    public void setSwitchDown(SwitchNode node, boolean isDown, long maxDetectionNs) {
+        scheduler.trace(() -> (isDown ? "power off " : "power on ") + node);
+        if (node.isDown == isDown) {
+            return;
+        }
+        node.isDown = isDown;
+        node.lastDownNs = scheduler.getNowNs();
+        node.wires.values().forEach(wire -> detectChange(wire, maxDetectionNs));
+        if (isDown) {
+            node.getHost().closeConnections();
+            node.core.reboot();
+            listeners.forEach(listener -> listener.onTableChange(node));
+        }
+    }
+
+    private void detectChange(Wire changed, long maxDetectionNs) {
+        lastOutageNs = scheduler.getNowNs();
+        for (Wire wire : List.of(changed, wires.get(changed.index() ^ 1))) {
+            scheduler.schedule(
+                    scheduler.getRandom().nextLong(maxDetectionNs + 1),
+                    () -> wire.from().core.setPortUp(wire.from().core.getPort(wire.fromPort()), isUp(wire)));
+        }
+    }
+
+    public boolean isUp(Wire wire) {
+        return !cutLinks[wire.index() / 2] && !wire.from().isDown && !wire.to().isDown;
+    }
+
+    /** Returns whether any link or switch of {@code walk} has been down at any time since {@code sinceNs}. */
+    public boolean wasDownSince(Walk walk, long sinceNs) {
+        for (Wire wire : walk.wires()) {
+            if (!isUp(wire) || lastCutNs[wire.index() / 2] >= sinceNs || wire.to().lastDownNs >= sinceNs) {
+                return true;
+            }
+        }
+        return walk.ingress().isDown || walk.ingress().lastDownNs >= sinceNs;
+    }
+
+    /** Returns the time of the latest cut, repair, power loss or reboot. */
+    public long getLastOutageNs() {
+        return lastOutageNs;
+    }
+
+    /** Follows the flow's active or standby entry through the tables. Returns null if there is no such entry. */
+    public @Nullable Walk walkTables(FlowKey flow, boolean followsStandby) {
+        Endpoint source = network.getEndpoint(flow.source());
+        Endpoint destination = network.getEndpoint(flow.destination());
+        Frame frame = createFrame(flow, source, destination);
+        return TableWalker.walk(getSwitch(source.switchId()), source, destination, frame, followsStandby);
+    }
+
+    /** Sends a real packet. {@code listener} gets the links that it entered, and its outcome. */
+    public void sendPacket(FlowKey flow, BiConsumer<List<Wire>, String> listener) {
+        Endpoint source = network.getEndpoint(flow.source());
+        Endpoint destination = network.getEndpoint(flow.destination());
+        Frame frame = createFrame(flow, source, destination);
+        receiveFrame(getSwitch(source.switchId()), source.port(), frame, new Packet(destination, listener));
+    }
+
+    private static Frame createFrame(FlowKey flow, Endpoint source, Endpoint destination) {
+        ByteBuffer bytes = ByteBuffer.allocate(FRAME_LENGTH);
+        bytes.position(Frame.ETHERNET_HEADER_LENGTH - Short.BYTES).putShort((short) Frame.ETH_TYPE_IPV4);
+        // Version and header length, total length, no fragmentation, TTL, protocol, checksum.
+        bytes.putShort((short) (0x4000 | IP_HEADER_LENGTH / 4 << 8))
+                .putShort((short) (FRAME_LENGTH - Frame.ETHERNET_HEADER_LENGTH))
+                .putInt(0)
+                .put((byte) 64)
+                .put((byte) (flow.protocol() == IpProtocol.UDP ? 17 : 6))
+                .putShort((short) 0);
+        bytes.putInt(source.ip()).putInt(destination.ip()).putShort((short) 1).putShort((short) flow.port());
+        return new Frame(bytes.array());
+    }
+
+    private void receiveFrame(SwitchNode node, int port, Frame frame, @Nullable Packet packet) {
+        currentPacket = packet;
+        node.core.receiveFrame(node.core.getPort(port), frame, scheduler.getNowNs());
+        currentPacket = null;
+    }
+
+    private void sendFrame(Wire wire, Frame frame, @Nullable Packet packet, long extraDelayNs) {
+        boolean wasUp = isUp(wire);
+        scheduler.schedule(wire.link().latencyUs() * MICROSECOND_NS + extraDelayNs, () -> {
+            if (wasUp && isUp(wire)) {
+                receiveFrame(wire.to(), wire.toPort(), frame, packet);
+            } else if (packet != null) {
+                packet.finish(DropReason.LINK_DOWN.name());
+            }
+        });
+    }
+
+    private void sendControlFrame(Wire wire, Frame frame) {
+        if (scheduler.drawChance(controlFrameFaultRate)) {
+            int copyCount = scheduler.getRandom().nextInt(3);
+            for (int count = 0; count < copyCount; count++) {
+                sendFrame(wire, frame.copy(), null, scheduler.drawDuration(MILLISECOND_NS, 500 * MILLISECOND_NS));
+            }
+        } else {
+            sendFrame(wire, frame, null, 0);
+        }
+    }
+
+    private final class Output implements SwitchOutput {
+        private final SwitchNode node;
+
+        Output(SwitchNode node) {
+            this.node = node;
+        }
+
+        @Override
+        public void transmit(Port port, Frame frame, long nowNs) {
+            Wire wire = node.wires.get(port.getNumber());
+            Packet packet = currentPacket;
+            if (wire == null) {
+                if (packet != null) {
+                    boolean isDelivered = packet.destination.equals(node.endpoints.get(port.getNumber()));
+                    packet.finish(isDelivered ? Packet.DELIVERED : "MISDELIVERED");
+                }
+            } else if (packet != null) {
+                packet.wires.add(wire);
+                sendFrame(wire, frame, packet, 0);
+            } else if (frame.getEthType() == Frame.ETH_TYPE_MPLS) {
+                // A probe shares the fate of data, or the parent would rightly take the link for a blackhole.
+                sendFrame(wire, frame, null, 0);
+            } else {
+                sendControlFrame(wire, frame);
+            }
+        }
+
+        @Override
+        public void onDrop(Frame frame, DropReason reason) {
+            if (currentPacket != null) {
+                currentPacket.finish(reason.name());
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.bulkhead.simulator.network;
+
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.softswitch.core.OpenFlowSwitch;
+import io.bulkhead.softswitch.core.SwitchLimits;
+import io.bulkhead.softswitch.core.SwitchOutput;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Collection;
+import java.util.function.Function;
+import org.projectfloodlight.openflow.types.U32;
+
+/** A software switch and what is plugged into it. */
+public final class SwitchNode {
+    private static final long ALL_METERS = U32.NO_MASK.getValue();
+
+    final OpenFlowSwitch core;
+
+    /** By port. */
+    final Int2ObjectMap<Wire> wires = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** By port. */
+    final Int2ObjectMap<Endpoint> endpoints = new Int2ObjectLinkedOpenHashMap<>();
+
+    boolean isDown;
+    long lastDownNs = Long.MIN_VALUE;
+
+    private final Switch element;
+    private final Host host;
+
+    SwitchNode(Switch element, Host host, Function<SwitchNode, SwitchOutput> outputFactory) {
+        this.element = element;
+        this.host = host;
+        core = new OpenFlowSwitch(element.datapathId(), SwitchLimits.NONE, outputFactory.apply(this));
+    }
+
+    public String getDomain() {
+        return element.domain();
+    }
+
+    /** Returns the switch's control processor. Faults in it do not affect forwarding. */
+    public Host getHost() {
+        return host;
+    }
+
+    public boolean isDown() {
+        return isDown;
+    }
+
+    public Collection<Wire> getOutgoingWires() {
+        return wires.values();
+    }
+
+    /** Returns the number of flow entries and meters. */
+    public int countRules() {
+        return core.getTables().getEntryCount()
+                + core.getTables().getMeters().selectMeters(ALL_METERS).size();
+    }
+
+    @Override
+    public String toString() {
+        return element.id();
+    }
+}

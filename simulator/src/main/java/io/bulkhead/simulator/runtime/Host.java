@@ -1,0 +1,96 @@
+package io.bulkhead.simulator.runtime;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One single-threaded process. It can be paused, cut off from the control network, and killed. */
+public final class Host {
+    private final Scheduler scheduler;
+    private final String name;
+    private final ArrayDeque<Runnable> pausedTasks = new ArrayDeque<>();
+    private final List<Endpoint<?>> endpoints = new ArrayList<>();
+    private Runnable afterTask = () -> {};
+    private boolean isAlive = true;
+    private boolean isPaused;
+    private boolean isIsolated;
+
+    public Host(Scheduler scheduler, String name) {
+        this.scheduler = scheduler;
+        this.name = name;
+    }
+
+    /** Sets what follows each task, such as a request for a controller step. */
+    public void setAfterTask(Runnable action) {
+        afterTask = action;
+    }
+
+    /** Runs {@code task} in this process after {@code delayNs}, or when it resumes; never if it dies first. */
+    public void schedule(long delayNs, Runnable task) {
+        scheduler.schedule(delayNs, () -> execute(task));
+    }
+
+    /** Runs {@code task} repeatedly. Like a real timer with a fixed delay, it does not make up for a pause. */
+    public void repeat(long intervalNs, Runnable task) {
+        schedule(intervalNs, () -> {
+            task.run();
+            repeat(intervalNs, task);
+        });
+    }
+
+    void execute(Runnable task) {
+        if (isAlive && isPaused) {
+            pausedTasks.add(task);
+        } else if (isAlive) {
+            task.run();
+            afterTask.run();
+        }
+    }
+
+    public void setPaused(boolean paused) {
+        isPaused = paused;
+        while (!isPaused && !pausedTasks.isEmpty()) {
+            execute(pausedTasks.remove());
+        }
+    }
+
+    public void setIsolated(boolean isolated) {
+        isIsolated = isolated;
+    }
+
+    /** Ends the process. Its peers learn of that as soon as the control network reaches them. */
+    public void kill() {
+        isAlive = false;
+        closeConnections();
+    }
+
+    public void closeConnections() {
+        List.copyOf(endpoints).forEach(endpoint -> endpoint.close("closed by " + name));
+    }
+
+    public boolean isAlive() {
+        return isAlive;
+    }
+
+    public boolean isIsolated() {
+        return isIsolated;
+    }
+
+    /** Returns whether a new connection to or from this process would complete its handshake. */
+    public boolean isReachable() {
+        return isAlive && !isPaused && !isIsolated;
+    }
+
+    void addEndpoint(Endpoint<?> endpoint) {
+        endpoints.add(endpoint);
+    }
+
+    void removeEndpoint(Endpoint<?> endpoint) {
+        endpoints.remove(endpoint);
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

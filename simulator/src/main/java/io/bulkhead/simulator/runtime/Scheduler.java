@@ -1,0 +1,80 @@
+package io.bulkhead.simulator.runtime;
+
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The clock, event queue and only source of randomness of one run. Events of one instant run in FIFO order. */
+public final class Scheduler {
+    public static final long MICROSECOND_NS = 1_000;
+    public static final long MILLISECOND_NS = 1_000_000;
+    public static final long SECOND_NS = 1_000_000_000;
+
+    private record Event(long timeNs, long sequence, Runnable action) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return timeNs != other.timeNs ? Long.compare(timeNs, other.timeNs) : Long.compare(sequence, other.sequence);
+        }
+    }
+
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final SplittableRandom random;
+    private final @Nullable Consumer<String> traceSink;
+    private long nowNs;
+    private long eventCount;
+
+    /** {@code traceSink}, if not null, gets one line for each fault, request, control message and path change. */
+    public Scheduler(long seed, @Nullable Consumer<String> traceSink) {
+        random = new SplittableRandom(seed);
+        this.traceSink = traceSink;
+    }
+
+    public long getNowNs() {
+        return nowNs;
+    }
+
+    /** Returns the number of events scheduled so far, which two runs of one seed must agree on. */
+    public long getEventCount() {
+        return eventCount;
+    }
+
+    public SplittableRandom getRandom() {
+        return random;
+    }
+
+    /** Draws a duration whose logarithm is uniform, so that short and long ones are both common. */
+    public long drawDuration(long minNs, long maxNs) {
+        return (long) (minNs * StrictMath.pow((double) maxNs / minNs, random.nextDouble()));
+    }
+
+    public boolean drawChance(double probability) {
+        return random.nextDouble() < probability;
+    }
+
+    public <T> T drawElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    public void schedule(long delayNs, Runnable action) {
+        events.add(new Event(nowNs + delayNs, eventCount++, action));
+    }
+
+    public void runFor(long durationNs) {
+        long endNs = nowNs + durationNs;
+        while (!events.isEmpty() && events.element().timeNs <= endNs) {
+            Event event = events.remove();
+            nowNs = event.timeNs;
+            event.action.run();
+        }
+        nowNs = endNs;
+    }
+
+    public void trace(Supplier<String> line) {
+        if (traceSink != null) {
+            traceSink.accept("%10.3f ms  %s".formatted((double) nowNs / MILLISECOND_NS, line.get()));
+        }
+    }
+}

@@ -1,0 +1,196 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.TestNetworks.NARROW_KBPS;
+import static io.bulkhead.simulator.TestNetworks.createFlow;
+import static io.bulkhead.simulator.TestNetworks.installFlow;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.simulator.check.Violation;
+import io.bulkhead.simulator.check.Violation.Invariant;
+import io.bulkhead.simulator.cluster.CommandFilter;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.ForwardingDataPlane;
+import io.bulkhead.simulator.cluster.Group.Fault;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Breaks the protocol on purpose, to show that the checkers can fail. Each scenario passes without the mutation. */
+class MutationTest {
+    private final Scheduler scheduler = new Scheduler(1, null);
+
+    private void assertCaught(DomainWrapper mutation, Consumer<Simulation> scenario, Invariant expected) {
+        Simulation intact = Simulation.start(new Scheduler(1, null), TestNetworks.createLadder(), DomainWrapper.NONE);
+        assertThatCode(() -> scenario.accept(intact)).doesNotThrowAnyException();
+        Simulation mutated = Simulation.start(scheduler, TestNetworks.createLadder(), mutation);
+        assertThatThrownBy(() -> scenario.accept(mutated))
+                .isInstanceOf(Violation.class)
+                .hasMessageStartingWith(expected.name());
+    }
+
+    private static DomainWrapper mutateDataPlanes(BiFunction<String, DataPlane, DataPlane> mutation) {
+        return new DomainWrapper() {
+            @Override
+            public DataPlane wrapDataPlane(String domainId, DataPlane dataPlane) {
+                return mutation.apply(domainId, dataPlane);
+            }
+        };
+    }
+
+    private static void changePath(Simulation simulation) {
+        installFlow(simulation, createFlow(1, NARROW_KBPS));
+        installFlow(simulation, createFlow(1, 2 * NARROW_KBPS));
+    }
+
+    @Test
+    void catchesCommitBeforePrepare() {
+        DomainWrapper lateSegments = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) {
+            @Override
+            public void putSegment(int switchNumber, int label, int nextLabel, int outPort) {
+                scheduler.schedule(domainId.equals("a") ? 50 * MILLISECOND_NS : 0, () -> {
+                    super.putSegment(switchNumber, label, nextLabel, outPort);
+                    flush(() -> {});
+                });
+            }
+        });
+        assertCaught(lateSegments, MutationTest::changePath, Invariant.WHOLE_PATH);
+    }
+
+    @Test
+    void catchesRetireBeforeDrain() {
+        List<Runnable> lastHopRemovals = new ArrayList<>();
+        DomainWrapper noDrain = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) {
+            @Override
+            public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
+                super.putHop(boundaryPort, routeLabel, meterId, rateKbps, start);
+                if (domainId.equals("e")) {
+                    lastHopRemovals.add(() -> {
+                        removeHop(boundaryPort, routeLabel);
+                        flush(() -> {});
+                    });
+                }
+            }
+
+            @Override
+            public void putIngress(
+                    FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+                super.putIngress(match, meterId, rateKbps, active, standby);
+                if (rateKbps > NARROW_KBPS) {
+                    flush(lastHopRemovals.get(0));
+                }
+            }
+        });
+        assertCaught(noDrain, MutationTest::changePath, Invariant.WHOLE_PATH);
+    }
+
+    @Test
+    void catchesMissingFencing() {
+        DomainWrapper noFencing = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) {
+            @Override
+            public void start(long term, Listener listener) {
+                super.start(1, new UnfencedListener(listener, scheduler));
+            }
+        });
+        Consumer<Simulation> reconnectToDeposedLeader = simulation -> {
+            simulation.cluster().getGroup("a").injectFault(Fault.DEPOSE, 20 * SECOND_NS, false);
+            simulation.getOperator().putFlow(createFlow(1, NARROW_KBPS));
+            for (int count = 0; count < 5; count++) {
+                simulation.scheduler().runFor(3 * SECOND_NS);
+                simulation.fabric().getSwitches().get(0).getHost().closeConnections();
+            }
+        };
+        assertCaught(noFencing, reconnectToDeposedLeader, Invariant.FAIL_STATIC);
+    }
+
+    @Test
+    void catchesAdmissionWithoutCapacityCheck() {
+        CommandFilter noAdmission = new CommandFilter((domainId, commands) -> {
+            Commands.Builder mutated = commands.toBuilder();
+            mutated.getIngressesBuilderList()
+                    .forEach(ingress -> ingress.getSpecBuilder().setBandwidthKbps(1));
+            return mutated.build();
+        });
+        Consumer<Simulation> addLocalFlows = simulation -> {
+            for (int port = 1; port <= 2; port++) {
+                installFlow(
+                        simulation,
+                        createFlow(port, NARROW_KBPS).toBuilder()
+                                .setDestination("host-a1")
+                                .build());
+            }
+        };
+        assertCaught(noAdmission, addLocalFlows, Invariant.NO_OVERLOAD);
+    }
+
+    @Test
+    void catchesFalseRefusal() {
+        CommandFilter inflatedRequests = new CommandFilter((domainId, commands) -> {
+            Commands.Builder mutated = commands.toBuilder();
+            mutated.getReservesBuilderList()
+                    .forEach(reserve -> reserve.getRequestBuilder().setBandwidthKbps(1_000_000));
+            return mutated.build();
+        });
+        assertCaught(inflatedRequests, MutationTest::changePath, Invariant.COMPLETENESS);
+    }
+
+    @Test
+    void catchesLeakedSegment() {
+        DomainWrapper noRemoval = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) {
+            @Override
+            public void removeSegment(int switchNumber, int label) {}
+        });
+        Consumer<Simulation> installAndDelete = simulation -> {
+            changePath(simulation);
+            simulation.getOperator().deleteFlow("flow-1");
+            simulation.quiescence().waitUntilEmpty();
+        };
+        assertCaught(noRemoval, installAndDelete, Invariant.NO_LEAK);
+    }
+
+    /** Confirms leadership without asking the log. */
+    private record UnfencedListener(DataPlane.Listener delegate, Scheduler scheduler) implements DataPlane.Listener {
+        @Override
+        public void confirmLeadership(Runnable onConfirmed) {
+            scheduler.schedule(0, onConfirmed);
+        }
+
+        @Override
+        public void onSwitchReady(int switchNumber) {
+            delegate.onSwitchReady(switchNumber);
+        }
+
+        @Override
+        public void onSwitchUnavailable(int switchNumber, String reason) {
+            delegate.onSwitchUnavailable(switchNumber, reason);
+        }
+
+        @Override
+        public void onPortStatus(int switchNumber, int switchPort, boolean isUp) {
+            delegate.onPortStatus(switchNumber, switchPort, isUp);
+        }
+
+        @Override
+        public void onNeighbourMessage(int boundaryPort, byte[] payload) {
+            delegate.onNeighbourMessage(boundaryPort, payload);
+        }
+
+        @Override
+        public void onProbe(long nonce) {
+            delegate.onProbe(nonce);
+        }
+
+        @Override
+        public void onHopCounters(long round, List<DataPlane.HopCounter> counters) {
+            delegate.onHopCounters(round, counters);
+        }
+    }
+}
