@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
             ReplicaCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            SwitchHostCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -44,9 +44,11 @@ final class Controllers {
         sessions.remove(session);
     }
 
-    /** Forgets all sessions and the generation ID, as a reboot does. */
-    void reset() {
+    void removeAllSessions() {
         List.copyOf(sessions).forEach(this::removeSession);
+    }
+
+    void clearGenerationId() {
         generationId = null;
     }
 

@@ -121,10 +121,16 @@ public final class OpenFlowSwitch {
         delayedRequests.removeIf(request -> request.session == session);
     }
 
+    /** Does {@link #disconnect} for every session. */
+    public void disconnectAll() {
+        controllers.removeAllSessions();
+        delayedRequests.clear();
+    }
+
     /** Disconnects every session, and forgets the tables, the counters and the generation ID. */
     public void reboot() {
-        controllers.reset();
-        delayedRequests.clear();
+        disconnectAll();
+        controllers.clearGenerationId();
         ports.forEach(Port::resetCounters);
         missSendLength = DEFAULT_MISS_SEND_LENGTH;
         tables = new SwitchTables(limits.maxEntryCount(), limits.maxMeterCount(), this::reportRemoval);

@@ -1,0 +1,61 @@
+package io.bulkhead.softswitch.host;
+
+import io.bulkhead.softswitch.link.Wiring;
+import io.bulkhead.transport.Address;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How a network is divided among hosts, all of which must have the same layout. Each thread runs one partition, which
+ * is a set of whole domains, so only boundary links cross threads.
+ *
+ * @param addresses the UDP address of each host; a single host does not use its own
+ */
+public record HostLayout(List<Address> addresses, int threadsPerHost) {
+    public HostLayout {
+        if (addresses.isEmpty() || threadsPerHost < 1) {
+            throw new IllegalArgumentException("addresses=" + addresses + " and threadsPerHost=" + threadsPerHost
+                    + "; expected at least 1 of each");
+        }
+    }
+
+    public int getPartitionCount() {
+        return addresses.size() * threadsPerHost;
+    }
+
+    public int getHostOfPartition(int partition) {
+        return partition % addresses.size();
+    }
+
+    /** Returns each switch's partition: domains go, largest first, to the partition with the fewest switches. */
+    public int[] assignSwitches(Wiring wiring) {
+        int[] domainBySwitch = IntStream.range(0, wiring.getNetwork().switches().size())
+                .map(wiring::getDomainOfSwitch)
+                .toArray();
+        int[] domainSizes = new int[wiring.getNetwork().domains().size()];
+        Arrays.stream(domainBySwitch).forEach(domain -> domainSizes[domain]++);
+        int[] partitionByDomain = new int[domainSizes.length];
+        int[] partitionSizes = new int[getPartitionCount()];
+        IntStream.range(0, domainSizes.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(domain -> -domainSizes[domain]))
+                .forEachOrdered(domain -> {
+                    int partition = findIndexOfMinimum(partitionSizes);
+                    partitionByDomain[domain] = partition;
+                    partitionSizes[partition] += domainSizes[domain];
+                });
+        return Arrays.stream(domainBySwitch)
+                .map(domain -> partitionByDomain[domain])
+                .toArray();
+    }
+
+    private static int findIndexOfMinimum(int[] values) {
+        int best = 0;
+        for (int index = 1; index < values.length; index++) {
+            best = values[index] < values[best] ? index : best;
+        }
+        return best;
+    }
+}

@@ -1,0 +1,275 @@
+package io.bulkhead.softswitch.link;
+
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.softswitch.core.ControllerSession;
+import io.bulkhead.softswitch.core.OpenFlowSwitch;
+import io.bulkhead.softswitch.core.Port;
+import io.bulkhead.softswitch.core.SwitchLimits;
+import io.bulkhead.softswitch.pipeline.DropReason;
+import io.bulkhead.softswitch.pipeline.Frame;
+import java.util.PriorityQueue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The switches of one partition of a network and their links, as a discrete-event system for one thread.
+ *
+ * <p>An event executes with the fabric's clock at its due time, however late {@link #advanceTime} is called. Timer
+ * error therefore does not accumulate along a path, and a pause of the thread causes no burst at meters and queues.
+ * Indexes are those of {@link Wiring}.
+ */
+public final class Fabric {
+    private abstract static class Event implements Comparable<Event> {
+        final long dueNs;
+
+        Event(long dueNs) {
+            this.dueNs = dueNs;
+        }
+
+        abstract void execute();
+
+        @Override
+        public final int compareTo(Event other) {
+            return Long.compare(dueNs, other.dueNs);
+        }
+    }
+
+    private final Wiring wiring;
+    private final Uplink uplink;
+    private final FabricObserver observer;
+    private final LivenessDetector liveness;
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+
+    // Elements of other partitions are null.
+    private final @Nullable SwitchNode[] nodes;
+    private final @Nullable LinkEnd[] linkEnds;
+    private final @Nullable Port[] accessPorts;
+
+    private long nowNs;
+
+    /** Which switches a fabric runs: those whose element of {@code partitionBySwitch} is {@code index}. */
+    public static final class Scope {
+        private final int index;
+        private final int[] partitionBySwitch;
+
+        public Scope(int index, int[] partitionBySwitch) {
+            this.index = index;
+            this.partitionBySwitch = partitionBySwitch.clone();
+        }
+    }
+
+    public Fabric(Wiring wiring, Scope scope, SwitchLimits limits, Uplink uplink, FabricObserver observer, long nowNs) {
+        this.wiring = wiring;
+        this.uplink = uplink;
+        this.observer = observer;
+        this.nowNs = nowNs;
+        Network network = wiring.getNetwork();
+        liveness = new LivenessDetector(scope.index, uplink);
+        nodes = new SwitchNode[network.switches().size()];
+        linkEnds = new LinkEnd[wiring.getLinkEndCount()];
+        accessPorts = new Port[network.endpoints().size()];
+        for (int index = 0; index < nodes.length; index++) {
+            if (scope.partitionBySwitch[index] == scope.index) {
+                addSwitch(index, limits, scope);
+            }
+        }
+        for (int index = 0; index < accessPorts.length; index++) {
+            SwitchNode node = nodes[wiring.getSwitchOfEndpoint(index)];
+            if (node != null) {
+                accessPorts[index] =
+                        node.addAccessPort(network.endpoints().get(index).port(), index);
+            }
+        }
+        schedule(nowNs, this::runHelloRound);
+    }
+
+    private void addSwitch(int switchIndex, SwitchLimits limits, Scope scope) {
+        Network network = wiring.getNetwork();
+        long datapathId = network.switches().get(switchIndex).datapathId();
+        SwitchNode node = new SwitchNode(switchIndex, datapathId, limits, this, observer);
+        nodes[switchIndex] = node;
+        for (int id : wiring.getLinkEnds(switchIndex)) {
+            Link link = network.links().get(Wiring.getLinkIndex(id));
+            int peerId = Wiring.getOppositeEnd(id);
+            Port port = node.openFlowSwitch.addPort(wiring.getPortOfLinkEnd(id), link.capacityKbps());
+            LinkEnd linkEnd =
+                    new LinkEnd(id, link, node, port, scope.partitionBySwitch[wiring.getSwitchOfLinkEnd(peerId)]);
+            linkEnds[id] = linkEnd;
+            node.addLinkEnd(linkEnd);
+            liveness.addLinkEnd(linkEnd);
+            LinkEnd peer = linkEnds[peerId];
+            if (peer != null) {
+                peer.peer = linkEnd;
+                linkEnd.peer = peer;
+            }
+        }
+    }
+
+    public long getTimeNs() {
+        return nowNs;
+    }
+
+    public long getNextDeadlineNs() {
+        // The next hello round is always scheduled.
+        return events.element().dueNs;
+    }
+
+    /** Executes every event that is due by {@code targetNs}, in time order. */
+    public void advanceTime(long targetNs) {
+        while (getNextDeadlineNs() <= targetNs) {
+            Event event = events.remove();
+            nowNs = Math.max(nowNs, event.dueNs);
+            event.execute();
+        }
+        nowNs = Math.max(nowNs, targetNs);
+    }
+
+    /** Runs {@code task} at {@code dueNs}, or at the fabric's current time if that is later. */
+    public void schedule(long dueNs, Runnable task) {
+        events.add(new Event(dueNs) {
+            @Override
+            void execute() {
+                task.run();
+            }
+        });
+    }
+
+    public boolean hasSwitch(int switchIndex) {
+        return nodes[switchIndex] != null;
+    }
+
+    public OpenFlowSwitch getSwitch(int switchIndex) {
+        return getNode(switchIndex).openFlowSwitch;
+    }
+
+    /** Passes a controller's message to a switch, and later resumes the switch if its rate limit delays it. */
+    public void receiveMessage(int switchIndex, ControllerSession session, byte[] message) {
+        SwitchNode node = getNode(switchIndex);
+        node.openFlowSwitch.receiveMessage(session, message, nowNs);
+        scheduleDeadline(node);
+    }
+
+    /** Sends {@code frame} from an endpoint into its access port. */
+    public void sendFromEndpoint(int endpointIndex, Frame frame) {
+        SwitchNode node = getNode(wiring.getSwitchOfEndpoint(endpointIndex));
+        Port port = accessPorts[endpointIndex];
+        if (port != null && node.isPowered) {
+            node.openFlowSwitch.receiveFrame(port, frame, nowNs);
+        } else {
+            observer.onDropped(frame, DropReason.LINK_DOWN);
+        }
+    }
+
+    /** Sends {@code frame} into a link, as if the switch at {@code linkEnd} had output it. */
+    public void sendIntoLink(int linkEnd, Frame frame) {
+        transmit(getLinkEnd(linkEnd), frame);
+    }
+
+    /** Drops the frames that {@code filter} rejects before they enter the link; null admits all. */
+    public void setEgressFilter(int linkEnd, @Nullable Predicate<Frame> filter) {
+        getLinkEnd(linkEnd).egressFilter = filter;
+    }
+
+    /** Every partition must be told, and each changes its own ends of the link. */
+    public void setLinkCondition(int linkIndex, Condition condition) {
+        for (int id = 2 * linkIndex; id <= 2 * linkIndex + 1; id++) {
+            LinkEnd linkEnd = linkEnds[id];
+            if (linkEnd != null) {
+                linkEnd.setCondition(condition);
+            }
+        }
+    }
+
+    /** Every partition must be told. A switch loses its sessions when it fails, and reboots when it returns. */
+    public void setSwitchCondition(int switchIndex, Condition condition) {
+        SwitchNode node = nodes[switchIndex];
+        if (node != null) {
+            node.setPowered(condition == Condition.UP, nowNs);
+        }
+        for (int id : wiring.getLinkEnds(switchIndex)) {
+            LinkEnd facingEnd = linkEnds[Wiring.getOppositeEnd(id)];
+            if (facingEnd != null) {
+                facingEnd.setPeerSwitchCondition(condition);
+            }
+        }
+    }
+
+    public void receiveRemoteFrame(int linkEnd, Frame frame, long arrivalNs) {
+        scheduleArrival(getLinkEnd(linkEnd), frame, arrivalNs);
+    }
+
+    public void receiveHello(int linkEnd) {
+        getLinkEnd(linkEnd).receiveHello();
+    }
+
+    public void finishHelloRound(int senderPartition) {
+        liveness.finishRound(senderPartition);
+    }
+
+    void transmit(LinkEnd linkEnd, Frame frame) {
+        if (linkEnd.egressFilter != null && !linkEnd.egressFilter.test(frame)) {
+            observer.onDropped(frame, DropReason.NO_OUTPUT);
+            return;
+        }
+        long arrivalNs = linkEnd.enqueue(frame.getLength(), nowNs);
+        if (arrivalNs == LinkEnd.QUEUE_FULL) {
+            observer.onDropped(frame, DropReason.QUEUE_FULL);
+            return;
+        }
+        observer.onLinkEntered(frame, Wiring.getLinkIndex(linkEnd.id));
+        if (!linkEnd.isOperating()) {
+            observer.onDropped(frame, DropReason.LINK_DOWN);
+        } else if (linkEnd.peer != null) {
+            scheduleArrival(linkEnd.peer, frame, arrivalNs);
+        } else {
+            uplink.sendFrame(linkEnd.peerPartition, Wiring.getOppositeEnd(linkEnd.id), frame, arrivalNs);
+        }
+    }
+
+    private void scheduleArrival(LinkEnd receiver, Frame frame, long arrivalNs) {
+        events.add(new Event(arrivalNs) {
+            @Override
+            void execute() {
+                if (receiver.isOperating()) {
+                    receiver.node.openFlowSwitch.receiveFrame(receiver.port, frame, nowNs);
+                } else {
+                    observer.onDropped(frame, DropReason.LINK_DOWN);
+                }
+            }
+        });
+    }
+
+    private void scheduleDeadline(SwitchNode node) {
+        long deadlineNs = node.openFlowSwitch.getNextDeadlineNs();
+        if (deadlineNs != OpenFlowSwitch.NO_DEADLINE && !node.isDeadlineScheduled) {
+            node.isDeadlineScheduled = true;
+            schedule(deadlineNs, () -> {
+                node.isDeadlineScheduled = false;
+                node.openFlowSwitch.advanceTime(nowNs);
+                scheduleDeadline(node);
+            });
+        }
+    }
+
+    private void runHelloRound() {
+        schedule(nowNs + LivenessDetector.ROUND_INTERVAL_NS, this::runHelloRound);
+        liveness.runRound();
+    }
+
+    private SwitchNode getNode(int switchIndex) {
+        SwitchNode node = nodes[switchIndex];
+        if (node == null) {
+            throw new IllegalArgumentException("switch index " + switchIndex + " is in another partition");
+        }
+        return node;
+    }
+
+    private LinkEnd getLinkEnd(int id) {
+        LinkEnd linkEnd = linkEnds[id];
+        if (linkEnd == null) {
+            throw new IllegalArgumentException("link end " + id + " is in another partition");
+        }
+        return linkEnd;
+    }
+}

@@ -1,0 +1,101 @@
+package io.bulkhead.softswitch.link;
+
+import io.bulkhead.model.network.Link;
+import io.bulkhead.softswitch.core.Port;
+import io.bulkhead.softswitch.pipeline.Frame;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a link: its transmit queue, and what its port knows of the other end. */
+final class LinkEnd {
+    /** The result of {@link #enqueue} for a frame that does not fit. */
+    static final long QUEUE_FULL = Long.MIN_VALUE;
+
+    /** With a hello every 100 ms, the fourth one after a cut is missed 300 to 400 ms after it. */
+    static final int MAX_MISSED_HELLO_COUNT = 4;
+
+    /** The queue holds 100 ms of traffic, and at least this much, so that slow links absorb a burst of probes. */
+    private static final int MIN_QUEUE_BYTES = 256 * 1024;
+
+    private static final long MIN_QUEUE_DELAY_NS = 100_000_000;
+
+    final int id;
+    final SwitchNode node;
+    final Port port;
+    final int peerPartition;
+
+    /** Null if the other end is in another partition. */
+    @Nullable
+    LinkEnd peer;
+
+    @Nullable
+    Predicate<Frame> egressFilter;
+
+    Condition condition = Condition.UP;
+
+    private final long latencyNs;
+    private final double nsPerByte;
+    private final long maxQueueDelayNs;
+    private long idleFromNs = Long.MIN_VALUE;
+    private Condition peerSwitchCondition = Condition.UP;
+    private boolean hasReceivedHello;
+    private int missedHelloCount;
+
+    LinkEnd(int id, Link link, SwitchNode node, Port port, int peerPartition) {
+        this.id = id;
+        this.node = node;
+        this.port = port;
+        this.peerPartition = peerPartition;
+        latencyNs = link.latencyUs() * 1000L;
+        nsPerByte = 8e6 / link.capacityKbps();
+        maxQueueDelayNs = Math.max(MIN_QUEUE_DELAY_NS, (long) (MIN_QUEUE_BYTES * nsPerByte));
+    }
+
+    /** Returns when the last bit of a frame of {@code length} bytes reaches the other end, or {@link #QUEUE_FULL}. */
+    long enqueue(int length, long nowNs) {
+        long startNs = Math.max(nowNs, idleFromNs);
+        if (startNs - nowNs > maxQueueDelayNs) {
+            return QUEUE_FULL;
+        }
+        // Rounding up gives each frame its own arrival time, which keeps the link in order.
+        idleFromNs = startNs + (long) (length * nsPerByte) + 1;
+        return idleFromNs + latencyNs;
+    }
+
+    /** Returns whether this end can transmit and receive. */
+    boolean isOperating() {
+        return condition == Condition.UP && node.isPowered;
+    }
+
+    void setCondition(Condition condition) {
+        this.condition = condition;
+        checkSignal();
+    }
+
+    void setPeerSwitchCondition(Condition condition) {
+        peerSwitchCondition = condition;
+        checkSignal();
+    }
+
+    void receiveHello() {
+        if (isOperating() && peerSwitchCondition != Condition.DOWN) {
+            hasReceivedHello = true;
+            node.openFlowSwitch.setPortUp(port, true);
+        }
+    }
+
+    /** The other end has had its turn to send a hello, and any that it sent has been received. */
+    void finishHelloRound() {
+        missedHelloCount = hasReceivedHello ? 0 : Math.min(missedHelloCount + 1, MAX_MISSED_HELLO_COUNT);
+        hasReceivedHello = false;
+        if (missedHelloCount == MAX_MISSED_HELLO_COUNT) {
+            node.openFlowSwitch.setPortUp(port, false);
+        }
+    }
+
+    private void checkSignal() {
+        if (condition == Condition.DOWN || peerSwitchCondition == Condition.DOWN) {
+            node.openFlowSwitch.setPortUp(port, false);
+        }
+    }
+}

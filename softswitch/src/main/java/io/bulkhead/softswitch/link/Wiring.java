@@ -1,0 +1,78 @@
+package io.bulkhead.softswitch.link;
+
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A network's connections by list index. Link {@code n} has the link ends {@code 2n}, at its switch a, and
+ * {@code 2n + 1}, at its switch b. Immutable.
+ */
+public final class Wiring {
+    private final Network network;
+    private final int[] switchByLinkEnd;
+    private final int[] switchByEndpoint;
+    private final int[] domainBySwitch;
+    private final List<IntArrayList> linkEndsBySwitch;
+
+    public Wiring(Network network) {
+        this.network = network;
+        switchByLinkEnd = network.links().stream()
+                .flatMap(link -> Stream.of(link.a(), link.b()))
+                .mapToInt(network::getSwitchIndex)
+                .toArray();
+        switchByEndpoint = network.endpoints().stream()
+                .map(Endpoint::switchId)
+                .mapToInt(network::getSwitchIndex)
+                .toArray();
+        domainBySwitch = network.switches().stream()
+                .mapToInt(element -> network.getDomainIndex(element.domain()))
+                .toArray();
+        linkEndsBySwitch =
+                network.switches().stream().map(element -> new IntArrayList(4)).toList();
+        for (int linkEnd = 0; linkEnd < switchByLinkEnd.length; linkEnd++) {
+            linkEndsBySwitch.get(switchByLinkEnd[linkEnd]).add(linkEnd);
+        }
+    }
+
+    public static int getLinkIndex(int linkEnd) {
+        return linkEnd >> 1;
+    }
+
+    public static int getOppositeEnd(int linkEnd) {
+        return linkEnd ^ 1;
+    }
+
+    public Network getNetwork() {
+        return network;
+    }
+
+    public int getLinkEndCount() {
+        return switchByLinkEnd.length;
+    }
+
+    public int getSwitchOfLinkEnd(int linkEnd) {
+        return switchByLinkEnd[linkEnd];
+    }
+
+    public int getPortOfLinkEnd(int linkEnd) {
+        Link link = network.links().get(getLinkIndex(linkEnd));
+        return linkEnd % 2 == 0 ? link.portA() : link.portB();
+    }
+
+    public int getSwitchOfEndpoint(int endpointIndex) {
+        return switchByEndpoint[endpointIndex];
+    }
+
+    public int getDomainOfSwitch(int switchIndex) {
+        return domainBySwitch[switchIndex];
+    }
+
+    public IntList getLinkEnds(int switchIndex) {
+        return linkEndsBySwitch.get(switchIndex);
+    }
+}
