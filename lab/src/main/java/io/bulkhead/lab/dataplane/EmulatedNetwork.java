@@ -36,11 +36,11 @@ public interface EmulatedNetwork extends AutoCloseable {
 
     /**
      * Declares new flows, or new revisions of flows. Call it before the requests are sent, since a table entry belongs
-     * to the flow that had last declared its match. It does not wait for the switches.
+     * to the flow that had last declared its match.
      */
     void putFlows(Collection<FlowSpec> flows) throws IOException;
 
-    /** Ends a flow's traffic; its table entries are still followed. It does not wait for the switches. */
+    /** Ends a flow's traffic; its table entries are still followed.  */
     void removeFlow(String flowId) throws IOException;
 
     /**

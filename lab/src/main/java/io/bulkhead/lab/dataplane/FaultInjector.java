@@ -1,0 +1,92 @@
+package io.bulkhead.lab.dataplane;
+
+import io.bulkhead.lab.dataplane.EmulatedNetwork.TransitPolicy;
+import io.bulkhead.softswitch.host.Partition;
+import io.bulkhead.softswitch.link.Fabric;
+import io.bulkhead.softswitch.link.Wiring;
+import io.bulkhead.softswitch.pipeline.Frame;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.projectfloodlight.openflow.types.OFPort;
+
+/** Applies cuts, and the data-plane behavior of compromised domains, to one partition on its thread. */
+final class FaultInjector {
+    private static final long INJECTION_INTERVAL_NS = 1_000_000;
+
+    private final Wiring wiring;
+    private final Partition partition;
+    private final Fabric fabric;
+    private final Int2ObjectOpenHashMap<Injection> injectionsByLinkEnd = new Int2ObjectOpenHashMap<>();
+
+    FaultInjector(Wiring wiring, Partition partition) {
+        this.wiring = wiring;
+        this.partition = partition;
+        fabric = partition.getFabric();
+    }
+
+    /** Returns when the change takes effect: later than requested only if the fabric has passed that time. */
+    long scheduleCondition(HostCommand.SetCondition command) {
+        long effectiveNs = Math.max(command.timeNs(), fabric.getTimeNs());
+        fabric.schedule(effectiveNs, () -> {
+            command.linkIndexes().forEach(index -> fabric.setLinkCondition(index, command.condition()));
+            command.switchIndexes().forEach(index -> partition.setSwitchCondition(index, command.condition()));
+        });
+        return effectiveNs;
+    }
+
+    void setTransitPolicy(int domainIndex, TransitPolicy policy) {
+        for (int linkEnd = 0; linkEnd < wiring.getLinkEndCount(); linkEnd++) {
+            int nearSwitch = wiring.getSwitchOfLinkEnd(linkEnd);
+            int farSwitch = wiring.getSwitchOfLinkEnd(Wiring.getOppositeEnd(linkEnd));
+            if (fabric.hasSwitch(nearSwitch)
+                    && wiring.getDomainOfSwitch(nearSwitch) == domainIndex
+                    && wiring.getDomainOfSwitch(farSwitch) != domainIndex) {
+                fabric.setEgressFilter(
+                        linkEnd,
+                        policy == TransitPolicy.FORWARD ? null : frame -> mayLeave(frame, domainIndex, policy));
+            }
+        }
+    }
+
+    void setInjection(HostCommand.InjectFrames command) {
+        injectionsByLinkEnd.remove(command.linkEnd());
+        if (command.framesPerSecond() > 0 && fabric.hasSwitch(wiring.getSwitchOfLinkEnd(command.linkEnd()))) {
+            Injection injection = new Injection(command, LabClock.getTimeNs());
+            injectionsByLinkEnd.put(command.linkEnd(), injection);
+            fabric.schedule(injection.startNs, injection);
+        }
+    }
+
+    /** The domain's own flows and the frames that its controller sends are not in transit. */
+    private boolean mayLeave(Frame frame, int domainIndex, TransitPolicy policy) {
+        PacketTrace trace = PacketTrace.find(frame);
+        if (trace != null) {
+            return wiring.getDomainOfSwitch(wiring.getSwitchOfEndpoint(trace.getSource())) == domainIndex;
+        }
+        return policy == TransitPolicy.DROP_DATA || frame.getInPort() == OFPort.CONTROLLER.getPortNumber();
+    }
+
+    private final class Injection implements Runnable {
+        private final HostCommand.InjectFrames command;
+        private final long startNs;
+        private long sentCount;
+
+        Injection(HostCommand.InjectFrames command, long startNs) {
+            this.command = command;
+            this.startNs = startNs;
+        }
+
+        @Override
+        public void run() {
+            if (injectionsByLinkEnd.get(command.linkEnd()) != this) {
+                return;
+            }
+            long dueCount = (long) ((fabric.getTimeNs() - startNs) / 1e9 * command.framesPerSecond());
+            for (; sentCount <= dueCount; sentCount++) {
+                byte[] bytes =
+                        command.frames().get((int) (sentCount % command.frames().size()));
+                fabric.sendIntoLink(command.linkEnd(), new Frame(bytes));
+            }
+            fabric.schedule(fabric.getTimeNs() + INJECTION_INTERVAL_NS, this);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.bulkhead.lab.dataplane;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import io.bulkhead.lab.dataplane.EmulatedNetwork.TransitPolicy;
+import io.bulkhead.lab.dataplane.FlowRegistry.Traffic;
+import io.bulkhead.softswitch.link.Condition;
+import io.bulkhead.softswitch.pipeline.Frame;
+import java.util.List;
+
+/**
+ * A request to a {@link LabSwitchHost}. A connection carries the token and one command as JSON; the host answers with
+ * a JSON array of one number for each of its partitions, which is 0 unless the command says otherwise.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+    @Type(HostCommand.SetCondition.class),
+    @Type(HostCommand.SetTraffic.class),
+    @Type(HostCommand.StopTraffic.class),
+    @Type(HostCommand.InjectFrames.class),
+    @Type(HostCommand.SetTransitPolicy.class),
+    @Type(HostCommand.FlushRecordings.class)
+})
+sealed interface HostCommand {
+    ObjectMapper MAPPER = new ObjectMapper().disable(SerializationFeature.FAIL_ON_EMPTY_BEANS);
+
+    /** Answers with the time at which it takes effect. */
+    record SetCondition(List<Integer> linkIndexes, List<Integer> switchIndexes, Condition condition, long timeNs)
+            implements HostCommand {}
+
+    record SetTraffic(List<Traffic> flows) implements HostCommand {}
+
+    /** Answers with the number of packets sent minus the number finished, whose sum is the number in flight. */
+    record StopTraffic() implements HostCommand {}
+
+    record InjectFrames(int linkEnd, List<byte[]> frames, int framesPerSecond) implements HostCommand {
+        public InjectFrames {
+            if (framesPerSecond > 0 && frames.isEmpty()) {
+                throw new IllegalArgumentException("frames is empty, but framesPerSecond=" + framesPerSecond);
+            }
+            for (byte[] frame : frames) {
+                if (frame.length < Frame.ETHERNET_HEADER_LENGTH || frame.length > Frame.MAX_LENGTH) {
+                    throw new IllegalArgumentException("a frame has " + frame.length + " bytes; expected "
+                            + Frame.ETHERNET_HEADER_LENGTH + " to " + Frame.MAX_LENGTH);
+                }
+            }
+        }
+    }
+
+    record SetTransitPolicy(int domainIndex, TransitPolicy policy) implements HostCommand {}
+
+    record FlushRecordings() implements HostCommand {}
+}

@@ -1,0 +1,100 @@
+package io.bulkhead.lab.dataplane;
+
+import io.bulkhead.lab.dataplane.replay.FlowHeaders;
+import io.bulkhead.lab.evidence.PacketRecord.Outcome;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.softswitch.link.FabricObserver;
+import io.bulkhead.softswitch.pipeline.DropReason;
+import io.bulkhead.softswitch.pipeline.Frame;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Records one partition's table changes, and the outcome of each packet that ends there. {@link Recordings} reads them. */
+final class Recorder implements FabricObserver {
+    private final Network network;
+    private final RecordFile tableChanges;
+    private final RecordFile packetRuns;
+    private final Int2ObjectOpenHashMap<PacketRun> openRunsByFlow = new Int2ObjectOpenHashMap<>();
+    private long finishedPacketCount;
+
+    Recorder(Network network, StateDirectory directory, int partition) {
+        this.network = network;
+        tableChanges = new RecordFile(directory.getTableChangesFile(partition));
+        packetRuns = new RecordFile(directory.getPacketRunsFile(partition));
+    }
+
+    long getFinishedPacketCount() {
+        return finishedPacketCount;
+    }
+
+    CompletableFuture<Void> flush() {
+        openRunsByFlow.values().forEach(run -> run.writeTo(packetRuns.startRecord()));
+        openRunsByFlow.clear();
+        return CompletableFuture.allOf(tableChanges.flush(), packetRuns.flush());
+    }
+
+    @Override
+    public void onTableChange(int switchIndex, byte[] change, long nowNs) {
+        tableChanges
+                .startRecord()
+                .writeLong(nowNs)
+                .writeInt(switchIndex)
+                .writeShort(change.length)
+                .writeBytes(change);
+    }
+
+    @Override
+    public void onReboot(int switchIndex, long nowNs) {
+        onTableChange(switchIndex, new byte[0], nowNs);
+    }
+
+    @Override
+    public void onLinkEntered(Frame frame, int linkIndex) {
+        PacketTrace trace = PacketTrace.find(frame);
+        if (trace != null) {
+            trace.recordCookie(frame);
+            trace.addLink(linkIndex);
+        }
+    }
+
+    @Override
+    public void onDelivered(Frame frame, int endpointIndex) {
+        PacketTrace trace = PacketTrace.find(frame);
+        if (trace != null) {
+            boolean isAccepted = endpointIndex == trace.getDestination()
+                    && FlowHeaders.isAddressedTo(frame, network.endpoints().get(endpointIndex));
+            finishPacket(frame, trace, isAccepted ? Outcome.DELIVERED : Outcome.MISDELIVERED);
+        }
+    }
+
+    @Override
+    public void onDropped(Frame frame, DropReason reason) {
+        PacketTrace trace = PacketTrace.find(frame);
+        if (trace != null) {
+            finishPacket(frame, trace, toOutcome(reason));
+        }
+    }
+
+    private void finishPacket(Frame frame, PacketTrace trace, Outcome outcome) {
+        finishedPacketCount++;
+        trace.recordCookie(frame);
+        PacketRun run = openRunsByFlow.get(trace.getFlowIndex());
+        if (run == null || !run.tryAppend(trace, outcome)) {
+            if (run != null) {
+                run.writeTo(packetRuns.startRecord());
+            }
+            openRunsByFlow.put(trace.getFlowIndex(), new PacketRun(trace, outcome));
+        }
+    }
+
+    private static Outcome toOutcome(DropReason reason) {
+        return switch (reason) {
+            case NO_RULE -> Outcome.NO_RULE;
+            case NO_OUTPUT -> Outcome.DROPPED;
+            case METERED -> Outcome.METERED;
+            case TTL_EXPIRED -> Outcome.TTL_EXPIRED;
+            case LINK_DOWN -> Outcome.LINK_DOWN;
+            case QUEUE_FULL -> Outcome.QUEUE_FULL;
+        };
+    }
+}
