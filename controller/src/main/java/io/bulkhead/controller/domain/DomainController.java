@@ -67,13 +67,10 @@ public final class DomainController implements Controller {
     private boolean applyFailures(long nowNs) {
         boolean isNetworkChanged = context.interior.network.update(nowNs);
         if (isNetworkChanged) {
-            if (context.interior.updateRouter()) {
-                context.reports.markResourcesFreed();
-            }
+            parent.markNetworkChanged(context.interior.updateRouter());
             context.neighbours.updatePortStates(nowNs);
             hops.failBrokenHops(nowNs);
             routingQueue.retryRefusedFlows();
-            parent.markNetworkChanged();
         }
         if (!isNetworkChanged && !context.routes.hasNewFailure()) {
             return false;

@@ -203,11 +203,17 @@ final class IngressTable {
     void removeBrokenPaths(boolean isNetworkChanged, long nowNs) {
         for (IngressFlow flow : flows.values()) {
             for (FlowPath path : flow.paths) {
-                if (path.isRouteFailed() || (isNetworkChanged && interior.isBroken(path.getLeg()))) {
+                if (path.isRouteFailed() || (isNetworkChanged && isFirstLegBroken(path))) {
                     removeBrokenPath(flow, path, nowNs);
                 }
             }
         }
+    }
+
+    private boolean isFirstLegBroken(FlowPath path) {
+        Leg leg = path.getLeg();
+        // A path between two endpoints of one switch has no link that could show the switch's death.
+        return interior.isBroken(leg) || (!leg.hasExitPort() && interior.network.isSwitchDead(leg.getStartSwitch()));
     }
 
     private void removeBrokenPath(IngressFlow flow, FlowPath broken, long nowNs) {

@@ -90,8 +90,7 @@ final class Interior {
                 return true;
             }
         }
-        return network.isSwitchDead(leg.getStartSwitch())
-                || (leg.hasExitPort() && network.isPortDown(leg.getExitPort()));
+        return leg.hasExitPort() && network.isPortDown(leg.getExitPort());
     }
 
     /** Returns whether every element of {@code leg} is known to work, and every switch to have its rules. */

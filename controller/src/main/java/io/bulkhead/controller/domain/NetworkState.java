@@ -32,7 +32,10 @@ final class NetworkState {
         final List<Runnable> deferredActions = new ArrayList<>();
         Session session = Session.CONNECTING;
 
-        /** A dead switch cannot say so: it shows as a lost connection and its neighbours' ports going down. */
+        /**
+         * A dead switch cannot say so: it shows as a lost connection and its neighbours' ports going down. One that is only
+         * cut off looks the same and still forwards between its boundary ports, so those are left to the neighbouring domains.
+         */
         boolean isDead() {
             return session == Session.UNAVAILABLE
                     && !interiorLinks.isEmpty()
@@ -212,8 +215,7 @@ final class NetworkState {
     }
 
     boolean isPortDown(int portNumber) {
-        Link port = get(ports, portNumber);
-        return port.damper.isDown() || port.ends.get(0).owner.isDead();
+        return get(ports, portNumber).damper.isDown();
     }
 
     boolean isPortUsable(int portNumber) {

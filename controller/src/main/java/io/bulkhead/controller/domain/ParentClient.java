@@ -106,8 +106,13 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
         current.queuedCommands.add(commands);
     }
 
-    void markNetworkChanged() {
+    void markNetworkChanged(boolean isImproved) {
         isNetworkChanged = true;
+        if (isImproved) {
+            // A repaired link can complete a diverse pair without lowering any cost. Equal costs still prompt a retry.
+            reportedCosts = null;
+            context.reports.markResourcesFreed();
+        }
     }
 
     /** Returns whether Commands remain that the next step can process. */

@@ -129,7 +129,7 @@ class HopTest {
     }
 
     @Test
-    void failsHopWithoutLinksWhenItsSwitchDies() {
+    void leavesBoundaryPortsOfCutOffSwitchToNeighbourDomains() {
         long legId = domain.reserve(1, 100, WEST, SOURCE).get(0);
         domain.apply(Commands.newBuilder()
                 .addHops(createHop(100, legId, 100).toBuilder().setEndpoint(SOURCE)));
@@ -140,7 +140,8 @@ class HopTest {
             domain.dataPlane.getListener().onPortStatus(branch, 1, false);
         }
         domain.settle();
-        assertThat(domain.collect(Report::getFailedRoutesList)).containsExactly(100);
-        assertThat(domain.getPortStatus(WEST).getDown()).isTrue();
+        assertThat(domain.collect(Report::getFailedRoutesList)).isEmpty();
+        assertThat(domain.getPortStatus(WEST).getDown()).isFalse();
+        assertThat(domain.getPortStatus(WEST).getSentToken()).isZero();
     }
 }

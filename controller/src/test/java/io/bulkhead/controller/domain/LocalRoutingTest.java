@@ -133,6 +133,22 @@ class LocalRoutingTest {
     }
 
     @Test
+    void refusesFlowWithinOneSwitchWhenThatSwitchDies() {
+        Ingress.Builder ingress = createLocalIngress(KEY, 1, 100, Diversity.NODE);
+        ingress.getSpecBuilder().setDestination(ingress.getSpec().getSource());
+        domain.apply(ingress);
+        assertThat(domain.getStatus(KEY).getPathsList()).hasSize(1);
+
+        domain.dataPlane.getListener().onSwitchUnavailable(0, "connection closed");
+        for (int branch = 1; branch < DomainFixture.LAST_SWITCH; branch++) {
+            domain.dataPlane.getListener().onPortStatus(branch, 1, false);
+        }
+        domain.settle();
+        assertThat(domain.getStatus(KEY).getPathsList()).isEmpty();
+        assertThat(domain.getStatus(KEY).getRefusal().getDetail()).endsWith("is down");
+    }
+
+    @Test
     void refusesFlowThatExcludesItsOwnDomain() {
         Ingress.Builder ingress = createLocalIngress(KEY, 1, 100);
         ingress.getSpecBuilder().addExcludeDomains("grid");
