@@ -13,6 +13,7 @@ import io.bulkhead.cli.deployment.InitCommand;
 import io.bulkhead.cli.deployment.NetworkCommand;
 import io.bulkhead.cli.deployment.ReplicaCommand;
 import io.bulkhead.cli.deployment.RestoreCommand;
+import io.bulkhead.cli.lab.LabCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -43,6 +44,7 @@ import picocli.CommandLine.ScopeType;
             BackupCommand.class,
             RestoreCommand.class,
             SwitchHostCommand.class,
+            LabCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -1,0 +1,60 @@
+package io.bulkhead.cli.lab;
+
+import io.bulkhead.lab.Progress;
+import io.bulkhead.lab.cluster.LabDirectory;
+import io.bulkhead.lab.run.LabRun;
+import io.bulkhead.lab.run.OutputDirectory;
+import io.bulkhead.lab.workload.Scenario;
+import io.bulkhead.lab.workload.Workload;
+import io.bulkhead.lab.workload.WorkloadFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "run",
+        description = "Starts a cluster, plays a scenario, writes the evidence, prints the measures, and stops every"
+                + " process. Exits with 1 on a violation.")
+final class RunCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "WORKLOAD", description = "A directory with network.json, flows.csv and scenarios/.")
+    private Path workloadDirectory;
+
+    @Option(names = "--scenario", required = true, paramLabel = "NAME", description = "Plays scenarios/NAME.json.")
+    private String scenarioName;
+
+    @Option(names = "--output", required = true, paramLabel = "DIR", description = "Receives the evidence and logs.")
+    private Path outputDirectory;
+
+    @Option(
+            names = "--directory",
+            paramLabel = "DIR",
+            description = "Runs as the first host of an unused deployment from 'lab init'.")
+    private @Nullable Path labDirectory;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Progress progress = new Progress(spec.commandLine().getErr());
+        Workload workload = WorkloadFiles.read(workloadDirectory);
+        Scenario scenario = WorkloadFiles.readScenario(workloadDirectory, scenarioName, workload.network());
+        LabDirectory directory = labDirectory == null ? null : new LabDirectory(labDirectory);
+        return printVerdict(
+                LabRun.execute(workload, scenario, directory, OutputDirectory.prepare(outputDirectory), progress),
+                spec);
+    }
+
+    /** Returns the exit code. */
+    static int printVerdict(LabRun.Verdict verdict, CommandSpec spec) {
+        spec.commandLine().getOut().println(verdict.report());
+        return verdict.isPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,182 @@
+package io.bulkhead.lab.cluster;
+
+import io.bulkhead.deployment.ControllerStatus;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.lab.process.Directories;
+import io.bulkhead.lab.process.ProcessGroup;
+import io.bulkhead.lab.process.ProcessGroup.Signal;
+import io.bulkhead.lab.proxy.IsolationProxy;
+import io.bulkhead.lab.workload.Action.Disk;
+import io.bulkhead.lab.workload.Action.Failure;
+import io.bulkhead.lab.workload.Action.ReplicaSelector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The replicas of one controller group, and the failures that are in effect on them. Thread-safe. */
+public final class ControllerGroup {
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private record ActiveFailure(Layout.Replica replica, Failure failure) {}
+
+    private final String name;
+    private final List<Layout.Replica> replicas;
+    private final LabDirectory directory;
+    private final ReplicaLauncher launcher;
+    private final ProcessGroup processes;
+    private final IsolationProxy proxy;
+    private final Set<ActiveFailure> activeFailures = new HashSet<>();
+    private final List<Process> killedProcesses = new ArrayList<>();
+
+    ControllerGroup(
+            String name,
+            List<Layout.Replica> replicas,
+            LabDirectory directory,
+            ReplicaLauncher launcher,
+            ProcessGroup processes,
+            IsolationProxy proxy) {
+        this.name = name;
+        this.replicas = replicas;
+        this.directory = directory;
+        this.launcher = launcher;
+        this.processes = processes;
+        this.proxy = proxy;
+    }
+
+    /** Returns the selected replicas. A leader or follower is one without a failure, so this may await an election. */
+    public List<Layout.Replica> selectReplicas(ReplicaSelector selector) throws IOException, InterruptedException {
+        if (selector == ReplicaSelector.ALL) {
+            return replicas;
+        }
+        List<Layout.Replica> healthy = listHealthyReplicas();
+        if (2 * healthy.size() <= replicas.size()) {
+            throw new IOException("group " + name + " has no leader: a majority of its replicas has failed");
+        }
+        Layout.Replica leader = awaitLeader(healthy);
+        return selector == ReplicaSelector.LEADER
+                ? List.of(leader)
+                : healthy.stream()
+                        .filter(replica -> !replica.equals(leader))
+                        .limit(1)
+                        .toList();
+    }
+
+    /** Copies each replica's disk for {@link Disk#OLD}. A replica is paused meanwhile, so its copy is consistent. */
+    public synchronized void saveDisks() throws IOException, InterruptedException {
+        for (Layout.Replica replica : replicas) {
+            Path copy = getSavedDisk(replica);
+            Directories.deleteTree(copy);
+            Files.createDirectories(copy.getParent());
+            processes.sendSignal(Signal.STOP, List.of(replica.name()));
+            try {
+                Directories.copyTree(getDirectory(replica).getDataDirectory(), copy);
+            } finally {
+                processes.sendSignal(Signal.CONT, List.of(replica.name()));
+            }
+        }
+    }
+
+    void startReplica(Layout.Replica replica) throws IOException {
+        processes.launch(replica.name(), launcher.createCommand(replica, getDirectory(replica)));
+    }
+
+    /** Returns whether every replica has caught up, and one of them leads. */
+    boolean isReady() {
+        List<ControllerStatus> statuses = replicas.stream()
+                .flatMap(replica -> MonitoringClient.findStatus(replica).stream())
+                .filter(ControllerStatus::ready)
+                .toList();
+        return statuses.size() == replicas.size() && statuses.stream().anyMatch(ControllerStatus::leader);
+    }
+
+    synchronized List<Layout.Replica> listHealthyReplicas() {
+        return replicas.stream()
+                .filter(replica -> activeFailures.stream()
+                        .noneMatch(active -> active.replica().equals(replica)))
+                .toList();
+    }
+
+    synchronized void applyFailure(List<Layout.Replica> targets, Failure failure)
+            throws IOException, InterruptedException {
+        switch (failure) {
+            case KILL -> killedProcesses.addAll(processes.kill(getNames(targets)));
+            case PAUSE -> processes.sendSignal(Signal.STOP, getNames(targets));
+            case ISOLATE -> proxy.isolate(getNames(targets));
+        }
+        targets.forEach(replica -> activeFailures.add(new ActiveFailure(replica, failure)));
+    }
+
+    /** Undoes {@code failure}, and returns the replicas that had it. */
+    synchronized List<Layout.Replica> undoFailure(Failure failure, Disk disk) throws IOException, InterruptedException {
+        List<Layout.Replica> targets = replicas.stream()
+                .filter(replica -> activeFailures.contains(new ActiveFailure(replica, failure)))
+                .toList();
+        switch (failure) {
+            case KILL -> restartReplicas(targets, disk);
+            case PAUSE -> processes.sendSignal(Signal.CONT, getNames(targets));
+            case ISOLATE -> proxy.reconnect(getNames(targets));
+        }
+        activeFailures.removeIf(active -> active.failure() == failure);
+        return targets;
+    }
+
+    static List<String> getNames(List<Layout.Replica> replicas) {
+        return replicas.stream().map(Layout.Replica::name).toList();
+    }
+
+    private void restartReplicas(List<Layout.Replica> targets, Disk disk) throws IOException, InterruptedException {
+        for (Process process : killedProcesses) {
+            process.waitFor();
+        }
+        killedProcesses.clear();
+        for (Layout.Replica replica : targets) {
+            replaceDisk(replica, disk);
+            startReplica(replica);
+            activeFailures.remove(new ActiveFailure(replica, Failure.PAUSE));
+        }
+    }
+
+    private void replaceDisk(Layout.Replica replica, Disk disk) throws IOException {
+        Path data = getDirectory(replica).getDataDirectory();
+        if (disk == Disk.OLD && !Files.exists(getSavedDisk(replica))) {
+            throw new IOException("disk=old: " + replica.name() + " has no copy from time 0");
+        }
+        if (disk != Disk.KEPT) {
+            Directories.deleteTree(data);
+        }
+        if (disk == Disk.OLD) {
+            Directories.copyTree(getSavedDisk(replica), data);
+        }
+    }
+
+    private Layout.Replica awaitLeader(List<Layout.Replica> candidates) throws IOException, InterruptedException {
+        long startNs = System.nanoTime();
+        while (System.nanoTime() - startNs < ELECTION_TIMEOUT.toNanos()) {
+            Optional<ControllerStatus> leader = candidates.stream()
+                    .flatMap(replica -> MonitoringClient.findStatus(replica).stream())
+                    .filter(ControllerStatus::leader)
+                    .max(Comparator.comparingLong(ControllerStatus::term));
+            if (leader.isPresent()) {
+                return candidates.get(getNames(candidates).indexOf(leader.get().name()));
+            }
+            Thread.sleep(POLL_INTERVAL.toMillis());
+        }
+        throw new IOException("group " + name + " elected no leader within " + ELECTION_TIMEOUT.toSeconds() + " s");
+    }
+
+    private ProcessDirectory getDirectory(Layout.Replica replica) {
+        return directory.getDeployment().getProcess(replica.name());
+    }
+
+    private Path getSavedDisk(Layout.Replica replica) {
+        return directory.getLabFile("saved-disks").resolve(replica.name());
+    }
+}

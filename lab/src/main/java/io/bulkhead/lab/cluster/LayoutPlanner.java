@@ -1,0 +1,88 @@
+package io.bulkhead.lab.cluster;
+
+import io.bulkhead.deployment.AddressPlan;
+import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.deployment.Service;
+import io.bulkhead.transport.Address;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds proxies to another address plan while a deployment is written, and then yields the {@link Layout}. */
+final class LayoutPlanner implements AddressPlan {
+    private record RouteKey(Address target, Set<String> processes) {}
+
+    private final List<String> groups;
+    private final AddressPlan placement;
+    private final @Nullable String bindAddress;
+    private final Set<String> isolatableGroups;
+    private final Map<String, Address> monitoringAddresses = new HashMap<>();
+    private final Map<String, String> hostsByProcess = new HashMap<>();
+    private final Map<RouteKey, Address> proxyAddresses = new LinkedHashMap<>();
+
+    /** With a null {@code bindAddress}, a process listens on the name of its host. */
+    LayoutPlanner(
+            List<String> groups, AddressPlan placement, @Nullable String bindAddress, Set<String> isolatableGroups) {
+        this.groups = groups;
+        this.placement = placement;
+        this.bindAddress = bindAddress;
+        this.isolatableGroups = isolatableGroups;
+    }
+
+    @Override
+    public Address getListenAddress(String process, Service service) {
+        Address address = placement.getListenAddress(process, service);
+        hostsByProcess.put(process, address.host());
+        if (service == Service.MONITORING) {
+            monitoringAddresses.put(process, address);
+        }
+        return bindAddress == null ? address : new Address(bindAddress, address.port());
+    }
+
+    @Override
+    public Address getDialAddress(String caller, String process, Service service, Address listenAddress) {
+        Address target = new Address(getHost(process), listenAddress.port());
+        Set<String> isolatable =
+                Stream.of(caller, process).filter(this::isIsolatable).collect(Collectors.toUnmodifiableSet());
+        if (isolatable.isEmpty() || caller.equals(process)) {
+            return target;
+        }
+        return proxyAddresses.computeIfAbsent(
+                new RouteKey(target, isolatable), key -> placement.getListenAddress(process, service));
+    }
+
+    Layout getLayout() {
+        List<Layout.Replica> replicas = new ArrayList<>();
+        for (String group : groups) {
+            for (String name : ProcessNames.getReplicaNames(group)) {
+                replicas.add(new Layout.Replica(name, group, Objects.requireNonNull(monitoringAddresses.get(name))));
+            }
+        }
+        List<Layout.Gateway> gateways = IntStream.rangeClosed(1, Deployment.DEFAULT_GATEWAY_COUNT)
+                .mapToObj(ProcessNames::getGatewayName)
+                .map(name -> new Layout.Gateway(name, getHost(name)))
+                .toList();
+        List<Layout.ProxyRoute> routes = new ArrayList<>();
+        proxyAddresses.forEach(
+                (key, address) -> routes.add(new Layout.ProxyRoute(address, key.target(), key.processes())));
+        return new Layout(replicas, gateways, isolatableGroups, routes);
+    }
+
+    private String getHost(String process) {
+        return Objects.requireNonNull(hostsByProcess.get(process));
+    }
+
+    private boolean isIsolatable(String process) {
+        return isolatableGroups.stream()
+                .anyMatch(group -> ProcessNames.getReplicaNames(group).contains(process));
+    }
+}

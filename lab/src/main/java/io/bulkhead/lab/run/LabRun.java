@@ -1,0 +1,124 @@
+package io.bulkhead.lab.run;
+
+import io.bulkhead.lab.Progress;
+import io.bulkhead.lab.cluster.Cluster;
+import io.bulkhead.lab.cluster.FaultInjector;
+import io.bulkhead.lab.cluster.LabDirectory;
+import io.bulkhead.lab.cluster.ReplicaLauncher;
+import io.bulkhead.lab.process.Directories;
+import io.bulkhead.lab.process.PortAllocator;
+import io.bulkhead.lab.process.ResourceMonitor;
+import io.bulkhead.lab.workload.Action;
+import io.bulkhead.lab.workload.Event;
+import io.bulkhead.lab.workload.Scenario;
+import io.bulkhead.lab.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One scenario on a fresh cluster, from the first process to the verdict. */
+public final class LabRun implements AutoCloseable {
+    /** A run fails if the judge finds a violation, or if a process exits that no event killed. */
+    public record Verdict(boolean isPassed, String report) {}
+
+    private final Workload workload;
+    private final Scenario scenario;
+    private final OutputDirectory output;
+    private final Progress progress;
+    private final PortAllocator ports = new PortAllocator();
+    private @Nullable Cluster cluster;
+    private @Nullable String unexpectedExit;
+    private long peakResidentBytes;
+
+    public LabRun(Workload workload, Scenario scenario, OutputDirectory output, Progress progress) {
+        this.workload = workload;
+        this.scenario = scenario;
+        this.output = output;
+        this.progress = progress;
+    }
+
+    /**
+     * Plays the scenario, stops the cluster, and judges the evidence.
+     *
+     * @param directory a deployment for several hosts, or null to create one for this machine
+     */
+    public static Verdict execute(
+            Workload workload,
+            Scenario scenario,
+            @Nullable LabDirectory directory,
+            OutputDirectory output,
+            Progress progress)
+            throws IOException, InterruptedException {
+        LabRun run = new LabRun(workload, scenario, output, progress);
+        try (run) {
+            run.playScenario(directory == null ? run.createDeployment(Set.of()) : directory);
+        }
+        return run.judgeEvidence();
+    }
+
+    /** Creates a deployment with proxies for {@code isolatableGroups} and the groups that the scenario isolates. */
+    public LabDirectory createDeployment(Set<String> isolatableGroups) throws IOException {
+        Set<String> groups = new HashSet<>(isolatableGroups);
+        for (Event event : scenario.events()) {
+            if (event.action() instanceof Action.Fail fail && fail.failure() == Action.Failure.ISOLATE) {
+                groups.add(fail.controller());
+            }
+        }
+        progress.report("creating the deployment");
+        LabDirectory directory = new LabDirectory(output.getClusterDirectory());
+        directory.createLocal(workload.network(), ports, groups);
+        return directory;
+    }
+
+    /** Starts the cluster, plays the scenario and writes the evidence. The cluster runs until {@link #close}. */
+    public void playScenario(LabDirectory directory) throws IOException, InterruptedException {
+        directory.checkNetwork(workload.network());
+        Cluster started = new Cluster(directory, null, output.getLogDirectory(), ReplicaLauncher.PRODUCTION);
+        cluster = started;
+        FaultInjector injector = new FaultInjector(started);
+        scenario.events().forEach(event -> injector.checkAction(event.action()));
+        ResourceMonitor monitor = started.startResourceMonitor(output.getResourcesFile());
+        try (monitor) {
+            started.start(progress);
+            started.waitUntilReady(progress);
+            new ScenarioPlayer(started, injector, scenario, progress).play(workload.flows(), output);
+        }
+        peakResidentBytes = monitor.getPeakResidentBytes();
+        try {
+            started.checkAlive();
+        } catch (IOException e) {
+            unexpectedExit = e.getMessage();
+        }
+    }
+
+    public Verdict judgeEvidence() throws IOException {
+        progress.report("judging the evidence");
+        List<String> lines = new ArrayList<>();
+        lines.add("Peak resident memory of this host's processes: %.1f GiB".formatted(peakResidentBytes / 0x1p30));
+        if (unexpectedExit != null) {
+            lines.add("FAILED: " + unexpectedExit);
+        }
+        Files.write(output.getReportFile(), lines);
+        return new Verdict(unexpectedExit == null, String.join("\n", lines));
+    }
+
+    public Cluster getCluster() {
+        return Objects.requireNonNull(cluster, "playScenario has not been called");
+    }
+
+    /** Stops every process, and deletes the deployment if this run created it. */
+    @Override
+    public void close() throws IOException {
+        try (ports) {
+            if (cluster != null) {
+                cluster.close();
+            }
+            Directories.deleteTree(output.getClusterDirectory());
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.bulkhead.lab.run;
+
+import io.bulkhead.lab.dataplane.LabClock;
+import io.bulkhead.lab.evidence.RequestRecord;
+import io.bulkhead.model.FlowSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The operator requests of a run, with their acknowledgements. Thread-safe. */
+final class RequestLog {
+    private record Acknowledgement(long timeNs, long revision) {}
+
+    /** A request that has been sent. */
+    final class Entry {
+        private final String flowId;
+        private final @Nullable FlowSpec flow;
+        private final long sentNs = LabClock.getTimeNs();
+        private @Nullable Acknowledgement acknowledgement;
+
+        private Entry(String flowId, @Nullable FlowSpec flow) {
+            this.flowId = flowId;
+            this.flow = flow;
+        }
+
+        void recordAcknowledgement(long revision) {
+            synchronized (RequestLog.this) {
+                acknowledgement = new Acknowledgement(LabClock.getTimeNs(), revision);
+                revisions.merge(flowId, revision, Math::max);
+            }
+        }
+
+        private RequestRecord toRecord(long timeZeroNs) {
+            long sentUs = LabClock.toEvidenceTimeUs(sentNs, timeZeroNs);
+            if (acknowledgement == null) {
+                return new RequestRecord(flowId, flow, sentUs, null, null);
+            }
+            long ackedUs = LabClock.toEvidenceTimeUs(acknowledgement.timeNs(), timeZeroNs);
+            return new RequestRecord(flowId, flow, sentUs, ackedUs, acknowledgement.revision());
+        }
+    }
+
+    private final List<Entry> entries = new ArrayList<>();
+    private final Map<String, Long> revisions = new HashMap<>();
+
+    /** Call this just before the first attempt. A null {@code flow} means a delete. */
+    synchronized Entry recordSend(String flowId, @Nullable FlowSpec flow) {
+        Entry entry = new Entry(flowId, flow);
+        entries.add(entry);
+        return entry;
+    }
+
+    /** Returns the flow's highest acknowledged revision, or 0. */
+    synchronized long getRevision(String flowId) {
+        return revisions.getOrDefault(flowId, 0L);
+    }
+
+    synchronized List<RequestRecord> getRecords(long timeZeroNs) {
+        return entries.stream().map(entry -> entry.toRecord(timeZeroNs)).toList();
+    }
+}

@@ -1,0 +1,118 @@
+package io.bulkhead.lab.run;
+
+import io.bulkhead.lab.Deadlines;
+import io.bulkhead.lab.Progress;
+import io.bulkhead.lab.cluster.Cluster;
+import io.bulkhead.lab.cluster.FaultInjector;
+import io.bulkhead.lab.dataplane.EmulatedNetwork;
+import io.bulkhead.lab.dataplane.LabClock;
+import io.bulkhead.lab.evidence.EventRecord;
+import io.bulkhead.lab.evidence.EvidenceFiles;
+import io.bulkhead.lab.workload.Action;
+import io.bulkhead.lab.workload.Change;
+import io.bulkhead.lab.workload.Event;
+import io.bulkhead.lab.workload.Scenario;
+import io.bulkhead.model.FlowSpec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** Loads flows into a ready cluster, plays one scenario, and writes the evidence. */
+final class ScenarioPlayer {
+    private static final long TRAFFIC_SEED = 1;
+
+    /** Half the judge's grace period, so that a request sent at the last instant is still within it at the end. */
+    private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final long REPORT_INTERVAL_MS = 30_000;
+
+    private final Cluster cluster;
+    private final FaultInjector injector;
+    private final Scenario scenario;
+    private final Progress progress;
+    private final EmulatedNetwork dataPlane;
+
+    ScenarioPlayer(Cluster cluster, FaultInjector injector, Scenario scenario, Progress progress) {
+        this.cluster = cluster;
+        this.injector = injector;
+        this.scenario = scenario;
+        this.progress = progress;
+        dataPlane = cluster.getDataPlane();
+    }
+
+    void play(List<FlowSpec> flows, OutputDirectory output) throws IOException, InterruptedException {
+        try (Operator operator = new Operator(cluster, progress)) {
+            dataPlane.putFlows(flows);
+            operator.loadFlows(flows);
+            saveDisks();
+            // This moves the load's records to the old generation, where no collection during a reroute copies them.
+            System.gc();
+            dataPlane.startTraffic(TRAFFIC_SEED);
+
+            long timeZeroNs = LabClock.getTimeNs();
+            progress.report("t=0: playing %s: %,d changes and %,d events in %,d ms"
+                    .formatted(
+                            scenario.name(),
+                            scenario.changes().size(),
+                            scenario.events().size(),
+                            scenario.durationMs()));
+            List<EventRecord> events = playTimeline(operator, timeZeroNs);
+
+            // The tables' evidence must cover every state that the listing shows.
+            operator.recordFinalListing();
+            dataPlane.stopTraffic();
+            long endNs = LabClock.getTimeNs();
+
+            progress.report("writing the evidence to " + output.root());
+            cluster.saveMetrics(output.getMetricsDirectory(), progress);
+            operator.saveResources(output.getMetricsDirectory());
+            operator.writeEvidence(timeZeroNs, output.root());
+            dataPlane.writeEvidence(timeZeroNs, endNs, output.root());
+            long endUs = LabClock.toEvidenceTimeUs(endNs, timeZeroNs);
+            EvidenceFiles.writeEvents(events, scenario.name(), endUs, output.root());
+        }
+    }
+
+    private void saveDisks() throws IOException, InterruptedException {
+        List<String> groups = scenario.events().stream()
+                .map(Event::action)
+                .filter(action -> action instanceof Action.Restore restore && restore.disk() == Action.Disk.OLD)
+                .map(action -> ((Action.Restore) action).controller())
+                .distinct()
+                .toList();
+        for (String group : groups) {
+            cluster.getGroup(group).saveDisks();
+        }
+    }
+
+    private List<EventRecord> playTimeline(Operator operator, long timeZeroNs)
+            throws IOException, InterruptedException {
+        try (EventPlayer events = new EventPlayer(scenario.events(), injector, timeZeroNs, progress);
+                ChangeSender sender = operator.createChangeSender()) {
+            long reportMs = REPORT_INTERVAL_MS;
+            for (Change change : scenario.changes()) {
+                Deadlines.sleepUntil(Deadlines.addMillis(timeZeroNs, change.atMs()));
+                declareChange(change);
+                sender.sendChange(change);
+                events.checkFailure();
+                if (change.atMs() >= reportMs) {
+                    progress.report("t=%d s of %d s".formatted(change.atMs() / 1000, scenario.durationMs() / 1000));
+                    reportMs = change.atMs() + REPORT_INTERVAL_MS;
+                }
+            }
+            List<EventRecord> records = events.awaitRecords();
+            Deadlines.sleepUntil(Deadlines.addMillis(timeZeroNs, scenario.durationMs()));
+            sender.awaitAcknowledgements(ACKNOWLEDGEMENT_TIMEOUT);
+            return records;
+        }
+    }
+
+    private void declareChange(Change change) throws IOException {
+        FlowSpec flow = change.flow();
+        if (flow == null) {
+            dataPlane.removeFlow(change.flowId());
+        } else {
+            dataPlane.putFlows(List.of(flow));
+        }
+    }
+}

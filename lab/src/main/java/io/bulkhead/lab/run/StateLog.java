@@ -1,0 +1,87 @@
+package io.bulkhead.lab.run;
+
+import io.bulkhead.client.Flow;
+import io.bulkhead.client.FlowEvent;
+import io.bulkhead.client.FlowEventListener;
+import io.bulkhead.lab.dataplane.LabClock;
+import io.bulkhead.lab.evidence.StateRecord;
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The flow states that the client sees, each with its arrival time. Refusals are timed here, so an event costs one
+ * small object, and formatting waits until the run is over. Thread-safe.
+ */
+final class StateLog implements FlowEventListener {
+    private record Entry(
+            long timeNs,
+            String flowId,
+            long revision,
+            FlowState state,
+            @Nullable RefusalReason reason) {}
+
+    private final List<Entry> entries = new ArrayList<>();
+    private final Set<String> resolvedFlowIds = new HashSet<>();
+    private final long creationTimeNs = LabClock.getTimeNs();
+    private int indexedEntryCount;
+    private @Nullable IOException failure;
+
+    @Override
+    public synchronized void onEvent(FlowEvent event) {
+        entries.add(new Entry(LabClock.getTimeNs(), event.id(), event.revision(), event.state(), event.reason()));
+    }
+
+    @Override
+    public synchronized void onFailure(IOException failure) {
+        this.failure = failure;
+    }
+
+    synchronized void recordListedFlow(Flow flow) {
+        entries.add(new Entry(LabClock.getTimeNs(), flow.id(), flow.revision(), flow.state(), flow.reason()));
+    }
+
+    /** Returns the number of flows that were last seen installed or refused. */
+    synchronized int countResolvedFlows() throws IOException {
+        checkStream();
+        for (; indexedEntryCount < entries.size(); indexedEntryCount++) {
+            Entry entry = entries.get(indexedEntryCount);
+            if (entry.state() == FlowState.INSTALLED || entry.state() == FlowState.REFUSED) {
+                resolvedFlowIds.add(entry.flowId());
+            } else {
+                resolvedFlowIds.remove(entry.flowId());
+            }
+        }
+        return resolvedFlowIds.size();
+    }
+
+    /** Returns the time of the latest state, or that of this log's creation. */
+    synchronized long getLastEventTimeNs() {
+        return entries.isEmpty()
+                ? creationTimeNs
+                : entries.get(entries.size() - 1).timeNs();
+    }
+
+    synchronized void checkStream() throws IOException {
+        if (failure != null) {
+            throw new IOException("the event stream failed: " + failure.getMessage(), failure);
+        }
+    }
+
+    synchronized List<StateRecord> getRecords(long timeZeroNs) {
+        return entries.stream()
+                .map(entry -> new StateRecord(
+                        LabClock.toEvidenceTimeUs(entry.timeNs(), timeZeroNs),
+                        entry.flowId(),
+                        entry.revision(),
+                        entry.state(),
+                        entry.reason() == null ? null : EnumNames.formatName(entry.reason())))
+                .toList();
+    }
+}
