@@ -1,5 +1,6 @@
 package io.bulkhead.softswitch.host;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.bulkhead.softswitch.link.Wiring;
 import io.bulkhead.transport.Address;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ public record HostLayout(List<Address> addresses, int threadsPerHost) {
         }
     }
 
+    @JsonIgnore
     public int getPartitionCount() {
         return addresses.size() * threadsPerHost;
     }
