@@ -1,0 +1,136 @@
+package io.bulkhead.lab.generate;
+
+import io.bulkhead.lab.flat.FlatNetwork;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Chooses links whose failure has a given effect on the placed flows. */
+final class CutSelector {
+    /** The customer's case: a cut of 64 links in 25 of 40 domains, which affects a third of the flows. */
+    private static final double CUT_DOMAIN_FRACTION = 25.0 / 40;
+
+    private static final double CUT_LINKS_PER_DOMAIN = 64.0 / 25;
+    private static final int SWITCHES_PER_CUT_LINK = 8;
+
+    private final FlatNetwork network;
+    private final List<Placement> placements;
+
+    CutSelector(FlatNetwork network, List<Placement> placements) {
+        this.network = network;
+        this.placements = placements;
+    }
+
+    /**
+     * Returns links, spread over the domains around {@code centerDomain}, that affect about {@code flowFraction} of the
+     * flows. They leave the network connected, unless it is a tree.
+     */
+    BitSet selectLinks(int centerDomain, double flowFraction, IntPredicate isEligible) {
+        List<Integer> domains = listDomainsAround(centerDomain);
+        int linkCount = (int) Math.max(
+                1,
+                Math.min(
+                        domains.size() * CUT_LINKS_PER_DOMAIN,
+                        network.getSwitchCount() / (double) SWITCHES_PER_CUT_LINK));
+        List<Placement> unaffected = new ArrayList<>(placements);
+        int[] pathCounts = Placement.countPaths(network, placements);
+        BitSet cut = new BitSet();
+        for (int i = 0; i < linkCount; i++) {
+            int domain = domains.get(i % domains.size());
+            double share = (unaffected.size() - (1 - flowFraction) * placements.size()) / (linkCount - i);
+            IntStream.range(0, network.getArcCount())
+                    .filter(arc -> network.getDomain(network.getTail(arc)) == domain
+                            && domains.contains(network.getDomain(network.getHead(arc))))
+                    .mapToObj(FlatNetwork::getLink)
+                    .filter(link -> !cut.get(link) && isEligible.test(link))
+                    .sorted(Comparator.comparingDouble(link -> Math.abs(pathCounts[link] - share)))
+                    .filter(link -> hasDetour(link, cut))
+                    .findFirst()
+                    .ifPresent(cut::set);
+            unaffected.removeIf(placement -> {
+                boolean affected = placement.usesAny(cut);
+                if (affected) {
+                    placement.addPathCounts(pathCounts, -1);
+                }
+                return affected;
+            });
+        }
+        if (cut.isEmpty()) {
+            cut.set(selectBusiestLink(link -> true));
+        }
+        return cut;
+    }
+
+    /** Prefers eligible links, and then those whose failure leaves the network connected. */
+    int selectBusiestLink(IntPredicate isEligible) {
+        int[] pathCounts = Placement.countPaths(network, placements);
+        List<Integer> links = IntStream.range(0, network.getLinkCount())
+                .boxed()
+                .sorted(Comparator.<Integer, Boolean>comparing(link -> !isEligible.test(link))
+                        .thenComparingInt(link -> -pathCounts[link]))
+                .toList();
+        return links.stream()
+                .filter(link -> hasDetour(link, new BitSet()))
+                .findFirst()
+                .orElse(links.get(0));
+    }
+
+    /** Returns the interior links between two halves of a domain. */
+    BitSet selectBisection(int domain) {
+        int start = findFirstSwitch(domain);
+        IntPredicate isInterior = arc -> network.getDomain(network.getHead(arc)) == domain;
+        List<Integer> switches = listReachableSwitches(start, isInterior);
+        BitSet half = new BitSet();
+        switches.subList(0, switches.size() / 2).forEach(half::set);
+        BitSet cut = new BitSet();
+        half.stream()
+                .flatMap(index -> IntStream.of(network.getOutgoingArcs(index)))
+                .filter(arc -> isInterior.test(arc) && !half.get(network.getHead(arc)))
+                .forEach(arc -> cut.set(FlatNetwork.getLink(arc)));
+        return cut;
+    }
+
+    private List<Integer> listDomainsAround(int centerDomain) {
+        int start = findFirstSwitch(centerDomain);
+        return listReachableSwitches(start, arc -> true).stream()
+                .map(network::getDomain)
+                .distinct()
+                .limit((long) Math.ceil(
+                        CUT_DOMAIN_FRACTION * network.getNetwork().domains().size()))
+                .toList();
+    }
+
+    private int findFirstSwitch(int domain) {
+        return IntStream.range(0, network.getSwitchCount())
+                .filter(index -> network.getDomain(index) == domain)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private boolean hasDetour(int link, BitSet cut) {
+        return listReachableSwitches(network.getTail(2 * link), arc -> {
+                    int other = FlatNetwork.getLink(arc);
+                    return other != link && !cut.get(other);
+                })
+                .contains(network.getHead(2 * link));
+    }
+
+    /** Returns the switches in breadth-first order. */
+    private List<Integer> listReachableSwitches(int start, IntPredicate isUsable) {
+        List<Integer> switches = new ArrayList<>(List.of(start));
+        BitSet seen = new BitSet();
+        seen.set(start);
+        for (int i = 0; i < switches.size(); i++) {
+            for (int arc : network.getOutgoingArcs(switches.get(i))) {
+                if (!seen.get(network.getHead(arc)) && isUsable.test(arc)) {
+                    seen.set(network.getHead(arc));
+                    switches.add(network.getHead(arc));
+                }
+            }
+        }
+        return switches;
+    }
+}
