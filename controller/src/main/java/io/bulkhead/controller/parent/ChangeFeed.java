@@ -95,6 +95,7 @@ final class ChangeFeed {
                 .addAllFlows(records.subList(fromIndex, toIndex))
                 .setSequence(cursor.sequence)
                 .setPurgedSequence(purgedSequence)
+                .setHasMore(cursor.sequence < sequence)
                 .build();
     }
 

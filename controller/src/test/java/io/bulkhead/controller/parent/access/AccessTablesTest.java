@@ -1,0 +1,155 @@
+package io.bulkhead.controller.parent.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.AlarmRecord;
+import io.bulkhead.protocol.AuditItem;
+import io.bulkhead.protocol.AuditPage;
+import io.bulkhead.protocol.AuditRecord;
+import io.bulkhead.protocol.Caller;
+import io.bulkhead.protocol.FlowHistory;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.TokenRecord;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Each table stays within its limit, and a new leader continues from what the previous one wrote. */
+class AccessTablesTest {
+    private static final String LONG_TEXT = "x".repeat(100_000);
+
+    private final Map<Integer, Long2ObjectMap<ByteString>> tables = new HashMap<>();
+    private final StoreContents store =
+            table -> tables.computeIfAbsent(table, unused -> new Long2ObjectOpenHashMap<>());
+
+    @Test
+    void revocationSurvivesFailover() {
+        TokenRecord token = TokenRecord.newBuilder().setName("alice").build();
+        TokenTable first = new TokenTable(store, this::applyWrite);
+        first.putToken(token);
+        first.putToken(token.toBuilder().setRevoked(true).build());
+
+        TokenTable second = new TokenTable(store, this::applyWrite);
+        second.putToken(token.toBuilder().setName("bob").build());
+
+        assertThat(second.putToken(token).getCode()).isEqualTo(Outcome.Code.ALREADY_EXISTS);
+        assertThat(new TokenTable(store, this::applyWrite).isRevoked("alice")).isTrue();
+    }
+
+    @Test
+    void newLeaderRepeatsRepliesAndEvictsOldestFirst() {
+        LeaderMessage reply = LeaderMessage.newBuilder()
+                .setOutcome(Outcome.newBuilder().setDetail(LONG_TEXT))
+                .build();
+        for (long key = 100; key > 0; key--) {
+            new ReplyCache(store, this::applyWrite).addReply(createCaller(key), reply);
+        }
+
+        ReplyCache cache = new ReplyCache(store, this::applyWrite);
+
+        assertThat(cache.findReply(createCaller(1))).isEqualTo(reply);
+        assertThat(cache.findReply(createCaller(80))).isEqualTo(reply);
+        assertThat(cache.findReply(createCaller(100))).isNull();
+        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(ReplyCache.MAX_BYTES);
+    }
+
+    @Test
+    void failedLoginsEvictNoChangeFromAuditLog() {
+        AuditItem item = AuditItem.newBuilder().setDetail(LONG_TEXT).build();
+        AuditRecord change =
+                AuditRecord.newBuilder().addItems(item).addItems(item).build();
+        new AuditLog(store, this::applyWrite).appendChange(change);
+        AuditLog second = new AuditLog(store, this::applyWrite);
+        for (int count = 0; count < 400; count++) {
+            second.appendFailure(AuditRecord.newBuilder().addItems(item).build());
+        }
+
+        AuditLog third = new AuditLog(store, this::applyWrite);
+
+        assertThat(third.readPage(Long.MAX_VALUE).getEntriesList())
+                .extracting(AuditPage.Entry::getSequence)
+                .startsWith(402L, 401L);
+        assertThat(third.readPage(300).getEntriesList())
+                .extracting(AuditPage.Entry::getRecord)
+                .containsExactly(change.toByteString());
+        assertThat(countBytes(AccessTable.AUDIT_FAILURES)).isLessThan(AuditLog.MAX_FAILURE_BYTES);
+    }
+
+    @Test
+    void acknowledgedAlarmOutlivesFailoverAndEvictionOfClearedOnes() {
+        Alarm lasting = Alarm.newBuilder().setKind("link_down").setSubject("l1").build();
+        Alarm flapping = lasting.toBuilder().setSubject("l2").build();
+        AlarmLog first = new AlarmLog(store, this::applyWrite);
+        first.raiseAlarms(List.of(lasting));
+        first.acknowledgeAlarm(1, "alice", 5);
+        AlarmLog second = new AlarmLog(store, this::applyWrite);
+        for (int count = 0; count < 2 * AlarmLog.MAX_CLEARED_COUNT; count++) {
+            second.raiseAlarms(List.of(lasting, flapping));
+            second.clearAlarms(List.of(lasting), 10);
+        }
+
+        List<AlarmRecord> alarms =
+                new AlarmLog(store, this::applyWrite).getAlarms().getAlarmsList();
+
+        assertThat(alarms).hasSize(AlarmLog.MAX_CLEARED_COUNT + 1);
+        assertThat(alarms)
+                .filteredOn(alarm -> alarm.getClearedAtMs() == 0)
+                .extracting(AlarmRecord::getAcknowledgedBy)
+                .containsExactly("alice");
+    }
+
+    @Test
+    void historyIsWrittenOnlyWhenIdleAndKeepsLatestEntries() {
+        FlowRecord.Builder flow =
+                FlowRecord.newBuilder().setSpec(FlowSpec.newBuilder().setId("f1"));
+        FlowHistories first = new FlowHistories(store, this::applyWrite);
+        for (int revision = 1; revision <= 20; revision++) {
+            first.addChange(flow.setRevision(revision).build());
+        }
+        first.writeQueuedChanges(true);
+        FlowHistory queued = first.getHistory("f1");
+        assertThat(countBytes(AccessTable.HISTORIES)).isZero();
+        assertThat(queued.getEntriesList())
+                .extracting(FlowHistory.Entry::getRevision)
+                .hasSize(FlowHistories.MAX_ENTRY_COUNT)
+                .endsWith(19L, 20L);
+
+        first.writeQueuedChanges(false);
+        FlowHistories second = new FlowHistories(store, this::applyWrite);
+        assertThat(second.getHistory("f1")).isEqualTo(queued);
+
+        second.removeHistory(flow.build());
+        second.writeQueuedChanges(false);
+        assertThat(AccessTable.HISTORIES.getEntries(store)).isEmpty();
+    }
+
+    private void applyWrite(Write write) {
+        MessageLite value = write.value();
+        if (value == null) {
+            store.getTable(write.table()).remove(write.key());
+        } else {
+            store.getTable(write.table()).put(write.key(), value.toByteString());
+        }
+    }
+
+    private long countBytes(AccessTable table) {
+        return table.getEntries(store).values().stream()
+                .mapToLong(ByteString::size)
+                .sum();
+    }
+
+    private static Caller createCaller(long idempotencyKey) {
+        return Caller.newBuilder().setIdempotencyKey(idempotencyKey).build();
+    }
+}

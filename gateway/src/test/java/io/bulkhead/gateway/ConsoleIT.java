@@ -1,0 +1,203 @@
+package io.bulkhead.gateway;
+
+import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
+import static io.bulkhead.gateway.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.security.auth.module.UnixSystem;
+import io.bulkhead.model.Diversity;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Drives the console in headless Chromium. Skipped unless chromium and chromedriver are on the PATH. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConsoleIT extends GatewayTestBase {
+    private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+    private ChromeDriver browser;
+
+    @BeforeAll
+    void startBrowser() {
+        Optional<File> chromium = findExecutable("chromium");
+        Optional<File> driver = findExecutable("chromedriver");
+        assumeTrue(chromium.isPresent() && driver.isPresent(), "chromium and chromedriver are not on the PATH");
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(chromium.orElseThrow())
+                .addArguments("--headless", "--window-size=1440,900", "--disable-dev-shm-usage", "--disable-quic")
+                .addArguments("--disable-background-networking", "--disable-component-update", "--disable-sync");
+        if (new UnixSystem().getUid() == 0) {
+            options.addArguments("--no-sandbox");
+        }
+        options.setAcceptInsecureCerts(true);
+        browser = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(driver.orElseThrow())
+                        .build(),
+                options);
+    }
+
+    @AfterAll
+    void stopBrowser() {
+        if (browser != null) {
+            browser.quit();
+        }
+    }
+
+    @Test
+    void searchesFlowsAndDrawsTheirPaths() throws Exception {
+        List<String> ids = cluster.putFlows(250);
+        cluster.installFlows(ids);
+        signIn(ADMIN_TOKEN);
+        awaitText("#counts", "250");
+        awaitText("#flows", ids.get(0));
+
+        clickButton("Next");
+        awaitText("#flows", ids.get(100));
+        findElement("#flow-filter input").sendKeys("249");
+        awaitText("#flows", ids.get(249));
+        clickElement(By.xpath("//div[text()='" + ids.get(249) + "']"));
+
+        awaitText("#details", "west › core › east (2.50 ms)");
+        assertThat(getMapLabels("edge.active")).isEqualTo("east-west");
+        assertThat(getMapLabels("edge.standby")).isEqualTo("west-core,core-east");
+    }
+
+    @Test
+    void requestsFlowAfterShowingValidationError() throws Exception {
+        signIn(ADMIN_TOKEN);
+        clickButton("Request flow");
+        Map.of(
+                        "id",
+                        "f1",
+                        "source",
+                        "pmu-1",
+                        "destination",
+                        "pdc-1",
+                        "port",
+                        "4713",
+                        "bandwidth_kbps",
+                        "256",
+                        "max_latency_us",
+                        "20000",
+                        "diversity",
+                        "nod")
+                .forEach((name, value) ->
+                        findElement("dialog [name=" + name + "]").sendKeys(value));
+        findElement("dialog .primary").click();
+        awaitText("dialog .error", "diversity 'nod'");
+
+        findElement("dialog [name=diversity]").sendKeys("e");
+        findElement("dialog .primary").click();
+
+        awaitText("#details", "pending");
+        assertThat(cluster.createClient().getFlow("f1", Duration.ZERO).spec().getDiversityList())
+                .containsExactly(Diversity.NODE);
+        cluster.refuseFlows(List.of("f1"), MARKUP);
+        awaitText("#details", "latency_bound: " + MARKUP);
+    }
+
+    @Test
+    void quarantinesAndReleasesDomain() {
+        signIn(ADMIN_TOKEN);
+        clickButton("Quarantine");
+        findElement("dialog [name=domain]").sendKeys("core\n");
+        awaitText("#details", "quarantined");
+        assertThat(getMapLabels("node[state = 'quarantined']")).isEqualTo("core");
+
+        clickButton("Release");
+        findElement("dialog .primary").click();
+        awaitText("#details", "healthy");
+    }
+
+    @Test
+    void showsProgressAndAcknowledgesAlarmWhoseTextStaysText() {
+        cluster.parent.updateOverview(overview -> overview.setActiveUpdateCount(40_000)
+                .addAlarmsBuilder()
+                .setKind("domain_suspect")
+                .setSubject("core")
+                .setDetail(MARKUP));
+        signIn(ADMIN_TOKEN);
+        awaitText("#updates", "40,000 of 40,000");
+        cluster.parent.updateOverview(overview -> overview.setActiveUpdateCount(10_000));
+        awaitText("#updates", "10,000 of 40,000");
+        awaitText("#alarms", MARKUP);
+
+        clickButton("Acknowledge");
+
+        awaitText("#alarms", "acknowledged by admin");
+        assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+    }
+
+    @Test
+    void rejectsWrongTokenAndDisablesFormsForViewer() throws Exception {
+        signIn("wrong");
+        awaitText("#sign-in .error", "the token is unknown");
+
+        findElement("#sign-in input").clear();
+        findElement("#sign-in input").sendKeys(cluster.createToken("dashboard", "viewer") + "\n");
+
+        awaitText("#caller", "dashboard (viewer)");
+        assertThat(browser.findElements(By.cssSelector("#actions button")))
+                .isNotEmpty()
+                .noneMatch(WebElement::isEnabled);
+    }
+
+    private void signIn(String token) {
+        browser.get(cluster.getUrl(0));
+        findElement("#sign-in input").sendKeys(token + "\n");
+    }
+
+    private WebElement findElement(String selector) {
+        return browser.findElement(By.cssSelector(selector));
+    }
+
+    private void clickButton(String text) {
+        clickElement(By.xpath("//button[text()='" + text + "' and not(@disabled)]"));
+    }
+
+    /** Retries, since a refresh may replace the element. */
+    private void clickElement(By locator) {
+        await().atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(WebDriverException.class)
+                .untilAsserted(() -> browser.findElement(locator).click());
+    }
+
+    private void awaitText(String selector, String text) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(findElement(selector).getText()).contains(text));
+    }
+
+    /** The map is a canvas, so this asks the Cytoscape instance that is registered on its container. */
+    private String getMapLabels(String selector) {
+        return String.valueOf(browser.executeScript(
+                "return document.getElementById('map')._cyreg.cy.$(arguments[0]).map(e => e.data('label')).join()",
+                selector));
+    }
+
+    private static Optional<File> findExecutable(String name) {
+        return Pattern.compile(File.pathSeparator)
+                .splitAsStream(System.getenv().getOrDefault("PATH", ""))
+                .map(directory -> Path.of(directory, name))
+                .filter(Files::isExecutable)
+                .map(Path::toFile)
+                .findFirst();
+    }
+}

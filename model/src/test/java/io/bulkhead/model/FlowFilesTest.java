@@ -1,0 +1,140 @@
+package io.bulkhead.model;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.bulkhead.model.FlowFiles.Format;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FlowFilesTest {
+    private static final String HEADER =
+            "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us,priority,diversity,exclude_domains\n";
+    private static final String ROW = "f1,pmu-17,pdc-1,udp,4713,256,20000,6,node|srlg,carrier-3|carrier-5\n";
+    private static final String JSON_LINE =
+            "{\"id\":\"f1\",\"source\":\"a\",\"destination\":\"b\",\"protocol\":\"udp\","
+                    + "\"port\":1,\"bandwidth_kbps\":2,\"max_latency_us\":3}\n";
+    private static final FlowSpec SPEC = FlowSpec.newBuilder()
+            .setId("f1")
+            .setSource("pmu-17")
+            .setDestination("pdc-1")
+            .setPort(4713)
+            .setBandwidthKbps(256)
+            .setMaxLatencyUs(20_000)
+            .setPriority(6)
+            .addAllDiversity(List.of(Diversity.NODE, Diversity.SRLG))
+            .addAllExcludeDomains(List.of("carrier-3", "carrier-5"))
+            .build();
+
+    static Stream<String> listSavedForms() {
+        String clean = HEADER + ROW;
+        return Stream.of(
+                clean,
+                "\uFEFF" + clean.replace("\n", "\r\n"),
+                clean.replace('\n', '\r'),
+                clean.replace(',', ';'),
+                clean.replace(',', '\t'),
+                clean.replace(",", " , "),
+                "Flows of \"north, 2027\n\n,,,\n" + HEADER + "\n,,,,\n" + ROW + HEADER,
+                HEADER.toUpperCase(Locale.ROOT).replace("_KBPS", " (kbps)") + ROW.replace("udp", "UDP"),
+                HEADER + ROW.replace("node|srlg", "\"SRLG, node, srlg\""),
+                "note," + HEADER + "\"two\nlines\"," + ROW);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSavedForms")
+    void readsSheetsAsPeopleSaveThem(String text) throws IOException {
+        FlowSheet sheet = parseSheet(text, Format.CSV);
+
+        assertThat(sheet.getErrors()).isEmpty();
+        assertThat(sheet.getRows()).extracting(FlowSheet.Row::spec).containsExactly(SPEC);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            4713    ! 70000     ! port '70000': must be between 1 and 65535
+            20000   ! 20.000    ! max_latency_us '20.000': must be an integer
+            20000   ! 20,000    ! the row has 11 cells and the header has 10
+            256     ! -1        ! bandwidth_kbps '-1': must be between 1 and
+            256     ! ``        ! bandwidth_kbps: is required
+            udp     ! icmp      ! protocol 'icmp': must be one of udp, tcp
+            srlg    ! duct      ! diversity 'duct': must be one of link, node, srlg, domain
+            pdc-1   ! pmu-17    ! destination 'pmu-17': must differ from source
+            f1      ! =cmd()    ! id '=cmd()': must match
+            f1      ! "f1       ! a quoted cell is not closed
+            """)
+    void namesLineFieldAndValueOfError(String original, String replacement, String message) throws IOException {
+        FlowSheet sheet = parseSheet("Title\n" + HEADER + "\n" + ROW.replace(original, replacement), Format.CSV);
+
+        assertThat(sheet.getRows()).isEmpty();
+        assertThat(sheet.getErrors()).singleElement().asString().startsWith("line 4: " + message);
+    }
+
+    @Test
+    void rejectsRepeatedIdAndRepeatedMatch() throws IOException {
+        FlowSheet sheet = parseSheet(HEADER + ROW + ROW.replace("4713", "1") + ROW.replace("f1", "f2"), Format.CSV);
+
+        assertThat(sheet.getErrors())
+                .map(Object::toString)
+                .containsExactly(
+                        "line 3: id 'f1': is also on line 2",
+                        "line 4: port '4713': flow f1 on line 2 has the same source, destination, protocol and port");
+    }
+
+    @Test
+    void namesCauseOfUnreadableSheet() {
+        assertThatThrownBy(() -> parseSheet(ROW, Format.CSV)).hasMessageStartingWith("no header");
+        assertThatThrownBy(() -> parseSheet(HEADER.replace("_us", "_ms"), Format.CSV))
+                .hasMessage("line 1: the header lacks column max_latency_us");
+        assertThatThrownBy(() -> FlowFiles.readSheet(new ByteArrayInputStream(HEADER.getBytes(UTF_16)), Format.CSV))
+                .hasMessageContaining("not UTF-8");
+    }
+
+    @Test
+    void reportsEachInvalidJsonLine() throws IOException {
+        String text = JSON_LINE + "\n" + JSON_LINE.replace(":1,", ":\"1\",") + JSON_LINE.replace("port", "prt") + "{\n";
+
+        FlowSheet sheet = parseSheet(text, Format.JSONL);
+
+        assertThat(sheet.getRows()).hasSize(1);
+        assertThat(sheet.getErrors())
+                .map(Object::toString)
+                .satisfiesExactly(
+                        error -> assertThat(error).isEqualTo("line 3: port '1': must be a JSON integer"),
+                        error -> assertThat(error).startsWith("line 4: prt '1': is not one of the fields id, source"),
+                        error -> assertThat(error).startsWith("line 5: expected one JSON object per line"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flows.csv", "flows.csv.gz", "flows.jsonl", "flows.jsonl.gz"})
+    void readsWhatItWrites(String name, @TempDir Path directory) throws IOException {
+        List<FlowSpec> specs = List.of(
+                SPEC,
+                SPEC.toBuilder()
+                        .setId("f2")
+                        .setProtocol(IpProtocol.TCP)
+                        .clearPriority()
+                        .clearDiversity()
+                        .build());
+
+        FlowFiles.writeFlows(directory.resolve(name), specs);
+
+        assertThat(FlowFiles.readFlows(directory.resolve(name))).isEqualTo(specs);
+    }
+
+    private static FlowSheet parseSheet(String text, Format format) throws IOException {
+        return FlowFiles.readSheet(new ByteArrayInputStream(text.getBytes(UTF_8)), format);
+    }
+}
