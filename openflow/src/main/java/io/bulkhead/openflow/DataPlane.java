@@ -91,13 +91,19 @@ public interface DataPlane {
     record HopCounter(int boundaryPort, int routeLabel, long packetCount) {}
 
     interface Listener {
+        /** Starts the reason of a switch with a full table or a missing feature. The OpenFlow error follows. */
+        String REJECTED_CHANGE = "rejected a change: ";
+
         /** Runs {@code onConfirmed} once a quorum has confirmed that this replica still leads. */
         void confirmLeadership(Runnable onConfirmed);
 
         /** The switch has the desired state, and its ports have been reported. */
         void onSwitchReady(int switchNumber);
 
-        /** The switch is disconnected, silent or has rejected a change. Its forwarding is unknown, not down. */
+        /**
+         * The switch is disconnected, silent or has rejected a change. Its forwarding is unknown, not down. The call is
+         * repeated when the reason changes.
+         */
         void onSwitchUnavailable(int switchNumber, String reason);
 
         void onPortStatus(int switchNumber, int switchPort, boolean isUp);

@@ -2,6 +2,7 @@ package io.bulkhead.openflow.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.pipeline.ChangeSet;
 import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Difference;
@@ -287,7 +288,7 @@ final class ManagedSwitch implements SessionHandler {
             // Later changes are still sent: other flows on this switch must be able to move.
             hasRejectedChange = true;
             scheduleRetry();
-            reportUnavailable("rejected a change: " + description);
+            reportUnavailable(DataPlane.Listener.REJECTED_CHANGE + description);
         } else if (error.getXid() != Requests.UNTRACKED_XID) {
             abortSynchronization("failed a read: " + description);
         }
