@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Rotation, revocation and signing in one deployment. A running process reloads its files within a second. */
+/** Rotation, revocation and signing in one deployment. A running process reloads its files within 2 s. */
 public record Certificates(Deployment deployment) {
     public X509Certificate readCertificate(String process) throws IOException {
         return PemFiles.readCertificate(getDirectory(process).resolve(PemFiles.CERTIFICATE));

@@ -51,6 +51,7 @@ final class DeploymentWriter {
         if (gatewayCount < 1) {
             throw new IllegalArgumentException("the gateway count is " + gatewayCount + "; expected at least 1");
         }
+        planGroup(PARENT_GROUP, inventory, caller -> List.of());
         String secret = ApiToken.generateSecret();
         List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(secret)));
         List<String> urls = new ArrayList<>();
@@ -69,7 +70,6 @@ final class DeploymentWriter {
         }
         Path caFile = deployment.getAuthorityDirectory().resolve(PemFiles.AUTHORITY);
         clientConfig = new ClientConfig(urls.get(0), urls, secret, caFile.toString());
-        planGroup(PARENT_GROUP, inventory, caller -> List.of());
     }
 
     /** @param parentAddresses the addresses of the parent's replicas, for the name of the replica that dials them */
@@ -107,6 +107,10 @@ final class DeploymentWriter {
     }
 
     private void planGroup(String group, MessageLite inventory, Function<String, List<Address>> parentAddresses) {
+        // First, so that an address plan can give each replica consecutive ports.
+        for (String name : ProcessNames.getReplicaNames(group)) {
+            ControllerConfig.getServices(group).forEach(service -> getListenAddress(name, service));
+        }
         for (String name : ProcessNames.getReplicaNames(group)) {
             Map<Service, Address> listen = new EnumMap<>(Service.class);
             ControllerConfig.getServices(group)

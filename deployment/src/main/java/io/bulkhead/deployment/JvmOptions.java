@@ -24,6 +24,8 @@ public enum JvmOptions {
             "-XX:+PerfDisableSharedMem",
             "-Dio.netty.leakDetection.level=disabled");
 
+    private static final int MAX_OPTIMIZING_JVMS_PER_CORE = 6;
+
     private final String options;
 
     JvmOptions(String... options) {
@@ -33,6 +35,18 @@ public enum JvmOptions {
     public List<String> getOptions() {
         List<String> all = new ArrayList<>(COMMON);
         all.addAll(List.of(options.split(" ")));
+        return all;
+    }
+
+    /**
+     * Returns the options for one of {@code jvmCount} processes on this machine. On a crowded machine they omit the
+     * optimizing compiler, which would take almost half of the CPU time of the start.
+     */
+    public List<String> getOptionsForSharedMachine(int jvmCount) {
+        List<String> all = new ArrayList<>(getOptions());
+        if (jvmCount > MAX_OPTIMIZING_JVMS_PER_CORE * Runtime.getRuntime().availableProcessors()) {
+            all.add("-XX:TieredStopAtLevel=1");
+        }
         return all;
     }
 }

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Credentials implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
-    private static final long RELOAD_INTERVAL_MS = 1_000;
+    private static final long RELOAD_INTERVAL_MS = 2_000;
     private static final String[] PROTOCOLS = {"TLSv1.3", "TLSv1.2"};
     private static final ScheduledExecutorService RELOADER =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("credentials", true));

@@ -1,64 +1,79 @@
 package io.bulkhead.transport;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends empty frames, and fails the channel when the peer has been silent for about 2 s.
+ * Sends empty frames, and fails the channel when the peer has been silent for several intervals.
  *
  * <p>Unlike Netty's IdleStateHandler it counts ticks, not elapsed time, so a pause of this process is not blamed on the
  * peer. A late tick counts for less, because a peer on an overloaded machine is probably late too.
  */
 final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
-    private static final long TICK_MS = 400;
-    private static final long TIMEOUT_MS = 2_000;
-    private static final long LATE_TICK_NS = TimeUnit.MILLISECONDS.toNanos(TICK_MS + 20);
-    private static final long LATE_TICK_WEIGHT_MS = TICK_MS / 8;
+    /** Detects a silent peer in 2 to 2.5 s. */
+    static final long ACTIVE_INTERVAL_MS = 500;
+
+    /** For a connection that is only kept ready for a failover, as eight of every nine are. */
+    static final long IDLE_INTERVAL_MS = 4_000;
+
+    private static final int MAX_SILENT_TICKS = 4;
+    private static final long MAX_PUNCTUAL_DELAY_MS = 20;
+    private static final double LATE_TICK_WEIGHT = 0.125;
 
     private @Nullable Future<?> timer;
+    private long intervalMs;
     private long lastTickNs;
-    private long silenceMs;
+    private double silentTicks;
 
-    @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+    /** Starts the heartbeats, or changes their interval. Must be called on the channel's thread. */
+    void setInterval(Channel channel, long newIntervalMs) {
+        if (newIntervalMs != intervalMs && channel.isActive()) {
+            cancelTimer();
+            intervalMs = newIntervalMs;
             lastTickNs = System.nanoTime();
-            timer = context.executor()
-                    .scheduleWithFixedDelay(() -> onTick(context), TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+            silentTicks = 0;
+            timer = channel.eventLoop()
+                    .scheduleWithFixedDelay(() -> onTick(channel), intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         }
-        context.fireUserEventTriggered(event);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-        silenceMs = 0;
+        silentTicks = 0;
         context.fireChannelRead(bytes);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (timer != null) {
-            timer.cancel(false);
-        }
+        cancelTimer();
         context.fireChannelInactive();
     }
 
-    private void onTick(ChannelHandlerContext context) {
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+    }
+
+    private void onTick(Channel channel) {
         long nowNs = System.nanoTime();
-        if (context.channel().config().isAutoRead()) {
-            silenceMs += nowNs - lastTickNs > LATE_TICK_NS ? LATE_TICK_WEIGHT_MS : TICK_MS;
+        if (channel.config().isAutoRead()) {
+            long delayMs = TimeUnit.NANOSECONDS.toMillis(nowNs - lastTickNs) - intervalMs;
+            silentTicks += delayMs > MAX_PUNCTUAL_DELAY_MS ? LATE_TICK_WEIGHT : 1;
         }
         lastTickNs = nowNs;
-        if (silenceMs > TIMEOUT_MS) {
-            context.fireExceptionCaught(new SocketTimeoutException("no heartbeat for " + TIMEOUT_MS + " ms"));
-        } else if (context.channel().isWritable()) {
-            context.channel().writeAndFlush(Unpooled.EMPTY_BUFFER, context.voidPromise());
+        if (silentTicks > MAX_SILENT_TICKS) {
+            channel.pipeline()
+                    .fireExceptionCaught(
+                            new SocketTimeoutException("no heartbeat for " + MAX_SILENT_TICKS * intervalMs + " ms"));
+        } else if (channel.isWritable()) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER, channel.voidPromise());
         }
     }
 }

@@ -46,12 +46,15 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
     private final MessageProtocol<I, O> protocol;
     private final BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission;
     private final DeliveryQueue deliveries;
+    private final HeartbeatHandler heartbeats = new HeartbeatHandler();
     private final Queue<O> unencoded = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unencodedCount = new AtomicInteger();
     private volatile @Nullable Identity peer;
     private volatile boolean isClosed;
     private @Nullable RateLimiter rateLimiter;
     private boolean isThrottled;
+    private boolean hasSent;
+    private boolean hasReceived;
 
     private MessageChannel(
             Channel channel,
@@ -76,14 +79,15 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
         tls.setCloseNotifyFlushTimeoutMillis(100);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
         int maxFrameBytes = protocol.limits().maxMessageBytes() + LENGTH_BYTES;
+        MessageChannel<I, O> handler = new MessageChannel<>(channel, tls, protocol, admission);
         channel.pipeline()
                 .addLast(
                         tls,
-                        new HeartbeatHandler(),
+                        handler.heartbeats,
                         new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
                         new LengthFieldPrepender(LENGTH_BYTES),
                         new FlowControlHandler(),
-                        new MessageChannel<>(channel, tls, protocol, admission));
+                        handler);
     }
 
     @Override
@@ -119,6 +123,7 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
         if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
             Identity identity = Identity.fromPeer(tls.engine().getSession());
             peer = identity;
+            updateHeartbeatInterval();
             rateLimiter = admission.apply(identity, this);
             throttle(rateLimiter.charge(CONNECTION_CHARGE, 1));
             deliveries.add(0, () -> protocol.listener().onConnected(this, identity));
@@ -134,6 +139,8 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
         int byteCount = frame.readableBytes();
         throttle(rateLimiter.charge(1, LENGTH_BYTES + byteCount));
         if (byteCount > 0) {
+            hasReceived = true;
+            updateHeartbeatInterval();
             I message = protocol.parser().parseFrom(ByteBufUtil.getBytes(frame));
             deliveries.add(byteCount, () -> {
                 if (!isClosed) {
@@ -170,9 +177,18 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
             channel.write(Unpooled.wrappedBuffer(unencoded.remove().toByteArray()), channel.voidPromise());
         } while (unencodedCount.decrementAndGet() > 0);
         channel.flush();
+        hasSent = true;
+        updateHeartbeatInterval();
         if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
             close("more than " + MAX_UNSENT_BYTES + " bytes are unsent");
         }
+    }
+
+    /** Both sides see a message in each direction at about the same time, so they need not negotiate. */
+    private void updateHeartbeatInterval() {
+        heartbeats.setInterval(
+                channel,
+                hasSent && hasReceived ? HeartbeatHandler.ACTIVE_INTERVAL_MS : HeartbeatHandler.IDLE_INTERVAL_MS);
     }
 
     private void throttle(long delayNs) {

@@ -109,14 +109,15 @@ final class MessageChannelTest {
     void keepsAnIdlePeerAndDisconnectsAPausedOne() throws IOException {
         network.startServer(PeerLimits.CHILD, Runnable::run);
         Transport transport = network.createTransport(network.issueCredentials(CHILD));
-        network.connect(transport, Identity.PARENT_GROUP);
+        network.connect(transport, Identity.PARENT_GROUP).awaitConnection().send(StringValue.of("hello"));
         Connection<StringValue> connection = network.server.awaitConnection();
+        connection.send(StringValue.of("welcome"));
         await().during(Duration.ofSeconds(3)).until(() -> network.server.openConnections.contains(connection));
 
         Semaphore resume = new Semaphore(0);
         transport.getEventLoopGroup().execute(resume::acquireUninterruptibly);
         try {
-            await().atMost(Duration.ofSeconds(30)).until(network.server.openConnections::isEmpty);
+            await().until(network.server.openConnections::isEmpty);
         } finally {
             resume.release();
         }
