@@ -49,13 +49,12 @@ final class IngressFlow {
     /** The paths of the latest change that went to the log. */
     List<FlowPath> loggedPaths = List.of();
 
-    /** The latest status that is both logged and confirmed by the ingress switch. */
+    /** The status of the latest change that has left the pipeline. */
     @Nullable
-    IngressStatus confirmedStatus;
+    IngressStatus loggedStatus;
 
-    /** A logged status that waits for the ingress switch to return. */
-    @Nullable
-    IngressStatus deferredStatus;
+    /** The ingress switch is unavailable, and may not have the paths of {@link #loggedStatus}. */
+    boolean isStatusDeferred;
 
     /** The flow's queue in {@link RoutingQueue}. */
     int queueIndex = NOT_QUEUED;

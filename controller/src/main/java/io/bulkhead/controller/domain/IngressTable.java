@@ -34,6 +34,7 @@ final class IngressTable {
     private final ReportBuffer reports;
     private final IdPool[] meterPools;
     private final ExitCounters exitCounters;
+    private final RemovalTable removals;
     private final Consumer<IngressFlow> changeListener;
     private final Long2ObjectMap<IngressFlow> flows = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<FlowMatch, IngressFlow> flowsByMatch = new HashMap<>();
@@ -50,10 +51,12 @@ final class IngressTable {
         reports = context.reports;
         meterPools = context.meterPools;
         exitCounters = new ExitCounters(context);
+        removals = new RemovalTable(context);
         this.changeListener = changeListener;
     }
 
     void restore(StoreContents store) {
+        removals.restore(store);
         for (StoredIngress stored : StoreTables.readTable(store, DOMAIN_TABLE_INGRESSES, StoredIngress.parser())) {
             String sourceId = stored.getRequest().getSpec().getSource();
             AccessPort source = Objects.requireNonNull(
@@ -66,7 +69,7 @@ final class IngressTable {
             flow.refusal = stored.hasRefusal() ? stored.getRefusal() : null;
             flow.paths = stored.getPathsList().stream().map(this::restorePath).toList();
             flow.loggedPaths = flow.paths;
-            flow.confirmedStatus = flow.createStatus();
+            flow.loggedStatus = flow.createStatus();
             if (!flow.paths.isEmpty()) {
                 programEntries(flow, flow.paths);
             }
@@ -116,8 +119,10 @@ final class IngressTable {
     void removeFlow(long key) {
         IngressFlow flow = flows.remove(key);
         if (flow == null) {
+            removals.confirmAbsentFlow(key);
             return;
         }
+        removals.addRemoval(key, flow.getIngressSwitch());
         flowsByMatch.remove(flow.match);
         flow.isRemoved = true;
         flow.paths.forEach(this::withdrawPath);
@@ -303,27 +308,35 @@ final class IngressTable {
 
     /** A status releases the paths that it omits, so it waits for an ingress switch that may still use them. */
     private void confirmStatus(IngressFlow flow, IngressStatus status, boolean areEntriesChanged, boolean isFinal) {
-        if (flow.deferredStatus != null) {
-            flow.deferredStatus = status;
-        } else if (areEntriesChanged && !interior.network.isSwitchSettled(flow.getIngressSwitch())) {
-            flow.deferredStatus = status;
-            interior.network.runWhenSettled(flow.getIngressSwitch(), () -> {
-                flow.confirmedStatus = flow.deferredStatus;
-                flow.deferredStatus = null;
-                markDirty(flow);
-            });
-        } else {
-            flow.confirmedStatus = status;
-            if (isFinal && !flow.isRemoved) {
-                reports.addStatus(status);
-            }
+        flow.loggedStatus = status;
+        if (areEntriesChanged) {
+            deferStatusIfUnsettled(flow);
+        }
+        if (isFinal && !flow.isRemoved && !flow.isStatusDeferred) {
+            reports.addStatus(status);
         }
     }
 
+    private void deferStatusIfUnsettled(IngressFlow flow) {
+        if (!flow.isStatusDeferred && !interior.network.isSwitchSettled(flow.getIngressSwitch())) {
+            flow.isStatusDeferred = true;
+            interior.network.runWhenSettled(flow.getIngressSwitch(), () -> {
+                flow.isStatusDeferred = false;
+                markDirty(flow);
+            });
+        }
+    }
+
+    /** Adds every flow's status. A silent switch may have missed the last change that an earlier leader logged. */
     void addStatuses(Report.Builder report) {
         for (IngressFlow flow : flows.values()) {
-            if (flow.confirmedStatus != null) {
-                report.addIngresses(flow.confirmedStatus);
+            IngressStatus status = flow.loggedStatus;
+            if (status != null) {
+                deferStatusIfUnsettled(flow);
+                report.addIngresses(
+                        flow.isStatusDeferred
+                                ? status.toBuilder().setUnconfirmed(true).build()
+                                : status);
             }
         }
     }

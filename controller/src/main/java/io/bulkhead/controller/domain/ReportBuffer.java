@@ -19,6 +19,7 @@ final class ReportBuffer {
     private static final int MAX_PROBE_COUNT = 1 << 16;
 
     private final List<ReserveReply> replies = new ArrayList<>();
+    private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
     private RouteCounters.@Nullable Builder counters;
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
@@ -50,6 +51,10 @@ final class ReportBuffer {
         }
     }
 
+    void addRemovedFlow(long flowKey) {
+        removedFlows.add(flowKey);
+    }
+
     void addFailedRoute(int routeLabel) {
         failedRoutes.add(routeLabel);
     }
@@ -68,6 +73,7 @@ final class ReportBuffer {
 
     boolean isEmpty() {
         return replies.isEmpty()
+                && removedFlows.isEmpty()
                 && probeNonces.isEmpty()
                 && counters == null
                 && failedRoutes.isEmpty()
@@ -81,6 +87,7 @@ final class ReportBuffer {
         if (counters != null) {
             report.addCounters(counters);
         }
+        removedFlows.forEach(report::addRemovedFlows);
         probeNonces.forEach(report::addReceivedProbes);
         failedRoutes.forEach(report::addFailedRoutes);
         unconfirmedRoutes.forEach(report::addUnconfirmedRoutes);
@@ -92,6 +99,7 @@ final class ReportBuffer {
             return;
         }
         replies.clear();
+        removedFlows.clear();
         probeNonces.clear();
         counters = null;
         // Clearing a hash table costs its peak size, which a storm would leave large.

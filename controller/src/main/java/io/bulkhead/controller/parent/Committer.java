@@ -102,12 +102,12 @@ final class Committer {
         }
         batch.runAfterCommit(() -> {
             session.getOutbox().addRemovedFlows(flow.key).addReleasedHolds(flow.key);
-            session.runWhenApplied(() -> completeRemoval(flow));
         });
     }
 
-    private void completeRemoval(Flow flow) {
-        if (flow.state != FlowState.DELETED) {
+    /** The ingress has confirmed that its switch no longer forwards the flow. */
+    void completeRemoval(Flow flow) {
+        if (flow.isDeleteRequested && flow.state != FlowState.DELETED) {
             flow.paths.forEach(this::retire);
             flow.offeredPaths.forEach(this::retire);
             flow.paths = List.of();
@@ -128,7 +128,7 @@ final class Committer {
 
     /** Brings the flow's paths in line with what its ingress has. */
     void onStatus(Flow flow, IngressStatus status, long nowNs) {
-        if (flow.isDeleteRequested) {
+        if (flow.isDeleteRequested || status.getUnconfirmed()) {
             return;
         }
         boolean answersOffer = flow.isAwaitingIngress && status.getEpoch() >= flow.epoch;

@@ -82,6 +82,12 @@ final class ReportHandler {
                 ignoredClaimCount++;
             }
         }
+        for (int index = 0; index < report.getRemovedFlowsCount(); index++) {
+            Flow flow = flows.findByKey(report.getRemovedFlows(index));
+            if (flow != null && flow.source.getDomain() == child.number) {
+                committer.completeRemoval(flow);
+            }
+        }
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
             installer.onProbeReceived(child, report.getReceivedProbes(index));
         }

@@ -214,6 +214,40 @@ class IngressTest {
     }
 
     @Test
+    void confirmsRemovalOnlyWhenIngressSwitchHasEvenAfterFailover() {
+        installPair();
+        domain.dataPlane.getListener().onSwitchUnavailable(0, "timeout");
+        domain.apply(Commands.newBuilder().addRemovedFlows(KEY));
+        assertThat(domain.collect(Report::getRemovedFlowsList)).isEmpty();
+
+        domain.failOver();
+        domain.connectSwitches(1, 2, 3, 4);
+        domain.welcome(1);
+        domain.runFor(NetworkState.CONNECT_TIMEOUT_NS);
+        domain.apply(Commands.newBuilder().addRemovedFlows(KEY).addRemovedFlows(99));
+        assertThat(domain.collect(Report::getRemovedFlowsList)).containsExactly(99L);
+
+        domain.connectSwitches(0);
+        domain.settle();
+        assertThat(domain.collect(Report::getRemovedFlowsList)).containsExactly(99L, KEY);
+        assertThat(domain.environment.getTable(DomainTable.DOMAIN_TABLE_REMOVALS_VALUE))
+                .isEmpty();
+    }
+
+    @Test
+    void marksStatusInHelloAsUnconfirmedWhileIngressSwitchIsSilent() {
+        installPair();
+        domain.dataPlane.getListener().onSwitchUnavailable(0, "timeout");
+        domain.welcome(2);
+        domain.settle();
+        assertThat(domain.getStatus(KEY).getUnconfirmed()).isTrue();
+
+        domain.connectSwitches(0);
+        domain.settle();
+        assertThat(domain.getStatus(KEY).getUnconfirmed()).isFalse();
+    }
+
+    @Test
     void withholdsStatusUntilUnavailableIngressSwitchReturns() {
         installPair();
         domain.dataPlane.getListener().onSwitchUnavailable(0, "timeout");
