@@ -48,7 +48,8 @@ public final class OpenFlowSwitch {
     private static final int DEFAULT_MISS_SEND_LENGTH = 128;
     private static final int ALL_PORTS = OFPort.ALL.getPortNumber();
 
-    private record Request(ControllerSession session, OFMessage message, byte[] encoded) {}
+    @SuppressWarnings("ArrayRecordComponent") // Requests are never compared.
+private record Request(ControllerSession session, OFMessage message, byte[] encoded) {}
 
     private final long datapathId;
     private final SwitchLimits limits;

@@ -16,6 +16,7 @@ import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFType;
 
 /** The connection of one switch to one controller, which is dialled again whenever it closes. */
+@SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
 final class ControllerConnection {
     private static final int HEADER_LENGTH = 8;
     private static final int LENGTH_OFFSET = 2;

@@ -123,7 +123,8 @@ final class ControllerDialer {
     /** The last handler of every connection. */
     private final class FailureLogger extends ChannelInboundHandlerAdapter {
         @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
+public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             boolean isRoutine = cause instanceof IOException || cause.getCause() instanceof IOException;
             LOG.atLevel(isRoutine ? Level.DEBUG : Level.WARN)
                     .setCause(cause)

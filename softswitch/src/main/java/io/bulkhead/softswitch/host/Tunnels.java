@@ -95,7 +95,8 @@ final class Tunnels {
         peers.forEach(peer -> peer.advanceTime(nowNs));
     }
 
-    private void sendDatagram(byte[] datagram, InetSocketAddress address) {
+    @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
+private void sendDatagram(byte[] datagram, InetSocketAddress address) {
         socket.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram), address), socket.voidPromise());
     }
 

@@ -193,7 +193,7 @@ public final class Frame {
     void writeField(HeaderField field, long value) {
         if (field.offset < ETHERNET_HEADER_LENGTH || hasArpPacket()) {
             for (int index = 0; index < field.length; index++) {
-                buffer[start + field.offset + index] = (byte) (value >>> Byte.SIZE * (field.length - 1 - index));
+                buffer[start + field.offset + index] = (byte) (value >>> (Byte.SIZE * (field.length - 1 - index)));
             }
             isKeyStale = true;
         }

@@ -1,0 +1,206 @@
+package io.bulkhead.softswitch.link;
+
+import static io.bulkhead.softswitch.OpenFlowMessages.createForwardingEntry;
+import static io.bulkhead.softswitch.pipeline.Messages.FACTORY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.network.Domain;
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.softswitch.core.ControllerSession;
+import io.bulkhead.softswitch.core.OpenFlowSwitch;
+import io.bulkhead.softswitch.core.SwitchLimits;
+import io.bulkhead.softswitch.pipeline.DropReason;
+import io.bulkhead.softswitch.pipeline.Frame;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFType;
+
+/** Endpoint 0, switch 0, one link, switch 1, endpoint 1. Port 1 is the link, and port 2 the endpoint. */
+final class FabricTest {
+    private static final long MS = 1_000_000;
+    private static final int LATENCY_US = 500;
+    private static final Wiring WIRING = new Wiring(new Network(
+            List.of(new Domain("d", null, null)),
+            List.of(new Switch("a", "d"), new Switch("b", "d")),
+            List.of(new Link("l", "a", "b", LATENCY_US, 8000, List.of())),
+            List.of(new Endpoint("x", "a", 1), new Endpoint("y", "b", 2))));
+
+    private final List<Fabric> fabrics = new ArrayList<>();
+    private final List<Long> deliveryTimesNs = new ArrayList<>();
+    private final List<DropReason> drops = new ArrayList<>();
+    private final List<OFMessage> portStatuses = new ArrayList<>();
+    private long nowNs;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void delaysFramesBySerializationAndLatency(int partitionCount) {
+        createFabrics(partitionCount);
+
+        sendFrames(2, 1000);
+        runUntil(10 * MS);
+
+        assertThat(deliveryTimesNs)
+                .extracting(timeNs -> timeNs / 1000)
+                .containsExactly(1000L + LATENCY_US, 2000L + LATENCY_US);
+    }
+
+    @Test
+    void dropsTheFramesThatExceedTheQueue() {
+        createFabrics(1);
+
+        sendFrames(300, 1024);
+        runUntil(1000 * MS);
+
+        assertThat(deliveryTimesNs).hasSize(256);
+        assertThat(drops).hasSize(44).containsOnly(DropReason.QUEUE_FULL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void losesAFrameInFlightAndReportsACutAtOnce(int partitionCount) {
+        createFabrics(partitionCount);
+        sendFrames(1, 100);
+
+        fabrics.forEach(fabric -> fabric.setLinkCondition(0, Condition.DOWN));
+
+        assertThat(portStatuses).hasSize(2);
+        runUntil(1000 * MS);
+        assertThat(drops).containsExactly(DropReason.LINK_DOWN);
+        assertThat(getLinkPortStates()).containsExactly(false, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void detectsASilentCutAfter300To400MsAndItsRepairWithin100Ms(int partitionCount) {
+        createFabrics(partitionCount);
+        runUntil(150 * MS);
+
+        fabrics.forEach(fabric -> fabric.setLinkCondition(0, Condition.SILENTLY_DOWN));
+        runUntil(450 * MS);
+        assertThat(portStatuses).isEmpty();
+        runUntil(550 * MS);
+        assertThat(getLinkPortStates()).containsExactly(false, false);
+
+        fabrics.forEach(fabric -> fabric.setLinkCondition(0, Condition.UP));
+        runUntil(650 * MS);
+        assertThat(getLinkPortStates()).containsExactly(true, true);
+        assertThat(portStatuses).hasSize(4);
+    }
+
+    @Test
+    void raisesNoAlarmWhileTheOtherPartitionIsPaused() {
+        createFabrics(2);
+
+        fabrics.get(0).advanceTime(20_000 * MS);
+        fabrics.get(1).advanceTime(20_000 * MS);
+
+        assertThat(portStatuses).isEmpty();
+    }
+
+    @Test
+    void takesTheLinksOfADeadPartitionDown() {
+        createFabrics(2);
+
+        fabrics.get(0).advanceTime(31_000 * MS);
+
+        assertThat(getLinkPortStates()).containsExactly(false, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void rebootsARepairedSwitchWithEmptyTables(int partitionCount) {
+        createFabrics(partitionCount);
+
+        fabrics.forEach(fabric -> fabric.setSwitchCondition(1, Condition.DOWN));
+        sendFrames(1, 100);
+        runUntil(1000 * MS);
+        assertThat(portStatuses).as("only the neighbour reports").hasSize(1);
+
+        fabrics.forEach(fabric -> fabric.setSwitchCondition(1, Condition.UP));
+        sendFrames(1, 100);
+        runUntil(1100 * MS);
+        assertThat(drops).containsExactly(DropReason.LINK_DOWN, DropReason.NO_RULE);
+        assertThat(getLinkPortStates()).containsExactly(true, true);
+    }
+
+    private void createFabrics(int partitionCount) {
+        int[] partitionBySwitch = {0, partitionCount - 1};
+        for (int index = 0; index < partitionCount; index++) {
+            PartitionAdapter adapter = new PartitionAdapter(index);
+            fabrics.add(new Fabric(
+                    WIRING, new Fabric.Scope(index, partitionBySwitch), SwitchLimits.NONE, adapter, adapter, 0));
+        }
+        for (int index = 0; index < 2; index++) {
+            OpenFlowSwitch device = getSwitch(index);
+            ControllerSession session = device.connect(message -> {
+                if (message.getType() == OFType.PORT_STATUS) {
+                    portStatuses.add(message);
+                }
+            });
+            device.receiveMessage(session, FACTORY.buildHello().build(), 0);
+            device.receiveMessage(session, index == 0 ? createForwardingEntry(2, 1) : createForwardingEntry(1, 2), 0);
+        }
+    }
+
+    private OpenFlowSwitch getSwitch(int index) {
+        return fabrics.get(Math.min(index, fabrics.size() - 1)).getSwitch(index);
+    }
+
+    private List<Boolean> getLinkPortStates() {
+        return List.of(getSwitch(0).getPort(1).isUp(), getSwitch(1).getPort(1).isUp());
+    }
+
+    private void sendFrames(int count, int length) {
+        for (int index = 0; index < count; index++) {
+            fabrics.get(0).sendFromEndpoint(0, new Frame(new byte[length]));
+        }
+    }
+
+    private void runUntil(long endNs) {
+        while (nowNs < endNs) {
+            nowNs += MS;
+            fabrics.forEach(fabric -> fabric.advanceTime(nowNs));
+        }
+    }
+
+    /** Connects one fabric to the other, and to the test's records. */
+    private final class PartitionAdapter implements Uplink, FabricObserver {
+        private final int localPartition;
+
+        PartitionAdapter(int localPartition) {
+            this.localPartition = localPartition;
+        }
+
+        @Override
+        public void sendFrame(int partition, int linkEnd, Frame frame, long arrivalNs) {
+            fabrics.get(partition).receiveRemoteFrame(linkEnd, frame, arrivalNs);
+        }
+
+        @Override
+        public void sendHello(int partition, int linkEnd) {
+            fabrics.get(partition).receiveHello(linkEnd);
+        }
+
+        @Override
+        public void sendRoundEnd(int partition) {
+            fabrics.get(partition).finishHelloRound(localPartition);
+        }
+
+        @Override
+        public void onDelivered(Frame frame, int endpointIndex) {
+            deliveryTimesNs.add(fabrics.get(localPartition).getTimeNs());
+        }
+
+        @Override
+        public void onDropped(Frame frame, DropReason reason) {
+            drops.add(reason);
+        }
+    }
+}
