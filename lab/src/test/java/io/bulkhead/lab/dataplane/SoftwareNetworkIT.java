@@ -198,7 +198,8 @@ final class SoftwareNetworkIT {
         command.addAll(List.of("-classpath", System.getProperty("java.class.path"), mainClass.getName()));
         command.addAll(arguments);
         Process process = new ProcessBuilder(command)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD).redirectError(ProcessBuilder.Redirect.INHERIT)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         processes.add(process);
         return process.toHandle();

@@ -49,7 +49,7 @@ public final class OpenFlowSwitch {
     private static final int ALL_PORTS = OFPort.ALL.getPortNumber();
 
     @SuppressWarnings("ArrayRecordComponent") // Requests are never compared.
-private record Request(ControllerSession session, OFMessage message, byte[] encoded) {}
+    private record Request(ControllerSession session, OFMessage message, byte[] encoded) {}
 
     private final long datapathId;
     private final SwitchLimits limits;

@@ -16,7 +16,7 @@ import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFType;
 
 /** The connection of one switch to one controller, which is dialled again whenever it closes. */
-@SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
+@SuppressWarnings("FutureReturnValueIgnored") // Writes report to exceptionCaught; closes need no handling.
 final class ControllerConnection {
     private static final int HEADER_LENGTH = 8;
     private static final int LENGTH_OFFSET = 2;
@@ -51,7 +51,7 @@ final class ControllerConnection {
     void attachChannel(Channel connected) {
         isDialing = false;
         if (condition != Condition.UP) {
-            connected.close(connected.voidPromise());
+            connected.close();
             return;
         }
         channel = connected;
@@ -74,7 +74,7 @@ final class ControllerConnection {
         }
         condition = newCondition;
         if (channel != null && condition != Condition.SILENTLY_DOWN) {
-            channel.close(channel.voidPromise());
+            channel.close();
         }
         requestDial();
     }

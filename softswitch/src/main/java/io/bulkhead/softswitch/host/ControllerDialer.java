@@ -123,13 +123,13 @@ final class ControllerDialer {
     /** The last handler of every connection. */
     private final class FailureLogger extends ChannelInboundHandlerAdapter {
         @Override
-        @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
-public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        @SuppressWarnings("FutureReturnValueIgnored") // A failed close needs no handling.
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             boolean isRoutine = cause instanceof IOException || cause.getCause() instanceof IOException;
             LOG.atLevel(isRoutine ? Level.DEBUG : Level.WARN)
                     .setCause(cause)
                     .log("Closing a connection to {}", address);
-            context.close(context.voidPromise());
+            context.close();
         }
     }
 }

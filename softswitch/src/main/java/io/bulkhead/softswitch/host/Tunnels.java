@@ -96,7 +96,7 @@ final class Tunnels {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
-private void sendDatagram(byte[] datagram, InetSocketAddress address) {
+    private void sendDatagram(byte[] datagram, InetSocketAddress address) {
         socket.writeAndFlush(new DatagramPacket(Unpooled.wrappedBuffer(datagram), address), socket.voidPromise());
     }
 
