@@ -2,6 +2,7 @@ package io.bulkhead.transport;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.SocketTimeoutException;
@@ -73,7 +74,8 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
                     .fireExceptionCaught(
                             new SocketTimeoutException("no heartbeat for " + MAX_SILENT_TICKS * intervalMs + " ms"));
         } else if (channel.isWritable()) {
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER, channel.voidPromise());
+            // The write fails once a revocation has ended the TLS session.
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
         }
     }
 }
