@@ -1,0 +1,126 @@
+package io.bulkhead.lab.judge;
+
+import static io.bulkhead.lab.judge.Tolerances.GRACE_US;
+import static io.bulkhead.lab.judge.Tolerances.NEVER;
+
+import io.bulkhead.lab.evidence.StateRecord;
+import io.bulkhead.lab.workload.Action;
+import io.bulkhead.model.FlowState;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Measures how long the flows that one cut affects take to forward again, and to be compliant again. */
+final class CutMeasurement {
+    private record Recovery(long rerouteUs, long outageUs, boolean isRefused, boolean lostActive, boolean keptStandby) {}
+
+    private final Run run;
+    private final long cutUs;
+    private final Set<FlowHistory> falselyRefused;
+    private final ComplianceCheck compliance;
+
+    /** When a repair or a group's return may have made paths possible that were not before. */
+    private final long[] reliefTimesUs;
+
+    CutMeasurement(Run run, long cutUs, Set<FlowHistory> falselyRefused) {
+        this.run = run;
+        this.cutUs = cutUs;
+        this.falselyRefused = falselyRefused;
+        compliance = new ComplianceCheck(run);
+        reliefTimesUs = Stream.of(Action.Repair.class, Action.Restore.class, Action.Recover.class)
+                .flatMapToLong(run.faults()::streamTimesUs)
+                .filter(timeUs -> timeUs > cutUs)
+                .sorted()
+                .toArray();
+    }
+
+    Measures.Cut measure() {
+        List<FlowHistory> affected = run.flows().parallelStream()
+                .filter(flow -> flow.getTableAt(cutUs).getPaths().stream().anyMatch(this::isHit))
+                .toList();
+        List<FlowHistory> installedLater = affected.stream()
+                .filter(flow -> !flow.hasStateAt(NEVER, FlowState.REFUSED))
+                .toList();
+        Set<FlowHistory> justified = new RefusalCheck(run).findJustifiedRefusals(installedLater, cutUs + GRACE_US);
+        List<Recovery> recoveries = affected.parallelStream()
+                .map(flow -> measureFlow(flow, justified.contains(flow)))
+                .toList();
+        List<Recovery> interrupted =
+                recoveries.stream().filter(Recovery::lostActive).toList();
+        return new Measures.Cut(
+                cutUs,
+                recoveries.stream().filter(Recovery::isRefused).count(),
+                new Durations(recoveries.stream().mapToLong(Recovery::rerouteUs)),
+                new Durations(interrupted.stream().filter(flow -> !flow.isRefused()).mapToLong(Recovery::outageUs)),
+                new Durations(interrupted.stream().filter(Recovery::keptStandby).mapToLong(Recovery::outageUs)));
+    }
+
+    private Recovery measureFlow(FlowHistory flow, boolean isRefusalJustified) {
+        long deletedUs = flow.findRequestUs(request -> request.flow() == null
+                && (request.sentUs() >= cutUs || flow.findInstallationUs(request) > cutUs));
+        long compliantUs = Math.min(
+                deletedUs,
+                findFirstUs(flow, timeUs -> flow.getPossibleFlows(timeUs, timeUs).stream()
+                        .anyMatch(spec -> compliance
+                                .findDefect(spec, flow.getTableAt(timeUs), timeUs)
+                                .isEmpty())));
+        long forwardingUs = Math.min(
+                deletedUs, findFirstUs(flow, timeUs -> isWorking(flow.getTableAt(timeUs).active(), timeUs)));
+        long refusedUs = findRefusalUs(flow, isRefusalJustified);
+        TableState before = flow.getTableAt(cutUs);
+        return new Recovery(
+                Durations.between(cutUs, Math.min(compliantUs, refusedUs)),
+                Durations.between(cutUs, forwardingUs),
+                refusedUs < compliantUs,
+                isHit(before.active()),
+                isWorking(before.standby(), cutUs));
+    }
+
+    /**
+     * Returns the start of the first refusal that counts: one that lasts until the end without being false, or until
+     * circumstances change, or that is justified one grace period after the cut.
+     */
+    private long findRefusalUs(FlowHistory flow, boolean isJustified) {
+        for (StateRecord state : flow.getStates()) {
+            if (state.state() != FlowState.REFUSED) {
+                continue;
+            }
+            long startUs = state.timeUs();
+            long endUs = flow.findStateUs(later -> later.timeUs() > startUs && later.state() != FlowState.REFUSED);
+            long changeUs = LongStream.concat(
+                            LongStream.of(reliefTimesUs),
+                            flow.getRequests().stream().mapToLong(request -> request.sentUs()))
+                    .filter(timeUs -> timeUs > Math.max(startUs, cutUs))
+                    .min()
+                    .orElse(NEVER);
+            boolean lasts = endUs == NEVER ? changeUs < NEVER || !falselyRefused.contains(flow) : changeUs <= endUs;
+            if (lasts || (isJustified && startUs <= cutUs + GRACE_US && endUs > cutUs + GRACE_US)) {
+                return startUs;
+            }
+        }
+        return NEVER;
+    }
+
+    /** Tests the instants from the cut on at which the flow's tables change or a link returns. */
+    private long findFirstUs(FlowHistory flow, LongPredicate condition) {
+        return LongStream.concat(
+                        LongStream.of(reliefTimesUs),
+                        flow.getTables().stream().mapToLong(table -> Math.max(table.startUs(), cutUs)))
+                .sorted()
+                .distinct()
+                .filter(condition)
+                .findFirst()
+                .orElse(NEVER);
+    }
+
+    private boolean isHit(@Nullable TracedPath path) {
+        return path != null && run.faults().isUp(path, cutUs - 1) && !run.faults().isUp(path, cutUs);
+    }
+
+    private boolean isWorking(@Nullable TracedPath path, long timeUs) {
+        return path != null && path.isComplete() && run.faults().isUp(path, timeUs);
+    }
+}

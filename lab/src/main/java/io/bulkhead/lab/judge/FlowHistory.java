@@ -1,0 +1,217 @@
+package io.bulkhead.lab.judge;
+
+import static io.bulkhead.lab.judge.Tolerances.CLOCK_SLACK_US;
+import static io.bulkhead.lab.judge.Tolerances.NEVER;
+
+import io.bulkhead.lab.evidence.PacketRecord;
+import io.bulkhead.lab.evidence.PathRecord;
+import io.bulkhead.lab.evidence.PathRecord.TablePath;
+import io.bulkhead.lab.evidence.RequestRecord;
+import io.bulkhead.lab.evidence.StateRecord;
+import io.bulkhead.lab.flat.FlatNetwork;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** All the evidence about one flow ID, in time order. */
+final class FlowHistory {
+    /** A put, and the time during which the switch tables may implement it. Tables do not show revisions. */
+    record Revision(FlowSpec flow, long fromUs, long untilUs) {}
+
+    private final String id;
+    private final List<RequestRecord> requests;
+    private final List<StateRecord> states;
+    private final List<PacketRecord> packets;
+    private final List<Revision> revisions = new ArrayList<>();
+    private final List<TableState> tables = new ArrayList<>();
+
+    FlowHistory(
+            FlatNetwork network,
+            String id,
+            List<RequestRecord> requests,
+            List<StateRecord> states,
+            List<PathRecord> paths,
+            List<PacketRecord> packets) {
+        this.id = id;
+        this.requests = sortByTime(requests, RequestRecord::sentUs);
+        this.states = sortByTime(states, StateRecord::timeUs);
+        this.packets = packets;
+        List<PathRecord> sortedPaths = sortByTime(paths, PathRecord::timeUs);
+        for (RequestRecord request : this.requests) {
+            FlowSpec flow = request.flow();
+            if (flow != null) {
+                revisions.add(new Revision(flow, request.sentUs() - CLOCK_SLACK_US, findReplacementUs(request)));
+            }
+        }
+        tables.add(new TableState(-NEVER, getStartUs(sortedPaths, 0), null, null));
+        for (int i = 0; i < sortedPaths.size(); i++) {
+            PathRecord record = sortedPaths.get(i);
+            tables.add(new TableState(
+                    record.timeUs(),
+                    getStartUs(sortedPaths, i + 1),
+                    trace(network, record.active(), record.timeUs()),
+                    trace(network, record.standby(), record.timeUs())));
+        }
+    }
+
+    String getId() {
+        return id;
+    }
+
+    List<RequestRecord> getRequests() {
+        return requests;
+    }
+
+    List<StateRecord> getStates() {
+        return states;
+    }
+
+    List<PacketRecord> getPackets() {
+        return packets;
+    }
+
+    List<Revision> getRevisions() {
+        return revisions;
+    }
+
+    /** Returns states that cover all time without gaps. The first has no paths. */
+    List<TableState> getTables() {
+        return tables;
+    }
+
+    TableState getTableAt(long timeUs) {
+        int index = tables.size() - 1;
+        while (tables.get(index).startUs() > timeUs) {
+            index--;
+        }
+        return tables.get(index);
+    }
+
+    TableState getFinalTable() {
+        return tables.get(tables.size() - 1);
+    }
+
+    @Nullable
+    StateRecord findStateAt(long timeUs) {
+        for (int i = states.size() - 1; i >= 0; i--) {
+            if (states.get(i).timeUs() <= timeUs) {
+                return states.get(i);
+            }
+        }
+        return null;
+    }
+
+    boolean hasStateAt(long timeUs, FlowState expected) {
+        StateRecord state = findStateAt(timeUs);
+        return state != null && state.state() == expected;
+    }
+
+    /** Returns the time of the first state that matches. */
+    long findStateUs(Predicate<StateRecord> condition) {
+        return states.stream()
+                .filter(condition)
+                .mapToLong(StateRecord::timeUs)
+                .findFirst()
+                .orElse(NEVER);
+    }
+
+    /** Returns when the first request that matches was sent. */
+    long findRequestUs(Predicate<RequestRecord> condition) {
+        return requests.stream()
+                .filter(condition)
+                .mapToLong(RequestRecord::sentUs)
+                .findFirst()
+                .orElse(NEVER);
+    }
+
+    /** Returns the request that {@code state} answers. An unacknowledged one may have any revision. */
+    @Nullable
+    RequestRecord findRequest(StateRecord state) {
+        RequestRecord unacknowledged = null;
+        for (RequestRecord request : requests) {
+            Long revision = request.revision();
+            if (revision == null) {
+                unacknowledged = request;
+            } else if (revision == state.revision()) {
+                return request;
+            }
+        }
+        return unacknowledged;
+    }
+
+    /** Returns what was requested, if the client saw the flow in state {@code expected} at {@code timeUs}. */
+    @Nullable
+    FlowSpec findFlowInState(long timeUs, FlowState expected) {
+        StateRecord state = findStateAt(timeUs);
+        RequestRecord request = state == null || state.state() != expected ? null : findRequest(state);
+        return request == null ? null : request.flow();
+    }
+
+    /** Returns the puts that the tables may implement at some time in the range, or else all puts. */
+    List<FlowSpec> getPossibleFlows(long fromUs, long toUs) {
+        List<FlowSpec> flows = new ArrayList<>(1);
+        for (Revision revision : revisions) {
+            if (revision.fromUs() <= toUs && revision.untilUs() > fromUs) {
+                flows.add(revision.flow());
+            }
+        }
+        return flows.isEmpty() ? revisions.stream().map(Revision::flow).toList() : flows;
+    }
+
+    /** Returns whether a delete, or a put with another match, may have been under way or done at {@code timeUs}. */
+    boolean isMatchWithdrawn(long timeUs) {
+        for (int i = 0; i < requests.size() && requests.get(i).sentUs() <= timeUs + CLOCK_SLACK_US; i++) {
+            FlowSpec flow = requests.get(i).flow();
+            FlowSpec previous = i == 0 ? null : requests.get(i - 1).flow();
+            boolean withdraws = flow == null || (previous != null && !hasSameMatch(flow, previous));
+            if (withdraws && timeUs <= findInstallationUs(requests.get(i)) + CLOCK_SLACK_US) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns when the client first saw the revision of {@code request}, or a later one, installed. */
+    long findInstallationUs(RequestRecord request) {
+        Long revision = request.revision();
+        return findStateUs(
+                state -> revision != null && state.revision() >= revision && state.state() == FlowState.INSTALLED);
+    }
+
+    private long findReplacementUs(RequestRecord request) {
+        Long revision = request.revision();
+        return CLOCK_SLACK_US
+                + findStateUs(state ->
+                        revision != null && state.revision() > revision && state.state() == FlowState.INSTALLED);
+    }
+
+    private @Nullable TracedPath trace(FlatNetwork network, @Nullable TablePath path, long timeUs) {
+        if (path == null) {
+            return null;
+        }
+        if (revisions.isEmpty()) {
+            throw new IllegalArgumentException("paths.jsonl has a path of flow " + id + ", which was never requested");
+        }
+        return TracedPath.trace(network, path, getPossibleFlows(-NEVER, timeUs));
+    }
+
+    private static boolean hasSameMatch(FlowSpec a, FlowSpec b) {
+        return a.getSource().equals(b.getSource())
+                && a.getDestination().equals(b.getDestination())
+                && a.getProtocol() == b.getProtocol()
+                && a.getPort() == b.getPort();
+    }
+
+    private static long getStartUs(List<PathRecord> paths, int index) {
+        return index < paths.size() ? paths.get(index).timeUs() : NEVER;
+    }
+
+    private static <T> List<T> sortByTime(List<T> records, ToLongFunction<T> getTimeUs) {
+        return records.stream().sorted(Comparator.comparingLong(getTimeUs)).toList();
+    }
+}

@@ -1,0 +1,38 @@
+package io.bulkhead.lab.judge;
+
+import java.util.List;
+
+/**
+ * How fast a run was. docs/judge.md defines each measure.
+ *
+ * @param installedCount the flows that end installed
+ * @param requestToAcknowledged over the operator changes after time 0
+ * @param requestToInstalled over the puts after time 0, until they are installed or refused
+ */
+public record Measures(
+        long initialLoadUs,
+        long initiallyInstalledCount,
+        long installedCount,
+        long refusedCount,
+        long packetCount,
+        long lostPacketCount,
+        Durations requestToAcknowledged,
+        Durations requestToInstalled,
+        List<Cut> cuts,
+        List<Compromise> compromises) {
+    /**
+     * The effect of one cut. {@code reroute} has one duration for each affected flow.
+     *
+     * @param outage over the flows whose active path failed, except those that were rightly refused
+     * @param outageWithStandby over the flows whose active path failed and whose standby survived
+     */
+    public record Cut(long timeUs, long refusedCount, Durations reroute, Durations outage, Durations outageWithStandby) {}
+
+    /**
+     * The effect of one compromised domain on the flows that only cross it.
+     *
+     * @param attractedCount the flows whose active path entered the domain during the compromise
+     * @param timeToLeave until the active path is outside the domain, over the flows that lost packets while inside
+     */
+    public record Compromise(long timeUs, String domain, long transitCount, long attractedCount, Durations timeToLeave) {}
+}

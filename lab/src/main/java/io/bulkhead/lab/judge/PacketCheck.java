@@ -1,0 +1,161 @@
+package io.bulkhead.lab.judge;
+
+import static io.bulkhead.lab.judge.Tolerances.CLOCK_SLACK_US;
+import static io.bulkhead.lab.judge.Tolerances.NEVER;
+
+import io.bulkhead.lab.evidence.PacketRecord;
+import io.bulkhead.lab.evidence.PacketRecord.Outcome;
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.FlowState;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Real packets followed one whole version of their path, and were lost only for a cause that the evidence shows. */
+final class PacketCheck {
+    private static final int MIN_SAMPLED_FLOW_COUNT = 500;
+
+    /** Nine tenths of the 20 packets a second that a sampled flow sends. */
+    private static final int MIN_SAMPLED_PACKETS_PER_SECOND = 18;
+
+    private final Run run;
+    private final Findings violations;
+
+    PacketCheck(Run run) {
+        this.run = run;
+        violations = run.violations();
+    }
+
+    void check(FlowHistory flow) {
+        for (PacketRecord packets : flow.getPackets()) {
+            // The packets of a record have the same fate, so its first and last packet stand for all.
+            LongStream.of(packets.firstSentUs(), packets.lastSentUs())
+                    .distinct()
+                    .forEach(timeUs -> checkPacket(flow, packets, timeUs));
+        }
+        if (flow.getPackets().isEmpty()
+                && flow.hasStateAt(run.getSettledUs(), FlowState.INSTALLED)
+                && flow.hasStateAt(NEVER, FlowState.INSTALLED)) {
+            violations.add(Violation.TOO_FEW_PACKETS, flow, run.endUs(), "installed, but sent no packet");
+        }
+    }
+
+    /** Without enough packets, the absence of losses would mean nothing. */
+    void checkSampling(long durationMs) {
+        List<FlowHistory> steadyFlows = run.flows().stream()
+                .filter(flow -> flow.hasStateAt(0, FlowState.INSTALLED)
+                        && flow.getRequests().size() == 1)
+                .toList();
+        long sampledCount = steadyFlows.stream()
+                .mapToLong(flow ->
+                        flow.getPackets().stream().mapToLong(PacketRecord::count).sum())
+                .filter(packetCount -> packetCount >= MIN_SAMPLED_PACKETS_PER_SECOND * durationMs / 1000)
+                .count();
+        int expectedCount = Math.min(MIN_SAMPLED_FLOW_COUNT, steadyFlows.size());
+        if (sampledCount < expectedCount) {
+            violations.add(
+                    Violation.TOO_FEW_PACKETS,
+                    sampledCount + " flows sent 20 packets a second; expected " + expectedCount);
+        }
+    }
+
+    private void checkPacket(FlowHistory flow, PacketRecord packet, long timeUs) {
+        String pathId = packet.pathId();
+        if (pathId != null) {
+            checkRoute(flow, packet, pathId, timeUs);
+        } else if (packet.outcome() == Outcome.DELIVERED || !packet.links().isEmpty()) {
+            violations.add(Violation.PACKET_LINKS_MISMATCH, flow, timeUs, "forwarded without a path");
+        }
+        int crossedCount = packet.links().size() - (packet.outcome() == Outcome.LINK_DOWN ? 1 : 0);
+        for (int i = 0; i < crossedCount; i++) {
+            if (getDowntime(packet.links().get(i)).findEndUs(timeUs - CLOCK_SLACK_US) > timeUs + CLOCK_SLACK_US) {
+                violations.add(
+                        Violation.PACKET_CROSSED_FAILED_LINK,
+                        flow,
+                        timeUs,
+                        "link " + packet.links().get(i));
+            }
+        }
+        if (packet.outcome() != Outcome.DELIVERED && !isLossExplained(flow, packet, timeUs)) {
+            violations.add(
+                    Violation.UNEXPLAINED_LOSS,
+                    flow,
+                    timeUs,
+                    EnumNames.formatName(packet.outcome()) + " on path " + pathId + " after " + packet.links());
+        }
+    }
+
+    private void checkRoute(FlowHistory flow, PacketRecord packet, String pathId, long timeUs) {
+        boolean wasActive = false;
+        boolean linksMatch = false;
+        for (TableState table : flow.getTables()) {
+            TracedPath path = table.active();
+            if (path != null && path.id().equals(pathId)) {
+                wasActive |= table.overlaps(timeUs - CLOCK_SLACK_US, timeUs + CLOCK_SLACK_US);
+                linksMatch |= packet.outcome() == Outcome.DELIVERED
+                        ? path.isComplete() && path.links().equals(packet.links())
+                        : startsWith(path.links(), packet.links());
+            }
+        }
+        if (!wasActive) {
+            violations.add(Violation.PACKET_PATH_NOT_ACTIVE, flow, timeUs, "path " + pathId);
+        } else if (!linksMatch) {
+            violations.add(Violation.PACKET_LINKS_MISMATCH, flow, timeUs, "path " + pathId + ": " + packet.links());
+        }
+    }
+
+    private boolean isLossExplained(FlowHistory flow, PacketRecord packet, long timeUs) {
+        long fromUs = timeUs - CLOCK_SLACK_US;
+        long toUs = timeUs + CLOCK_SLACK_US;
+        TracedPath path = findPath(flow, packet.pathId(), toUs);
+        if (path != null && run.faults().findCompromiseUs(path, timeUs - Tolerances.GRACE_US) <= toUs) {
+            return true;
+        }
+        return switch (packet.outcome()) {
+            case TTL_EXPIRED, MISDELIVERED -> false;
+            case LINK_DOWN ->
+                packet.links().isEmpty()
+                        ? flow.getPossibleFlows(fromUs, toUs).stream()
+                                .anyMatch(spec -> run.faults()
+                                        .getSwitchDown(run.network().getEndpointSwitch(spec.getSource()))
+                                        .overlaps(fromUs, toUs))
+                        : getDowntime(packet.links().get(packet.links().size() - 1))
+                                .overlaps(fromUs, toUs);
+            default ->
+                path == null
+                        || run.isDamaged(flow, path.id(), timeUs)
+                        || flow.isMatchWithdrawn(timeUs)
+                        || flow.hasStateAt(toUs, FlowState.REFUSED)
+                        || flow.hasStateAt(fromUs, FlowState.REFUSED)
+                        || (packet.pathId() == null && flow.getTableAt(fromUs).startUs() == -NEVER)
+                        || (packet.outcome() == Outcome.METERED
+                                && flow.getPossibleFlows(fromUs, toUs).size() > 1);
+        };
+    }
+
+    /** Returns the longest form of the packet's path or, for a packet without one, the last path before a gap. */
+    private static @Nullable TracedPath findPath(FlowHistory flow, @Nullable String pathId, long untilUs) {
+        TracedPath found = null;
+        TracedPath previous = null;
+        for (TableState table : flow.getTables()) {
+            TracedPath path = table.active();
+            if (table.startUs() > untilUs) {
+                break;
+            } else if (pathId == null) {
+                found = previous != null && path == null ? previous : found;
+            } else if (path != null && path.id().equals(pathId) && (found == null || path.isComplete())) {
+                found = path;
+            }
+            previous = path;
+        }
+        return found == null ? previous : found;
+    }
+
+    private Intervals getDowntime(String linkId) {
+        return run.faults().getLinkDown(2 * run.network().getNetwork().getLinkIndex(linkId));
+    }
+
+    private static boolean startsWith(List<String> links, List<String> prefix) {
+        return prefix.size() <= links.size() && links.subList(0, prefix.size()).equals(prefix);
+    }
+}

@@ -1,0 +1,72 @@
+package io.bulkhead.lab.judge;
+
+import static io.bulkhead.lab.judge.Tolerances.CLOCK_SLACK_US;
+
+import io.bulkhead.lab.evidence.RequestRecord;
+import io.bulkhead.lab.evidence.StateRecord;
+import io.bulkhead.model.FlowState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** At every instant the switch tables hold whole paths without loops, and a working path is only ever replaced. */
+final class TableCheck {
+    private final Run run;
+    private final Findings violations;
+
+    TableCheck(Run run) {
+        this.run = run;
+        violations = run.violations();
+    }
+
+    void check(FlowHistory flow) {
+        Map<String, List<String>> linksByPathId = new HashMap<>();
+        TracedPath previousActive = null;
+        for (TableState table : flow.getTables()) {
+            long timeUs = table.startUs();
+            for (TracedPath path : table.getPaths()) {
+                checkPath(flow, path, timeUs);
+                if (path.isComplete()
+                        && !linksByPathId
+                                .computeIfAbsent(path.id(), unused -> path.links())
+                                .equals(path.links())) {
+                    violations.add(Violation.PATH_ID_REUSED, flow, timeUs, "path " + path.id() + " has other links");
+                }
+            }
+            if (previousActive != null
+                    && table.active() == null
+                    && !run.isDamaged(flow, previousActive.id(), timeUs)
+                    && !flow.isMatchWithdrawn(timeUs)) {
+                violations.add(Violation.HEALTHY_PATH_REMOVED, flow, timeUs, "path " + previousActive.id());
+            }
+            previousActive = table.active();
+        }
+        for (StateRecord state : flow.getStates()) {
+            if (state.state() == FlowState.INSTALLED && !hadCompletePath(flow, state)) {
+                violations.add(Violation.INSTALLED_BEFORE_PATH, flow, state.timeUs(), "revision " + state.revision());
+            }
+        }
+    }
+
+    private void checkPath(FlowHistory flow, TracedPath path, long timeUs) {
+        if (!path.isContiguous()) {
+            violations.add(Violation.PATH_NOT_CONTIGUOUS, flow, timeUs, "path " + path.id() + " is " + path.links());
+        } else if (path.streamSwitches(run.network()).distinct().count() <= path.arcs().length) {
+            violations.add(Violation.PATH_LOOP, flow, timeUs, "path " + path.id() + " is " + path.links());
+        } else if (!path.isComplete() && !run.isDamaged(flow, path.id(), timeUs)) {
+            violations.add(Violation.PATH_INCOMPLETE, flow, timeUs, "path " + path.id() + " is " + path.links());
+        }
+    }
+
+    /** A compromised domain on the path may have confirmed what it never installed. */
+    private boolean hadCompletePath(FlowHistory flow, StateRecord state) {
+        RequestRecord request = flow.findRequest(state);
+        long fromUs = request == null ? -Tolerances.NEVER : request.sentUs() - CLOCK_SLACK_US;
+        return flow.getTables().stream().anyMatch(table -> {
+            TracedPath active = table.active();
+            return active != null
+                    && table.overlaps(fromUs, state.timeUs() + CLOCK_SLACK_US)
+                    && (active.isComplete() || run.isDamaged(flow, active.id(), state.timeUs()));
+        });
+    }
+}
