@@ -1,5 +1,6 @@
 package io.bulkhead.cli.deployment;
 
+import io.bulkhead.cli.lab.NetworkImportCommand;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
@@ -11,8 +12,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "network",
-        description = "Checks a network file, or applies it to a running deployment.",
-        subcommands = NetworkApplyCommand.class)
+        description = "Checks a network file, applies it to a running deployment, or imports one.",
+        subcommands = {NetworkApplyCommand.class, NetworkImportCommand.class})
 public final class NetworkCommand {
     @Spec
     private CommandSpec spec;

@@ -12,7 +12,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "judge",
-        description = "Checks and measures the evidence of a run, and writes measures.json. Exits with 1 on a violation.")
+        description =
+                "Checks and measures the evidence of a run, and writes measures.json. Exits with 1 on a violation.")
 final class JudgeCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

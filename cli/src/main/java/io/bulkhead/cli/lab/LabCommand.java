@@ -8,6 +8,8 @@ import picocli.CommandLine.Command;
         description = "Runs clusters of real processes on software switches, with faults and evidence.",
         subcommands = {
             RunCommand.class,
+            JudgeCommand.class,
+            GenerateCommand.class,
             SoakCommand.class,
             UpCommand.class,
             FaultCommand.class,

@@ -29,7 +29,8 @@ final class CapacityCheck {
         this.run = run;
         network = run.network();
         linkEventTimesUs = LongStream.concat(
-                        run.faults().streamTimesUs(Action.Cut.class), run.faults().streamTimesUs(Action.Repair.class))
+                        run.faults().streamTimesUs(Action.Cut.class),
+                        run.faults().streamTimesUs(Action.Repair.class))
                 .toArray();
     }
 

@@ -70,7 +70,8 @@ final class ComplianceCheck {
                     "path " + path.id() + " takes " + latencyUs + " us, max_latency_us is " + flow.getMaxLatencyUs());
         }
         return flow.getExcludeDomainsList().stream()
-                .filter(domain -> path.entersDomain(network, network.getNetwork().getDomainIndex(domain)))
+                .filter(domain ->
+                        path.entersDomain(network, network.getNetwork().getDomainIndex(domain)))
                 .findFirst()
                 .map(domain -> new Defect(Violation.EXCLUDED_DOMAIN, "path " + path.id() + " enters " + domain));
     }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures how long the flows that one cut affects take to forward again, and to be compliant again. */
 final class CutMeasurement {
-    private record Recovery(long rerouteUs, long outageUs, boolean isRefused, boolean lostActive, boolean keptStandby) {}
+    private record Recovery(
+            long rerouteUs, long outageUs, boolean isRefused, boolean lostActive, boolean keptStandby) {}
 
     private final Run run;
     private final long cutUs;
@@ -54,21 +55,25 @@ final class CutMeasurement {
                 cutUs,
                 recoveries.stream().filter(Recovery::isRefused).count(),
                 new Durations(recoveries.stream().mapToLong(Recovery::rerouteUs)),
-                new Durations(interrupted.stream().filter(flow -> !flow.isRefused()).mapToLong(Recovery::outageUs)),
+                new Durations(
+                        interrupted.stream().filter(flow -> !flow.isRefused()).mapToLong(Recovery::outageUs)),
                 new Durations(interrupted.stream().filter(Recovery::keptStandby).mapToLong(Recovery::outageUs)));
     }
 
     private Recovery measureFlow(FlowHistory flow, boolean isRefusalJustified) {
-        long deletedUs = flow.findRequestUs(request -> request.flow() == null
-                && (request.sentUs() >= cutUs || flow.findInstallationUs(request) > cutUs));
+        long deletedUs = flow.findRequestUs(request ->
+                request.flow() == null && (request.sentUs() >= cutUs || flow.findInstallationUs(request) > cutUs));
         long compliantUs = Math.min(
                 deletedUs,
-                findFirstUs(flow, timeUs -> flow.getPossibleFlows(timeUs, timeUs).stream()
-                        .anyMatch(spec -> compliance
-                                .findDefect(spec, flow.getTableAt(timeUs), timeUs)
-                                .isEmpty())));
+                findFirstUs(
+                        flow,
+                        timeUs -> flow.getPossibleFlows(timeUs, timeUs).stream()
+                                .anyMatch(spec -> compliance
+                                        .findDefect(spec, flow.getTableAt(timeUs), timeUs)
+                                        .isEmpty())));
         long forwardingUs = Math.min(
-                deletedUs, findFirstUs(flow, timeUs -> isWorking(flow.getTableAt(timeUs).active(), timeUs)));
+                deletedUs,
+                findFirstUs(flow, timeUs -> isWorking(flow.getTableAt(timeUs).active(), timeUs)));
         long refusedUs = findRefusalUs(flow, isRefusalJustified);
         TableState before = flow.getTableAt(cutUs);
         return new Recovery(
@@ -117,7 +122,9 @@ final class CutMeasurement {
     }
 
     private boolean isHit(@Nullable TracedPath path) {
-        return path != null && run.faults().isUp(path, cutUs - 1) && !run.faults().isUp(path, cutUs);
+        return path != null
+                && run.faults().isUp(path, cutUs - 1)
+                && !run.faults().isUp(path, cutUs);
     }
 
     private boolean isWorking(@Nullable TracedPath path, long timeUs) {

@@ -68,7 +68,8 @@ final class DurabilityCheck {
                 violations.add(
                         Violation.REQUEST_SENT_LATE, flow, request.sentUs(), "due at " + Durations.format(dueUs));
             }
-            if (expected.get(i).atMs() == INITIAL_MS && flow.findStateUs(DurabilityCheck::isResolved) > CLOCK_SLACK_US) {
+            if (expected.get(i).atMs() == INITIAL_MS
+                    && flow.findStateUs(DurabilityCheck::isResolved) > CLOCK_SLACK_US) {
                 violations.add(Violation.UNRESOLVED_AT_TIME_0, flow, 0, "neither installed nor refused");
             }
             previousAckUs = Objects.requireNonNullElse(request.ackedUs(), NEVER);
@@ -126,7 +127,10 @@ final class DurabilityCheck {
             }
         } else if (state.revision() < revision) {
             violations.add(
-                    Violation.REVISION_LOST, flow, state.timeUs(), describe(state) + ", but " + revision + " was acknowledged");
+                    Violation.REVISION_LOST,
+                    flow,
+                    state.timeUs(),
+                    describe(state) + ", but " + revision + " was acknowledged");
         } else if (isSettled && state.state() == FlowState.PENDING) {
             unfinished.add(Violation.FLOW_PENDING, flow, state.timeUs(), describe(state));
         }

@@ -49,7 +49,8 @@ public final class Judge {
         packetCheck.checkSampling(scenario.durationMs());
         new CapacityCheck(run).check();
         Set<FlowHistory> falselyRefused = new RefusalCheck(run).check();
-        return new Report(scenario.name(), run.violations(), run.undetermined(), measure(run, evidence, falselyRefused));
+        return new Report(
+                scenario.name(), run.violations(), run.undetermined(), measure(run, evidence, falselyRefused));
     }
 
     private static void checkScenarioPlayed(Scenario scenario, Evidence evidence) {
@@ -102,8 +103,8 @@ public final class Judge {
                 .filter(request -> isMeasured(run, request) && request.flow() != null)
                 .mapToLong(request -> {
                     long revision = Objects.requireNonNullElse(request.revision(), Long.MAX_VALUE);
-                    long resolvedUs =
-                            flow.findStateUs(state -> state.revision() >= revision && state.state() != FlowState.PENDING);
+                    long resolvedUs = flow.findStateUs(
+                            state -> state.revision() >= revision && state.state() != FlowState.PENDING);
                     return Durations.between(request.sentUs(), resolvedUs);
                 });
     }

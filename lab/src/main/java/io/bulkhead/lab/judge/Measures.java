@@ -26,7 +26,8 @@ public record Measures(
      * @param outage over the flows whose active path failed, except those that were rightly refused
      * @param outageWithStandby over the flows whose active path failed and whose standby survived
      */
-    public record Cut(long timeUs, long refusedCount, Durations reroute, Durations outage, Durations outageWithStandby) {}
+    public record Cut(
+            long timeUs, long refusedCount, Durations reroute, Durations outage, Durations outageWithStandby) {}
 
     /**
      * The effect of one compromised domain on the flows that only cross it.
@@ -34,5 +35,6 @@ public record Measures(
      * @param attractedCount the flows whose active path entered the domain during the compromise
      * @param timeToLeave until the active path is outside the domain, over the flows that lost packets while inside
      */
-    public record Compromise(long timeUs, String domain, long transitCount, long attractedCount, Durations timeToLeave) {}
+    public record Compromise(
+            long timeUs, String domain, long transitCount, long attractedCount, Durations timeToLeave) {}
 }

@@ -47,8 +47,9 @@ final class PacketCheck {
                         && flow.getRequests().size() == 1)
                 .toList();
         long sampledCount = steadyFlows.stream()
-                .mapToLong(flow ->
-                        flow.getPackets().stream().mapToLong(PacketRecord::count).sum())
+                .mapToLong(flow -> flow.getPackets().stream()
+                        .mapToLong(PacketRecord::count)
+                        .sum())
                 .filter(packetCount -> packetCount >= MIN_SAMPLED_PACKETS_PER_SECOND * durationMs / 1000)
                 .count();
         int expectedCount = Math.min(MIN_SAMPLED_FLOW_COUNT, steadyFlows.size());

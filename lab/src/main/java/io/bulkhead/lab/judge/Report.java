@@ -48,8 +48,11 @@ public final class Report {
         text.format(
                 "Initial load: %,d flows installed in %s%n",
                 measures.initiallyInstalledCount(), Durations.format(measures.initialLoadUs()));
-        text.format("Request to acknowledged: %s%n", measures.requestToAcknowledged().format());
-        text.format("Request to installed:    %s%n", measures.requestToInstalled().format());
+        text.format(
+                "Request to acknowledged: %s%n",
+                measures.requestToAcknowledged().format());
+        text.format(
+                "Request to installed:    %s%n", measures.requestToInstalled().format());
         for (Measures.Cut cut : measures.cuts()) {
             text.format(
                     "Cut at %s: %,d flows affected, %,d of them refused%n",
@@ -65,7 +68,8 @@ public final class Report {
                     Durations.format(compromise.timeUs()),
                     compromise.transitCount(),
                     compromise.attractedCount());
-            text.format("  leaving after a loss:  %s%n", compromise.timeToLeave().format());
+            text.format(
+                    "  leaving after a loss:  %s%n", compromise.timeToLeave().format());
         }
         text.format(
                 "At the end: %,d flows installed, %,d refused; %,d of %,d packets lost%n",

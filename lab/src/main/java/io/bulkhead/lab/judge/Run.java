@@ -66,7 +66,8 @@ record Run(
         long settledUs = getSettledUs();
         return flow.findRequestUs(request -> request.sentUs() > settledUs) != Tolerances.NEVER
                 || flow.getTableAt(settledUs).getPaths().stream()
-                        .anyMatch(path -> faults.isUp(path, settledUs) && faults.findFailureUs(path, settledUs) <= endUs);
+                        .anyMatch(
+                                path -> faults.isUp(path, settledUs) && faults.findFailureUs(path, settledUs) <= endUs);
     }
 
     /** Returns where to report that {@code flow} is unfinished at the end. */

@@ -6,7 +6,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the switch tables do with a flow from {@code startUs} until just before {@code endUs}. */
-record TableState(long startUs, long endUs, @Nullable TracedPath active, @Nullable TracedPath standby) {
+record TableState(
+        long startUs,
+        long endUs,
+        @Nullable TracedPath active,
+        @Nullable TracedPath standby) {
     List<TracedPath> getPaths() {
         return Stream.of(active, standby).filter(Objects::nonNull).toList();
     }
