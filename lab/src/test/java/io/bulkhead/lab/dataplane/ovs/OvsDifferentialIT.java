@@ -1,0 +1,265 @@
+package io.bulkhead.lab.dataplane.ovs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.bulkhead.lab.dataplane.ovs.PacketSocket.CapturedFrame;
+import io.bulkhead.lab.dataplane.ovs.RandomCase.Input;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.network.Domain;
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.pipeline.SwitchLayout;
+import io.bulkhead.softswitch.core.ControllerSession;
+import io.bulkhead.softswitch.core.OpenFlowSwitch;
+import io.bulkhead.softswitch.core.SwitchLimits;
+import io.bulkhead.softswitch.link.Wiring;
+import io.bulkhead.softswitch.pipeline.Frame;
+import io.bulkhead.softswitch.pipeline.Messages;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFType;
+
+/** Runs the driver against one Open vSwitch bridge, and compares that bridge with the software switch. */
+class OvsDifferentialIT {
+    private static final int FRAME_COUNT = 1500;
+    private static final long BFD_DESTINATION_MAC = 0x002320000001L;
+
+    private static final Network NETWORK = new Network(
+            List.of(new Domain("north", null, null), new Domain("south", null, null)),
+            List.of(new Switch("tested", "north"), new Switch("interior", "north"), new Switch("neighbour", "south")),
+            List.of(
+                    createLink("interior-1", "interior"),
+                    createLink("interior-2", "interior"),
+                    createLink("boundary-1", "neighbour"),
+                    createLink("boundary-2", "neighbour")),
+            List.of(
+                    new Endpoint("local-1", "tested", 0x0a000001),
+                    new Endpoint("local-2", "tested", 0x0a000002),
+                    new Endpoint("remote", "interior", 0x0a000003)));
+    private static final DomainInventory INVENTORY =
+            Inventories.split(NETWORK, new Random(1)).domains().get(0);
+
+    /** The far end of one of the tested switch's ports. */
+    private record Peer(PacketSocket socket, int interfaceIndex) {}
+
+    @TempDir
+    private Path directory;
+
+    private final Map<Integer, Peer> peersByPort = new HashMap<>();
+    private final Map<Integer, Integer> portsByInterface = new HashMap<>();
+    private OvsTopology topology;
+    private BridgeWire wire;
+    private DrivenSwitch bridge;
+
+    @BeforeEach
+    void startBridge() throws IOException {
+        Optional<String> missingPrerequisite = OvsNetwork.findMissingPrerequisite();
+        assumeTrue(missingPrerequisite.isEmpty(), () -> "Skipped: " + missingPrerequisite.orElseThrow());
+        topology = OvsTopology.build(NETWORK, directory);
+        Wiring wiring = topology.getWiring();
+        for (int linkEnd : wiring.getLinkEnds(0)) {
+            int farEnd = Wiring.getOppositeEnd(linkEnd);
+            addPort(
+                    wiring.getPortOfLinkEnd(linkEnd),
+                    OvsTopology.getLinkInterface(linkEnd),
+                    topology.getDomainNamespace(topology.getDomainOfLinkEnd(farEnd)),
+                    OvsTopology.getLinkInterface(farEnd));
+        }
+        for (int endpoint = 0; endpoint < 2; endpoint++) {
+            addPort(
+                    NETWORK.endpoints().get(endpoint).port(),
+                    OvsTopology.getAccessInterface(endpoint),
+                    topology.getHostNamespace(endpoint),
+                    OvsTopology.HOST_INTERFACE);
+        }
+        wire = new BridgeWire(topology.getManagementSocket(0));
+        bridge = new DrivenSwitch(INVENTORY, wire);
+    }
+
+    @AfterEach
+    void stopBridge() throws IOException {
+        peersByPort.values().forEach(peer -> peer.socket().close());
+        if (wire != null) {
+            wire.close();
+        }
+        if (topology != null) {
+            topology.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void bothSwitchesForwardAndCountAlike(long seed) throws IOException {
+        RandomCase testCase = new RandomCase(INVENTORY, seed);
+        List<Input> inputs = testCase.createInputs(FRAME_COUNT);
+        List<String> expectedOutputs = new ArrayList<>();
+        OpenFlowSwitch device = new OpenFlowSwitch(
+                NETWORK.switches().get(0).datapathId(),
+                SwitchLimits.NONE,
+                (port, frame, nowNs) -> expectedOutputs.add(describeOutput(port.getNumber(), frame.toByteArray())));
+        SwitchLayout.fromInventory(INVENTORY).get(0).getPorts().forEach(port -> device.addPort(port, 1_000_000));
+        DrivenSwitch software = new DrivenSwitch(INVENTORY, connectSoftwareSwitch(device));
+        DataPlane softwarePlane = startTerm(software, 1, testCase);
+        inputs.forEach(input -> device.receiveFrame(
+                device.getPort(input.port()), new Frame(input.frame().clone()), 0));
+        readCounters(software, softwarePlane);
+
+        DataPlane bridgePlane = startTerm(bridge, 1, testCase);
+        List<String> outputs = sendToBridge(inputs);
+        readCounters(bridge, bridgePlane);
+
+        assertThat(expectedOutputs).hasSizeGreaterThan(FRAME_COUNT / 10);
+        assertThat(outputs).containsExactlyInAnyOrderElementsOf(expectedOutputs);
+        assertThat(bridge.receivedFrames).isNotEmpty().containsExactlyInAnyOrderElementsOf(software.receivedFrames);
+        assertThat(bridge.counters).containsExactlyInAnyOrderElementsOf(software.counters);
+    }
+
+    @Test
+    void newLeaderFindsNothingToChange() throws IOException {
+        RandomCase testCase = new RandomCase(INVENTORY, 1);
+        startTerm(bridge, 1, testCase);
+        bridge.sentMessages.clear();
+        startTerm(bridge, 2, testCase);
+
+        assertThat(bridge.sentMessages)
+                .extracting(OFMessage::getType)
+                .doesNotContain(OFType.FLOW_MOD, OFType.METER_MOD);
+    }
+
+    @Test
+    void fullTableIsReportedUntilItIsEnlarged() throws IOException {
+        OvsInstance instance = topology.getInstance(0);
+        instance.configure(List.of(
+                List.of("--id=@table", "create", "Flow_Table", "name=labels", "flow_limit=4", "overflow_policy=refuse"),
+                List.of("set", "Bridge", OvsTopology.getBridgeName(0), "flow_tables:2=@table")));
+        DataPlane dataPlane = bridge.openDataPlane();
+        new RandomCase(INVENTORY, 1).putRules(dataPlane);
+        dataPlane.start(1, bridge);
+        bridge.flushChanges(dataPlane);
+        assertThat(bridge.status).isEqualTo("rejected a change: FLOW_MOD_FAILED/TABLE_FULL");
+
+        instance.configure(List.of(List.of("set", "Flow_Table", "labels", "flow_limit=1000")));
+        bridge.runUntil(() -> bridge.status.equals("ready"));
+    }
+
+    @Test
+    void tsharkFindsNoMalformedMessage() throws IOException {
+        assumeTrue(OvsNetwork.isOnPath("tshark"), "Skipped: tshark is not installed");
+        RandomCase testCase = new RandomCase(INVENTORY, 1);
+        DataPlane dataPlane = startTerm(bridge, 1, testCase);
+        dataPlane.sendProbe(0, DataPlane.MIN_LABEL, 1);
+        dataPlane.sendToNeighbour(0, new byte[] {1});
+        sendToBridge(testCase.createInputs(100));
+        readCounters(bridge, dataPlane);
+        startTerm(bridge, 2, new RandomCase(INVENTORY, 2));
+
+        Path dump = Files.write(
+                directory.resolve("control.txt"),
+                bridge.transcript.stream()
+                        .map(message -> "000000 " + HexFormat.ofDelimiter(" ").formatHex(message))
+                        .toList());
+        String capture = directory.resolve("control.pcap").toString();
+        Command.run(List.of("text2pcap", "-T", "40000,6653", dump.toString(), capture));
+
+        assertThat(listPackets(capture, "openflow_v4")).hasSameSizeAs(bridge.transcript);
+        assertThat(listPackets(capture, "_ws.malformed")).isEmpty();
+    }
+
+    private static List<String> listPackets(String capture, String filter) throws IOException {
+        return Command.run(List.of("tshark", "-n", "-r", capture, "-Y", filter))
+                .lines()
+                .filter(line -> line.matches(" *\\d+ .*"))
+                .toList();
+    }
+
+    private static DataPlane startTerm(DrivenSwitch target, long term, RandomCase testCase) throws IOException {
+        DataPlane dataPlane = target.openDataPlane();
+        testCase.putRules(dataPlane);
+        dataPlane.start(term, target);
+        target.flushChanges(dataPlane);
+        target.runUntil(() -> target.status.equals("ready"));
+        return dataPlane;
+    }
+
+    private static void readCounters(DrivenSwitch target, DataPlane dataPlane) throws IOException {
+        dataPlane.requestHopCounters(1);
+        target.runUntil(() -> !target.counters.isEmpty());
+    }
+
+    /** Returns what the bridge transmits, other than BFD. */
+    private List<String> sendToBridge(List<Input> inputs) throws IOException {
+        List<String> outputs = new ArrayList<>();
+        try (PacketSocket capture = PacketSocket.openCapture(topology.getDomainNamespace(0))) {
+            for (Input input : inputs) {
+                Peer peer = peersByPort.get(input.port());
+                peer.socket().sendFrame(peer.interfaceIndex(), input.frame());
+                bridge.exchangeMessages();
+            }
+            long endNs = System.nanoTime() + 1_000_000_000;
+            for (CapturedFrame frame = capture.captureFrame();
+                    frame != null || System.nanoTime() < endNs;
+                    frame = capture.captureFrame()) {
+                if (frame != null
+                        && portsByInterface.containsKey(frame.interfaceIndex())
+                        && frame.bytes().getLong(0) >>> 16 != BFD_DESTINATION_MAC) {
+                    byte[] bytes = new byte[frame.bytes().limit()];
+                    frame.bytes().get(0, bytes);
+                    outputs.add(describeOutput(portsByInterface.get(frame.interfaceIndex()), bytes));
+                }
+            }
+        }
+        return outputs;
+    }
+
+    private void addPort(int port, String name, NetworkNamespace peerNamespace, String peerName) throws IOException {
+        portsByInterface.put(topology.getDomainNamespace(0).getInterfaceIndex(name), port);
+        peersByPort.put(
+                port, new Peer(PacketSocket.openSender(peerNamespace), peerNamespace.getInterfaceIndex(peerName)));
+    }
+
+    private static DrivenSwitch.Wire connectSoftwareSwitch(OpenFlowSwitch device) {
+        List<byte[]> replies = new ArrayList<>();
+        ControllerSession session = device.connect(message -> replies.add(Messages.encode(message)));
+        return new DrivenSwitch.Wire() {
+            @Override
+            public void sendMessage(byte[] message) {
+                device.receiveMessage(session, message, 0);
+            }
+
+            @Override
+            public List<byte[]> receiveMessages() {
+                List<byte[]> messages = List.copyOf(replies);
+                replies.clear();
+                return messages;
+            }
+        };
+    }
+
+    private static String describeOutput(int port, byte[] frame) {
+        return "port " + port + ": " + HexFormat.of().formatHex(frame);
+    }
+
+    private static Link createLink(String id, String farSwitch) {
+        return new Link(id, "tested", farSwitch, 100, 1_000_000, List.of());
+    }
+}
