@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -41,6 +42,9 @@ final class RunCommand implements Callable<Integer> {
             description = "Runs as the first host of an unused deployment from 'lab init'.")
     private @Nullable Path labDirectory;
 
+    @Mixin
+    private SwitchOption switchOption;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Progress progress = new Progress(spec.commandLine().getErr());
@@ -48,7 +52,13 @@ final class RunCommand implements Callable<Integer> {
         Scenario scenario = WorkloadFiles.readScenario(workloadDirectory, scenarioName, workload.network());
         LabDirectory directory = labDirectory == null ? null : new LabDirectory(labDirectory);
         return printVerdict(
-                LabRun.execute(workload, scenario, directory, OutputDirectory.prepare(outputDirectory), progress),
+                LabRun.execute(
+                        workload,
+                        scenario,
+                        directory,
+                        switchOption.getCheckedKind(),
+                        OutputDirectory.prepare(outputDirectory),
+                        progress),
                 spec);
     }
 

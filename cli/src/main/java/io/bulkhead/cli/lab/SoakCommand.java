@@ -1,6 +1,7 @@
 package io.bulkhead.cli.lab;
 
 import io.bulkhead.lab.Progress;
+import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.run.LabRun;
 import io.bulkhead.lab.run.OutputDirectory;
 import io.bulkhead.lab.workload.RandomScenario;
@@ -49,6 +50,7 @@ final class SoakCommand implements Callable<Integer> {
         Scenario scenario = RandomScenario.generate(workload, TimeUnit.MINUTES.toMillis(minutes), seed);
         OutputDirectory output = OutputDirectory.prepare(outputDirectory);
         output.saveWorkload(workload, scenario);
-        return RunCommand.printVerdict(LabRun.execute(workload, scenario, null, output, progress), spec);
+        return RunCommand.printVerdict(
+                LabRun.execute(workload, scenario, null, SwitchKind.SOFTWARE, output, progress), spec);
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,6 +45,9 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--host", paramLabel = "NAME", description = "Starts this host's share of a 'lab init' deployment.")
     private @Nullable String host;
 
+    @Mixin
+    private SwitchOption switchOption;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         LabDirectory directory = new LabDirectory(labDirectory);
@@ -51,7 +55,11 @@ final class UpCommand implements Callable<Integer> {
             throw new IOException("--host=" + host + " needs a deployment from 'lab init' in " + labDirectory);
         }
         SupervisorOptions options = new SupervisorOptions(
-                workloadDirectory.toAbsolutePath().toString(), host, !skipFlows, Set.copyOf(isolatableGroups));
+                workloadDirectory.toAbsolutePath().toString(),
+                host,
+                !skipFlows,
+                Set.copyOf(isolatableGroups),
+                switchOption.getCheckedKind());
         new SupervisorClient(directory).startLab(options, spec.commandLine().getErr());
         printUsage(directory, spec.commandLine().getOut());
         return ExitCode.OK;

@@ -7,7 +7,6 @@ import io.bulkhead.deployment.JvmOptions;
 import io.bulkhead.gateway.GatewayMain;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
-import io.bulkhead.lab.dataplane.SoftwareNetwork;
 import io.bulkhead.lab.process.ProcessGroup;
 import io.bulkhead.lab.process.ResourceMonitor;
 import io.bulkhead.lab.proxy.IsolationProxy;
@@ -57,7 +56,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     /** Starts the processes, and returns without waiting for elections. */
-    public void start(Progress progress) throws IOException {
+    public void start(SwitchKind switchKind, Progress progress) throws IOException {
         List<Layout.Replica> replicas = listLocalReplicas();
         if (isFirstHost()) {
             for (Layout.ProxyRoute route : layout.proxyRoutes()) {
@@ -82,7 +81,7 @@ public final class Cluster implements AutoCloseable {
         }
         if (isFirstHost()) {
             progress.report("starting %,d switches".formatted(network.switches().size()));
-            dataPlane = SoftwareNetwork.start(directory.root(), network, directory.getLabFile("switches"), processes);
+            dataPlane = switchKind.startSwitches(directory, network, processes);
         }
     }
 

@@ -5,6 +5,7 @@ import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
 import io.bulkhead.lab.cluster.LabDirectory;
 import io.bulkhead.lab.cluster.ReplicaLauncher;
+import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.lab.process.PortAllocator;
 import io.bulkhead.lab.process.ResourceMonitor;
@@ -51,12 +52,13 @@ public final class LabRun implements AutoCloseable {
             Workload workload,
             Scenario scenario,
             @Nullable LabDirectory directory,
+            SwitchKind switchKind,
             OutputDirectory output,
             Progress progress)
             throws IOException, InterruptedException {
         LabRun run = new LabRun(workload, scenario, output, progress);
         try (run) {
-            run.playScenario(directory == null ? run.createDeployment(Set.of()) : directory);
+            run.playScenario(directory == null ? run.createDeployment(Set.of()) : directory, switchKind);
         }
         return run.judgeEvidence();
     }
@@ -76,7 +78,7 @@ public final class LabRun implements AutoCloseable {
     }
 
     /** Starts the cluster, plays the scenario and writes the evidence. The cluster runs until {@link #close}. */
-    public void playScenario(LabDirectory directory) throws IOException, InterruptedException {
+    public void playScenario(LabDirectory directory, SwitchKind switchKind) throws IOException, InterruptedException {
         directory.checkNetwork(workload.network());
         Cluster started = new Cluster(directory, null, output.getLogDirectory(), ReplicaLauncher.PRODUCTION);
         cluster = started;
@@ -84,7 +86,7 @@ public final class LabRun implements AutoCloseable {
         scenario.events().forEach(event -> injector.checkAction(event.action()));
         ResourceMonitor monitor = started.startResourceMonitor(output.getResourcesFile());
         try (monitor) {
-            started.start(progress);
+            started.start(switchKind, progress);
             started.waitUntilReady(progress);
             new ScenarioPlayer(started, injector, scenario, progress).play(workload.flows(), output);
         }

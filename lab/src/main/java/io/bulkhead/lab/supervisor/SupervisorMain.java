@@ -61,7 +61,7 @@ public final class SupervisorMain {
             }
             try (Cluster cluster =
                     new Cluster(directory, options.host(), directory.getLogDirectory(), ReplicaLauncher.PRODUCTION)) {
-                cluster.start(progress);
+                cluster.start(options.switchKind(), progress);
                 // The other hosts must not wait: the switches, and so readiness, depend on the first.
                 if (cluster.isFirstHost()) {
                     cluster.waitUntilReady(progress);

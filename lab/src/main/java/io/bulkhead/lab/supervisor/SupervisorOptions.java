@@ -1,5 +1,6 @@
 package io.bulkhead.lab.supervisor;
 
+import io.bulkhead.lab.cluster.SwitchKind;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,4 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param isolatableGroups for a new deployment; empty for the default
  */
 public record SupervisorOptions(
-        String workloadDirectory, @Nullable String host, boolean loadFlows, Set<String> isolatableGroups) {}
+        String workloadDirectory,
+        @Nullable String host,
+        boolean loadFlows,
+        Set<String> isolatableGroups,
+        SwitchKind switchKind) {}

@@ -73,10 +73,6 @@ public final class OvsNetwork implements EmulatedNetwork {
 
     /** Builds the network in the new {@code stateDirectory}, and points its bridges at the deployment's replicas. */
     public static OvsNetwork start(Path deploymentDirectory, Network network, Path stateDirectory) throws IOException {
-        Optional<String> missingPrerequisite = findMissingPrerequisite();
-        if (missingPrerequisite.isPresent()) {
-            throw new IOException(missingPrerequisite.get());
-        }
         OvsTopology topology = OvsTopology.build(network, stateDirectory);
         OvsNetwork ovsNetwork = new OvsNetwork(network, topology, new FlowMonitor(topology));
         try {
@@ -195,8 +191,7 @@ public final class OvsNetwork implements EmulatedNetwork {
         topology.getInstance(network.getDomainIndex(domainId)).restartSwitchDaemon();
     }
 
-    /** Runs {@code ovs-vsctl} commands on the daemon of one switch. */
-    void configureSwitch(int switchIndex, List<List<String>> commands) throws IOException {
+    private void configureSwitch(int switchIndex, List<List<String>> commands) throws IOException {
         topology.getInstance(topology.getWiring().getDomainOfSwitch(switchIndex))
                 .configure(commands);
     }

@@ -1,0 +1,35 @@
+package io.bulkhead.lab.cluster;
+
+import io.bulkhead.lab.dataplane.EmulatedNetwork;
+import io.bulkhead.lab.dataplane.ProcessLauncher;
+import io.bulkhead.lab.dataplane.SoftwareNetwork;
+import io.bulkhead.lab.dataplane.ovs.OvsNetwork;
+import io.bulkhead.lab.process.Directories;
+import io.bulkhead.model.network.Network;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The switch implementation that a lab runs. The controllers do not know the difference. */
+public enum SwitchKind {
+    SOFTWARE,
+    OVS;
+
+    /** Throws if this machine or user cannot run such switches. */
+    public void checkPrerequisites() throws IOException {
+        Optional<String> missing = this == OVS ? OvsNetwork.findMissingPrerequisite() : Optional.empty();
+        if (missing.isPresent()) {
+            throw new IOException(missing.get());
+        }
+    }
+
+    EmulatedNetwork startSwitches(LabDirectory directory, Network network, ProcessLauncher launcher)
+            throws IOException {
+        if (this == SOFTWARE) {
+            return SoftwareNetwork.start(directory.root(), network, directory.getLabFile("switches"), launcher);
+        }
+        Path stateDirectory = directory.getLabFile("ovs");
+        Directories.deleteTree(stateDirectory);
+        return OvsNetwork.start(directory.root(), network, stateDirectory);
+    }
+}
