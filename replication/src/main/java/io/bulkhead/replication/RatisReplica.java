@@ -121,7 +121,7 @@ final class RatisReplica implements Replica {
 
     @Override
     public StoreContents readContents() {
-        return ((StoreStateMachine) division.getStateMachine()).copyTables();
+        return ((StoreStateMachine) division.getStateMachine()).copyTables(division);
     }
 
     @Override

@@ -18,7 +18,7 @@ public interface Replica extends AutoCloseable {
     /** Returns the current state, without blocking. */
     ReplicaStatus getStatus();
 
-    /** Returns a copy of the store, which includes every append whose commit callback has run. */
+    /** Waits until every append whose commit callback has run is applied, and returns a copy of the store. */
     StoreContents readContents();
 
     /** Ends this replica's term as leader, if any, without blocking. Any replica may be elected next. */

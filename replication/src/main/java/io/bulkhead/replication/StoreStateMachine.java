@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -25,6 +26,7 @@ final class StoreStateMachine extends BaseStateMachine {
     /** Ratis's header and in-memory index for one entry, so that many empty entries also cause a snapshot. */
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
+    private static final long APPLY_POLL_INTERVAL_NS = 1_000_000;
     private static final CompletableFuture<Message> EMPTY_REPLY = CompletableFuture.completedFuture(Message.EMPTY);
 
     private final SnapshotStore snapshots;
@@ -93,10 +95,10 @@ final class StoreStateMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         TermIndex position = TermIndex.valueOf(entry);
         ByteString data = entry.getStateMachineLogEntry().getLogData();
+        leadership.onCommitted(position);
         logBytesSinceSnapshot += ENTRY_OVERHEAD_BYTES + data.size();
         try {
             synchronized (applyLock) {
-                leadership.onCommitted(position);
                 if (codec.apply(entry.getTerm(), data, tables)) {
                     startSnapshotIfDue(position);
                 }
@@ -109,8 +111,15 @@ final class StoreStateMachine extends BaseStateMachine {
         return EMPTY_REPLY;
     }
 
-    /** May be called on any thread. */
-    Tables copyTables() {
+    /** May be called on any thread. Commit callbacks do not wait for their entries to be applied, so this does. */
+    Tables copyTables(RaftServer.Division division) {
+        long commitIndex = division.getRaftLog().getLastCommittedIndex();
+        while (getLastAppliedTermIndex().getIndex() < commitIndex) {
+            if (!division.getInfo().isAlive()) {
+                throw new IllegalStateException("the replica stopped before it applied entry " + commitIndex);
+            }
+            LockSupport.parkNanos(APPLY_POLL_INTERVAL_NS);
+        }
         synchronized (applyLock) {
             return tables.copy();
         }

@@ -53,6 +53,16 @@ class LeaderLogTest extends GroupFixture {
     }
 
     @Test
+    void contentsIncludeEveryAcknowledgedAppend() throws Exception {
+        group.startAll();
+        Replica leader = group.awaitLeader().getReplica();
+        for (int count = 1; count <= 200; count++) {
+            group.awaitTermAfter(0).commit(List.of(put(count, "")));
+            assertThat(leader.readContents().getTable(0)).hasSize(count);
+        }
+    }
+
+    @Test
     void commitsAnAppendLargerThanAnEntry() throws Exception {
         group.startAll();
         Term term = group.awaitTermAfter(0);

@@ -104,6 +104,7 @@ public final class TopologyImporter {
         noteAssumption("Nodes without coordinates, put between their neighbors", nodes.size() - locations.size());
         for (String node : partitioner.listByDistance(List.copyOf(locations.keySet()))) {
             List<Location> known = partitioner.getNeighbors(node).stream()
+                    .distinct()
                     .map(locations::get)
                     .filter(Objects::nonNull)
                     .toList();
