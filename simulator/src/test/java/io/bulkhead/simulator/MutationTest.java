@@ -102,6 +102,7 @@ class MutationTest {
         });
         Consumer<Simulation> reconnectToDeposedLeader = simulation -> {
             simulation.cluster().getGroup("a").injectFault(Fault.DEPOSE, 20 * SECOND_NS, false);
+            simulation.scheduler().runFor(SECOND_NS);
             simulation.getOperator().putFlow(createFlow(1, NARROW_KBPS));
             for (int count = 0; count < 5; count++) {
                 simulation.scheduler().runFor(3 * SECOND_NS);

@@ -74,6 +74,7 @@ final class ActiveUpdates {
     }
 
     void releaseHold(Update update, int domain) {
+        retries.onHoldsReleased();
         Session session = children.findSession(domain);
         if (session != null) {
             session.getOutbox().addReleasedHolds(update.flow.key);
