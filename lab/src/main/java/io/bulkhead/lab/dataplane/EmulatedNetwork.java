@@ -36,7 +36,7 @@ public interface EmulatedNetwork extends AutoCloseable {
 
     /**
      * Declares new flows, or new revisions of flows. Call it before the requests are sent, since a table entry belongs
-     * to the flow that had last declared its match.
+     * to the flow that had last declared its match. It does not wait for the switches.
      */
     void putFlows(Collection<FlowSpec> flows) throws IOException;
 

@@ -10,11 +10,11 @@ import io.bulkhead.softswitch.link.Wiring;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,14 +28,12 @@ public final class SoftwareNetwork implements EmulatedNetwork {
     private static final long DRAIN_TIMEOUT_NS = 30_000_000_000L;
     private static final long DRAIN_POLL_INTERVAL_NS = 10_000_000;
 
-    /** Bounds the time for which one command keeps a forwarding thread busy. */
-    private static final int MAX_FLOWS_PER_COMMAND = 5000;
-
     private final Network network;
     private final StateDirectory directory;
     private final int partitionCount;
     private final HostClient hosts;
     private final FlowRegistry flows;
+    private final TrafficUpdater trafficUpdater;
     private boolean isSendingTraffic;
 
     private SoftwareNetwork(Network network, StateDirectory directory) throws IOException {
@@ -45,6 +43,7 @@ public final class SoftwareNetwork implements EmulatedNetwork {
         partitionCount = settings.layout().getPartitionCount();
         hosts = new HostClient(directory, settings);
         flows = new FlowRegistry(network);
+        trafficUpdater = new TrafficUpdater(hosts);
         // Loads the classes for faults on both sides, which would otherwise delay the first one.
         hosts.broadcastCommand(new HostCommand.SetCondition(List.of(), List.of(), Condition.UP, 0));
     }
@@ -75,34 +74,26 @@ public final class SoftwareNetwork implements EmulatedNetwork {
     }
 
     @Override
-    public synchronized void putFlows(Collection<FlowSpec> specs) throws IOException {
-        List<Traffic> changes = new ArrayList<>();
-        for (FlowSpec spec : specs) {
-            Traffic traffic = flows.putFlow(spec, LabClock.getTimeNs());
-            if (traffic != null) {
-                changes.add(traffic);
-            }
-        }
-        sendTrafficChanges(changes);
+    public synchronized void putFlows(Collection<FlowSpec> specs) {
+        specs.forEach(spec -> updateTraffic(flows.putFlow(spec, LabClock.getTimeNs())));
     }
 
     @Override
-    public synchronized void removeFlow(String flowId) throws IOException {
-        Traffic traffic = flows.removeFlow(flowId);
-        if (traffic != null) {
-            sendTrafficChanges(List.of(traffic));
-        }
+    public synchronized void removeFlow(String flowId) {
+        updateTraffic(flows.removeFlow(flowId));
     }
 
     @Override
     public synchronized void startTraffic(long seed) throws IOException {
         isSendingTraffic = true;
-        sendTrafficChanges(flows.selectSample(seed));
+        flows.selectSample(seed).forEach(trafficUpdater::addChange);
+        trafficUpdater.awaitChanges();
     }
 
     @Override
     public synchronized void stopTraffic() throws IOException {
         isSendingTraffic = false;
+        trafficUpdater.awaitChanges();
         // Partitions answer at different times, so their sum is valid only once all of them have stopped sending.
         hosts.broadcastCommand(new HostCommand.StopTraffic());
         long deadlineNs = LabClock.getTimeNs() + DRAIN_TIMEOUT_NS;
@@ -144,9 +135,10 @@ public final class SoftwareNetwork implements EmulatedNetwork {
         recordings.writePaths(endNs, outputDirectory);
     }
 
-    /** The handle holds no connection between commands. */
     @Override
-    public void close() {}
+    public void close() {
+        trafficUpdater.close();
+    }
 
     /** Returns the earliest time among the partitions, so that a late one cannot shorten a measured reroute time. */
     private long setCondition(Elements elements, Condition condition, long notBeforeNs) throws IOException {
@@ -162,10 +154,9 @@ public final class SoftwareNetwork implements EmulatedNetwork {
         return effectiveNs.getMin();
     }
 
-    private void sendTrafficChanges(List<Traffic> changes) throws IOException {
-        for (int start = 0; isSendingTraffic && start < changes.size(); start += MAX_FLOWS_PER_COMMAND) {
-            int end = Math.min(changes.size(), start + MAX_FLOWS_PER_COMMAND);
-            hosts.broadcastCommand(new HostCommand.SetTraffic(changes.subList(start, end)));
+    private void updateTraffic(@Nullable Traffic change) {
+        if (isSendingTraffic && change != null) {
+            trafficUpdater.addChange(change);
         }
     }
 
