@@ -1,6 +1,5 @@
 package io.bulkhead.replication;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -148,7 +147,7 @@ final class TestGroup {
             other.eraseDisk();
         }
         startAll();
-        assertThat(requireNonNull(replica.getTerm()).getValues()).isEqualTo(committedValues);
+        assertThat(awaitTermAfter(0).getValues()).isEqualTo(committedValues);
     }
 
     void awaitCaughtUp(TestReplica replica) {
