@@ -19,21 +19,27 @@ final class Candidate {
     final List<AbstractPath> paths;
     final List<DomainPlan> plans = new ArrayList<>();
     private final Demand demand;
+    private final List<PathConstraints> constraints;
 
     Candidate(Demand demand, List<AbstractPath> paths, List<PathConstraints> constraints) {
         this.demand = demand;
         this.paths = paths;
+        this.constraints = constraints;
+    }
+
+    /** Creates the plans. The target of an end domain is at most {@code toleranceUs} above its lower bound. */
+    void createPlans(int toleranceUs) {
         for (int index = 0; index < paths.size(); index++) {
             int[] avoidedSrlgs = constraints.get(index).avoidedSrlgs;
             if (paths.size() == 2 && demand.rules().srlg()) {
                 avoidedSrlgs = IntSets.union(avoidedSrlgs, paths.get(1 - index).getBoundarySrlgs());
             }
-            addSides(index, avoidedSrlgs);
+            addSides(index, avoidedSrlgs, toleranceUs);
         }
     }
 
     /** Divides the path's slack among its legs, so that it is within the bound if every domain meets its target. */
-    private void addSides(int pathIndex, int[] avoidedSrlgs) {
+    private void addSides(int pathIndex, int[] avoidedSrlgs, int toleranceUs) {
         AbstractPath path = paths.get(pathIndex);
         int slackUs = demand.boundUs() - path.latencyUs;
         int totalWeight = 0;
@@ -51,6 +57,9 @@ final class Candidate {
                 lowerBoundUs += path.legLatenciesUs[domainLeg];
             }
             int shareUs = (int) ((long) slackUs * getWeight(domain) * legs.length / totalWeight);
+            if (demand.isEndDomain(domain)) {
+                shareUs = Math.min(shareUs, toleranceUs);
+            }
             DomainPlan plan = findPlan(domain);
             if (plan == null) {
                 plan = new DomainPlan(demand, domain);
@@ -86,6 +95,24 @@ final class Candidate {
 
     int[] getLinks() {
         return paths.size() == 1 ? paths.get(0).links : Ints.concat(paths.get(0).links, paths.get(1).links);
+    }
+
+    /** Returns the lower bound on the total latency of the paths. */
+    int getTotalLatencyUs() {
+        return paths.get(0).latencyUs + (paths.size() == 2 ? paths.get(1).latencyUs : 0);
+    }
+
+    int computeTotalHeldLatencyUs() {
+        return computeHeldLatencyUs(0) + (paths.size() == 2 ? computeHeldLatencyUs(1) : 0);
+    }
+
+    boolean isWithinTargets() {
+        for (DomainPlan plan : plans) {
+            if (!plan.isWithinTargets()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     BitSet getDomains() {

@@ -53,7 +53,12 @@ final class DomainPlan {
     }
 
     boolean isWithinTargets() {
-        return held && sides.stream().allMatch(side -> side.getHeldLatencyUs() <= side.targetUs);
+        for (Side side : sides) {
+            if (side.getHeldLatencyUs() > side.targetUs) {
+                return false;
+            }
+        }
+        return held;
     }
 
     /** Takes over what the domain holds for {@code previous}, if that satisfies this plan. */

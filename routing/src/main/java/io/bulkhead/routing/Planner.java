@@ -24,6 +24,12 @@ final class Planner {
     /** A transit domain is dropped after this many answers that missed their target. */
     static final int MAX_FAILURE_COUNT = 8;
 
+    /**
+     * Advertised costs cannot show the detours by which two paths avoid each other in an end domain. If these exceed
+     * this share of the pair's latency, one more round may choose better ports. See journal/abstraction.md.
+     */
+    private static final int TOLERANCE_PERCENT = 5;
+
     private final Demand demand;
     private final Options options;
     private final CandidateSearch search;
@@ -34,7 +40,9 @@ final class Planner {
 
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
-    private int roundCount;
+    private int askCount;
+    private int answeredCount;
+    private boolean isCandidateCompliant;
 
     Planner(Demand demand, Options options) {
         this.demand = demand;
@@ -51,39 +59,57 @@ final class Planner {
     }
 
     Step advance(TopologyView view, long[] residualKbps) {
-        int[] heldLinks = IntSets.EMPTY;
-        if (candidate != null && !candidate.lacksAnswers()) {
-            Step finalStep = readAnswers(candidate, view);
-            if (finalStep != null) {
-                return finalStep;
-            }
-            heldLinks = candidate.getLinks();
+        Candidate answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
+        Step finalStep = answered == null ? null : readAnswers(answered, view);
+        if (finalStep == null) {
+            finalStep = search.checkEndDomains(view);
         }
-        Step.Refused refusal = search.checkEndDomains(view);
-        if (refusal != null) {
-            return refusal;
+        if (finalStep != null) {
+            return finalStep;
         }
-        IntPredicate hasCapacity = createCapacityTest(residualKbps, heldLinks);
-        Candidate next = survivor == null ? null : search.findPartner(view, hasCapacity, survivor);
-        if (next == null) {
-            discardSurvivor();
-            next = search.findCandidate(view, hasCapacity);
+        IntPredicate hasCapacity =
+                createCapacityTest(residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks());
+        Candidate next = findNextCandidate(view, hasCapacity);
+        if (answered != null && isCandidateCompliant && (next == null || !isImprovement(next, answered))) {
+            return createAgreement(answered);
+        }
+        if (next == null && survivor != null) {
+            discardSurvivor(survivor);
+            next = findNextCandidate(view, hasCapacity);
         }
         if (next == null) {
             return search.explainRefusal(view, hasCapacity);
         }
-        if (roundCount++ == MAX_ROUND_COUNT) {
-            return new Step.Refused(
-                    Refusals.createRefusal(
-                            RefusalReason.SEARCH_LIMIT,
-                            "the domains agreed on no paths in " + MAX_ROUND_COUNT + " rounds"),
-                    true);
+        if (askCount++ == MAX_ROUND_COUNT) {
+            String detail = "the domains agreed on no paths in " + MAX_ROUND_COUNT + " rounds";
+            return new Step.Refused(Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), true);
         }
         return askDomains(next);
     }
 
+    private @Nullable Candidate findNextCandidate(TopologyView view, IntPredicate hasCapacity) {
+        return survivor == null
+                ? search.findCandidate(view, hasCapacity)
+                : search.findPartner(view, hasCapacity, survivor);
+    }
+
+    private boolean isImprovement(Candidate next, Candidate held) {
+        return held.computeTotalHeldLatencyUs() - next.getTotalLatencyUs() > computeToleranceUs(next);
+    }
+
+    /** Returns the tolerance for all new paths of {@code proposal} together. */
+    private int computeToleranceUs(Candidate proposal) {
+        long pairLatencyUs = proposal.getTotalLatencyUs() + (survivor == null ? 0L : survivor.getLatencyUs());
+        return (int) (pairLatencyUs * TOLERANCE_PERCENT / 100);
+    }
+
+    private Step createAgreement(Candidate held) {
+        return new Step.Agreed(held.createRecords(), survivor != null);
+    }
+
     /** Returns the final step, or null after adding what the answers show to the findings. */
     private @Nullable Step readAnswers(Candidate answered, TopologyView view) {
+        answeredCount++;
         int domain = demand.sourceDomain();
         try {
             for (DomainPlan plan : answered.plans) {
@@ -93,8 +119,9 @@ final class Planner {
                 }
             }
             List<SrlgConflict> conflicts = answered.findSrlgConflicts();
-            if (conflicts.isEmpty() && answered.isHeldWithinBound(view)) {
-                return new Step.Agreed(answered.createRecords(), survivor != null);
+            isCandidateCompliant = conflicts.isEmpty() && answered.isHeldWithinBound(view);
+            if (isCandidateCompliant && (!search.needsPair() || answeredCount > 1 || answered.isWithinTargets())) {
+                return createAgreement(answered);
             }
             findings.srlgConflicts.addAll(conflicts);
             for (DomainPlan plan : answered.plans) {
@@ -120,14 +147,11 @@ final class Planner {
     }
 
     /** The survivor has no partner. What its domains said was about legs disjoint from it, and no longer applies. */
-    private void discardSurvivor() {
-        PathRecord discarded = survivor;
-        if (discarded != null) {
-            findings.corrections.removeIf(correction -> hasLegIn(discarded, correction.domain()));
-            findings.inconclusive = false;
-            survivor = null;
-            candidate = null;
-        }
+    private void discardSurvivor(PathRecord discarded) {
+        findings.corrections.removeIf(correction -> hasLegIn(discarded, correction.domain()));
+        findings.inconclusive = false;
+        survivor = null;
+        candidate = null;
     }
 
     private IntPredicate createCapacityTest(long[] residualKbps, int[] heldLinks) {
@@ -148,6 +172,8 @@ final class Planner {
     }
 
     private Step askDomains(Candidate next) {
+        boolean mayImprove = search.needsPair() && answeredCount == 0;
+        next.createPlans(mayImprove ? computeToleranceUs(next) / next.paths.size() : Latency.UNBOUNDED);
         if (candidate != null) {
             next.adoptHolds(candidate);
         }
