@@ -1,7 +1,6 @@
 package io.bulkhead.simulator;
 
 import io.bulkhead.simulator.RandomScenario.Result;
-import io.bulkhead.simulator.cluster.DomainWrapper;
 import java.util.Collections;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -21,7 +20,7 @@ public final class SeedRunner {
         AtomicLong nextIndex = new AtomicLong();
         Callable<Object> worker = Executors.callable(() -> {
             for (long index = nextIndex.getAndIncrement(); index < seedCount; index = nextIndex.getAndIncrement()) {
-                Result result = RandomScenario.run(firstSeed + index, DomainWrapper.NONE, null);
+                Result result = RandomScenario.run(firstSeed + index, null);
                 synchronized (nextIndex) {
                     listener.accept(result);
                 }

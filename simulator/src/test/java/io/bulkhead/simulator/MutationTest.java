@@ -109,7 +109,7 @@ class MutationTest {
                 simulation.fabric().getSwitches().get(0).getHost().closeConnections();
             }
         };
-        assertCaught(noFencing, reconnectToDeposedLeader, Invariant.FAIL_STATIC);
+        assertCaught(noFencing, reconnectToDeposedLeader, Invariant.WHOLE_PATH);
     }
 
     @Test

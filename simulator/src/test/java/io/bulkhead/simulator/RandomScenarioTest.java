@@ -3,7 +3,6 @@ package io.bulkhead.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.simulator.RandomScenario.Result;
-import io.bulkhead.simulator.cluster.DomainWrapper;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,10 +29,10 @@ class RandomScenarioTest {
     void replaysSeedExactly(long seed) {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
-        Result traced = RandomScenario.run(seed, DomainWrapper.NONE, firstTrace::add);
-        RandomScenario.run(seed, DomainWrapper.NONE, secondTrace::add);
+        Result traced = RandomScenario.run(seed, firstTrace::add);
+        RandomScenario.run(seed, secondTrace::add);
 
         assertThat(firstTrace).isNotEmpty().isEqualTo(secondTrace);
-        assertThat(RandomScenario.run(seed, DomainWrapper.NONE, null)).isEqualTo(traced);
+        assertThat(RandomScenario.run(seed, null)).isEqualTo(traced);
     }
 }

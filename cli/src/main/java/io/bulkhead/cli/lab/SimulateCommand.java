@@ -5,7 +5,6 @@ import ch.qos.logback.classic.Logger;
 import io.bulkhead.simulator.RandomScenario;
 import io.bulkhead.simulator.RandomScenario.Result;
 import io.bulkhead.simulator.SeedRunner;
-import io.bulkhead.simulator.cluster.DomainWrapper;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -58,7 +57,7 @@ final class SimulateCommand implements Callable<Integer> {
 
         PrintWriter out = spec.commandLine().getOut();
         if (isTraced) {
-            Result result = RandomScenario.run(firstSeed, DomainWrapper.NONE, out::println);
+            Result result = RandomScenario.run(firstSeed, out::println);
             reportResult(result, seedCount);
             if (result.failure() != null) {
                 result.failure().printStackTrace(out);

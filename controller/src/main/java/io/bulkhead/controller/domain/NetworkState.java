@@ -4,12 +4,16 @@ import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.openflow.DataPlane;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the switches have said about themselves, their links and the boundary ports. An element is <em>down</em> only
@@ -20,6 +24,8 @@ final class NetworkState {
     /** How long a new leader waits after one switch has connected for the next, before it goes on without the rest. */
     static final long CONNECT_TIMEOUT_NS = 1_500_000_000L;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(NetworkState.class);
+
     private enum Session {
         CONNECTING,
         READY,
@@ -27,10 +33,19 @@ final class NetworkState {
     }
 
     private static final class Switch {
+        final String id;
         final Int2ObjectMap<LinkEnd> ends = new Int2ObjectOpenHashMap<>();
         final List<Link> interiorLinks = new ArrayList<>();
         final List<Runnable> deferredActions = new ArrayList<>();
         Session session = Session.CONNECTING;
+
+        /** The latest error with which it rejected a change, until it is ready again. */
+        @Nullable
+        String rejection;
+
+        Switch(String id) {
+            this.id = id;
+        }
 
         /**
          * A dead switch cannot say so: it shows as a lost connection and its neighbours' ports going down. One that is only
@@ -45,8 +60,13 @@ final class NetworkState {
 
     /** An interior link, or the local half of a boundary link. */
     private static final class Link {
+        final String id;
         final List<LinkEnd> ends = new ArrayList<>(2);
         final Damper damper = new Damper();
+
+        Link(String id) {
+            this.id = id;
+        }
 
         boolean isUsable() {
             for (LinkEnd end : ends) {
@@ -80,16 +100,16 @@ final class NetworkState {
 
     NetworkState(DomainInventory inventory) {
         for (SwitchEntry entry : inventory.getSwitchesList()) {
-            switches.put(entry.getNumber(), new Switch());
+            switches.put(entry.getNumber(), new Switch(entry.getId()));
         }
         for (InteriorLink entry : inventory.getLinksList()) {
-            Link link = new Link();
+            Link link = new Link(entry.getId());
             links.put(entry.getNumber(), link);
             addEnd(link, entry.getSwitchA(), entry.getPortA()).interiorLinks.add(link);
             addEnd(link, entry.getSwitchB(), entry.getPortB()).interiorLinks.add(link);
         }
         for (BoundaryPort entry : inventory.getPortsList()) {
-            Link link = new Link();
+            Link link = new Link(entry.getLinkId());
             ports.put(entry.getNumber(), link);
             addEnd(link, entry.getSwitchNumber(), entry.getSwitchPort());
         }
@@ -115,11 +135,17 @@ final class NetworkState {
             connectDeadlineNs = nowNs + CONNECT_TIMEOUT_NS;
         }
         target.session = Session.READY;
+        target.rejection = null;
         isChanged = true;
     }
 
-    void setSwitchUnavailable(int switchNumber) {
+    void setSwitchUnavailable(int switchNumber, String reason) {
         Switch target = get(switches, switchNumber);
+        LOGGER.warn("Switch {} {}", target.id, reason);
+        if (reason.startsWith(DataPlane.Listener.REJECTED_CHANGE)) {
+            target.rejection = reason;
+            isChanged = true;
+        }
         if (target.session == Session.READY) {
             target.session = Session.UNAVAILABLE;
             isChanged = true;
@@ -131,6 +157,9 @@ final class NetworkState {
         LinkEnd changed = get(switches, switchNumber).ends.get(switchPort);
         if (changed == null || (isUp ? changed.isUp : changed.isDown)) {
             return;
+        }
+        if (changed.isUp || changed.isDown) {
+            LOGGER.info("Switch {} reports link {} {}", changed.owner.id, changed.link.id, isUp ? "up" : "down");
         }
         changed.isUp = isUp;
         changed.isDown = !isUp;
@@ -220,6 +249,15 @@ final class NetworkState {
 
     boolean isPortUsable(int portNumber) {
         return get(ports, portNumber).isUsable();
+    }
+
+    /** Returns the distinct errors of the switches that have rejected a change. */
+    List<String> listRejections() {
+        return switches.values().stream()
+                .map(candidate -> candidate.rejection)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
     }
 
     int countUnreadySwitches() {

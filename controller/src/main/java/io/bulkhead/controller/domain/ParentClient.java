@@ -4,7 +4,6 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.domain.ParentSession.State;
-import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
@@ -183,22 +182,10 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
             reportedCosts = costs;
             report.setCosts(costs);
         }
-        ChildAlarms.Builder alarms = ChildAlarms.newBuilder();
-        NetworkState network = context.interior.network;
-        addAlarm(alarms, "switch_unavailable", network.countUnreadySwitches(), "switches without a control connection");
-        addAlarm(alarms, "interior_link_down", network.countDownLinks(), "interior links that are down");
-        if (!alarms.build().equals(reportedAlarms)) {
-            reportedAlarms = alarms.build();
-            report.setAlarms(reportedAlarms);
-        }
-    }
-
-    private void addAlarm(ChildAlarms.Builder alarms, String kind, int count, String description) {
-        if (count > 0) {
-            alarms.addAlarms(ChildAlarm.newBuilder()
-                    .setKind(kind)
-                    .setSubject(context.interior.inventory.getId())
-                    .setDetail(description + ": " + count));
+        ChildAlarms alarms = DomainAlarms.createAlarms(context.interior.inventory.getId(), context.interior.network);
+        if (!alarms.equals(reportedAlarms)) {
+            reportedAlarms = alarms;
+            report.setAlarms(alarms);
         }
     }
 

@@ -24,7 +24,7 @@ final class SwitchListener implements DataPlane.Listener {
 
     @Override
     public void onSwitchUnavailable(int switchNumber, String reason) {
-        context.interior.network.setSwitchUnavailable(switchNumber);
+        context.interior.network.setSwitchUnavailable(switchNumber, reason);
     }
 
     @Override

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.controller.domain.DomainFixture.ParentConnection;
 import io.bulkhead.controller.domain.FakeDataPlane.RouteKey;
 import io.bulkhead.model.Diversity;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
@@ -62,6 +63,22 @@ class SessionTest {
         domain.settle();
         assertThat(domain.getPortStatus(EAST).getSentToken()).isNotZero();
         assertThat(getLast(domain.getReports()).hasCosts()).isTrue();
+    }
+
+    @Test
+    void raisesAlarmUntilSwitchThatRejectedChangeIsReady() {
+        domain.dataPlane.getListener().onSwitchUnavailable(1, DataPlane.Listener.REJECTED_CHANGE + "TABLE_FULL");
+        domain.settle();
+        assertThat(getLast(domain.getReports()).getAlarms().getAlarmsList())
+                .filteredOn(alarm -> alarm.getKind().equals("switch_rejected_change"))
+                .singleElement()
+                .satisfies(alarm -> assertThat(alarm.getDetail()).endsWith("TABLE_FULL"));
+
+        domain.connectSwitches(1);
+        domain.settle();
+        assertThat(getLast(domain.getReports()))
+                .matches(Report::hasAlarms)
+                .returns(0, report -> report.getAlarms().getAlarmsCount());
     }
 
     @Test

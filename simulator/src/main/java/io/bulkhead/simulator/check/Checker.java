@@ -111,7 +111,8 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                 continue;
             }
             for (Wire wire : active.wires()) {
-                if (!fabric.isUp(wire)) {
+                // What a liar sends is bounded by the next domain's meter, not by any table.
+                if (!fabric.isUp(wire) || wire.from().wasCompromised()) {
                     break;
                 }
                 loadsKbps[wire.index()] += monitor.getBandwidthKbps(active);

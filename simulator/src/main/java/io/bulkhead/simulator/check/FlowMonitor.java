@@ -1,5 +1,6 @@
 package io.bulkhead.simulator.check;
 
+import static io.bulkhead.simulator.check.Violation.Invariant.CONTAINMENT;
 import static io.bulkhead.simulator.check.Violation.Invariant.FAIL_STATIC;
 import static io.bulkhead.simulator.check.Violation.Invariant.WHOLE_PATH;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -19,7 +20,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks FailStatic and WholePath for one match, after every table change and for every packet. */
+/** Checks FailStatic, Containment and WholePath for one match, after every table change and for every packet. */
 final class FlowMonitor {
     /** A controller that was stalled may act on an outage this long after it ended. */
     private static final long STALE_NEWS_NS = 4 * SECOND_NS;
@@ -145,19 +146,21 @@ final class FlowMonitor {
         isBystander &= (active == null || !isExcused(active)) && (standby == null || !isExcused(standby));
         if (isBystander) {
             throw createViolation(
-                    FAIL_STATIC,
+                    fabric.hasCompromisedDomain() ? CONTAINMENT : FAIL_STATIC,
                     "with no request or failure, %s and %s became %s and %s"
                             .formatted(active, standby, newActive, newStandby));
         }
     }
 
-    /** Returns whether a failure on the path, or a request that withdraws the match, allows the path to break. */
+    /** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */
     private boolean isExcused(Walk walk) {
         Version version = getVersion(walk);
         long sinceNs = version.firstSeenNs - STALE_NEWS_NS;
         // A commit can race the removal of a failed route. The failure is then beyond the part that the tables show.
-        boolean mayHideFailure = !version.reference.isComplete() && fabric.getLastOutageNs() >= sinceNs;
+        boolean mayHideFailure = !version.reference.isComplete()
+                && (fabric.getLastOutageNs() >= sinceNs || fabric.hasCompromisedDomain());
         return mayHideFailure
+                || version.reference.crossesCompromisedDomain()
                 || fabric.wasDownSince(version.reference, sinceNs)
                 || history.isWithdrawnSince(key, version.oldestRequestIndex);
     }

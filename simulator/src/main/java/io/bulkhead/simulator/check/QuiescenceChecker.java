@@ -2,6 +2,7 @@ package io.bulkhead.simulator.check;
 
 import static io.bulkhead.simulator.check.Violation.Invariant.COMPLETENESS;
 import static io.bulkhead.simulator.check.Violation.Invariant.COMPLIANCE;
+import static io.bulkhead.simulator.check.Violation.Invariant.CONTAINMENT;
 import static io.bulkhead.simulator.check.Violation.Invariant.DURABILITY;
 import static io.bulkhead.simulator.check.Violation.Invariant.NO_LEAK;
 import static io.bulkhead.simulator.check.Violation.Invariant.NO_OVERLOAD;
@@ -77,6 +78,45 @@ public final class QuiescenceChecker {
         checker.markBystanders(operator);
     }
 
+    /** Waits until no flow is pending but those with an endpoint in a liar, and checks that only liars are quarantined. */
+    public void waitUntilContained() {
+        long deadlineNs = scheduler.getNowNs() + TIMEOUT_NS;
+        for (RequestHistory history : checker.getHistories()) {
+            FlowSpec spec = history.getLatestSpec();
+            boolean isExempt = spec == null
+                    || history.hasSpec(any -> isCompromised(any.getSource()) || isCompromised(any.getDestination()));
+            while (!isExempt && !isResolved(history)) {
+                if (scheduler.getNowNs() >= deadlineNs) {
+                    throw new Violation(
+                            CONTAINMENT, "flow " + history.flowId + " is still pending, and has no endpoint in a liar");
+                }
+                scheduler.runFor(POLL_INTERVAL_NS);
+            }
+        }
+        Overview overview = operator.findOverview();
+        for (DomainStatus domain : overview == null ? List.<DomainStatus>of() : overview.getDomainsList()) {
+            if (domain.getState() == TrustState.QUARANTINED
+                    && listSwitches(domain).stream().noneMatch(SwitchNode::wasCompromised)) {
+                throw new Violation(CONTAINMENT, "an honest domain is quarantined: " + domain);
+            }
+        }
+    }
+
+    public void waitUntilParentAnswers() {
+        while (!cluster.getGroups().stream().allMatch(Group::isHealthy) || operator.findOverview() == null) {
+            scheduler.runFor(POLL_INTERVAL_NS);
+        }
+    }
+
+    private boolean isCompromised(String endpointId) {
+        return fabric.getEndpointSwitch(endpointId).wasCompromised();
+    }
+
+    private List<SwitchNode> listSwitches(DomainStatus domain) {
+        return fabric.getDomainSwitches(
+                fabric.getNetwork().domains().get(domain.getNumber()).id());
+    }
+
     /** Waits until nothing is left of the flows, which must all have been deleted. */
     public void waitUntilEmpty() {
         waitUntilPassing(() -> {
@@ -115,8 +155,7 @@ public final class QuiescenceChecker {
         }
         for (DomainStatus domain : overview.getDomainsList()) {
             String id = fabric.getNetwork().domains().get(domain.getNumber()).id();
-            boolean hasSwitch = fabric.getSwitches().stream()
-                    .anyMatch(node -> node.getDomain().equals(id) && !node.isDown());
+            boolean hasSwitch = listSwitches(domain).stream().anyMatch(node -> !node.isDown());
             boolean isAcceptable = domain.getState() == TrustState.UNREACHABLE
                     ? !hasSwitch
                     : domain.getState() != TrustState.QUARANTINED;
@@ -127,21 +166,25 @@ public final class QuiescenceChecker {
         return overview;
     }
 
+    private boolean isResolved(RequestHistory history) {
+        FlowSpec spec = history.getLatestSpec();
+        FlowRecord record = operator.findRecord(history.flowId);
+        return spec == null
+                ? record == null || record.getState() == FlowState.DELETED
+                : record != null
+                        && record.getSpec().equals(spec)
+                        && record.getRevision() == history.getLatestRevision()
+                        && (record.getState() == FlowState.INSTALLED || record.hasRefusal())
+                        && record.getState() != FlowState.PENDING;
+    }
+
     private void checkRequests() {
         if (operator.hasUnacknowledgedRequests()) {
             throw new Violation(QUIESCENCE, "a request is still not acknowledged");
         }
         for (RequestHistory history : checker.getHistories()) {
-            FlowSpec spec = history.getLatestSpec();
             FlowRecord record = operator.findRecord(history.flowId);
-            boolean isResolved = spec == null
-                    ? record == null || record.getState() == FlowState.DELETED
-                    : record != null
-                            && record.getSpec().equals(spec)
-                            && record.getRevision() == history.getLatestRevision()
-                            && (record.getState() == FlowState.INSTALLED || record.hasRefusal())
-                            && record.getState() != FlowState.PENDING;
-            if (!isResolved) {
+            if (!isResolved(history)) {
                 throw new Violation(
                         DURABILITY,
                         "revision %d of flow %s was acknowledged, but the flow is %s"

@@ -9,6 +9,7 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.simulator.network.FlowKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All that the operator has requested for one flow ID, and what it has been told. */
@@ -68,6 +69,10 @@ final class RequestHistory {
     @Nullable
     FlowSpec getLatestSpec() {
         return requests.get(requests.size() - 1).spec;
+    }
+
+    boolean hasSpec(Predicate<FlowSpec> predicate) {
+        return requests.stream().anyMatch(request -> request.spec != null && predicate.test(request.spec));
     }
 
     long getLatestRevision() {

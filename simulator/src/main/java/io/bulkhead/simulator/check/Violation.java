@@ -9,6 +9,7 @@ public final class Violation extends AssertionError {
         FAIL_STATIC,
         WHOLE_PATH,
         NO_OVERLOAD,
+        CONTAINMENT,
         DURABILITY,
         COMPLETENESS,
         ABSTRACTION,

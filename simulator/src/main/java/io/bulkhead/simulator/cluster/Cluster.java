@@ -93,10 +93,8 @@ public final class Cluster {
         String id = inventory.getId();
         SwitchDriver driver = new SwitchDriver(inventory, task -> host.schedule(0, task));
         host.repeat(SwitchDriver.TICK_INTERVAL_MS * MILLISECOND_NS, driver::tick);
-        for (SwitchNode node : fabric.getSwitches()) {
-            if (node.getDomain().equals(id)) {
-                new ControlConnection(scheduler, fabric, node, host, driver).scheduleConnect();
-            }
+        for (SwitchNode node : fabric.getDomainSwitches(id)) {
+            new ControlConnection(scheduler, fabric, node, host, driver).scheduleConnect();
         }
         return (leader, store) -> {
             DataPlane dataPlane = wrapper.wrapDataPlane(id, driver.openDataPlane());

@@ -15,6 +15,7 @@ import io.bulkhead.protocol.GetOverview;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Overview;
+import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.protocol.Subscribe;
 import io.bulkhead.simulator.runtime.Host;
@@ -80,6 +81,13 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
     public void deleteFlow(String flowId) {
         listeners.forEach(listener -> listener.onRequest(flowId, null));
         submitChange(flowId, FlowChange.newBuilder().setDelete(flowId));
+    }
+
+    /** Lifts a domain's quarantine and suspicion. The request is not retried. */
+    public void releaseDomain(String domainId) {
+        send(createRequest()
+                .setSetQuarantine(SetQuarantine.newBuilder().setDomain(domainId))
+                .build());
     }
 
     /** Returns the flow's latest record in the change feed. */

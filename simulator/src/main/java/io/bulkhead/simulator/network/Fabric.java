@@ -82,6 +82,12 @@ public final class Fabric {
         return switches;
     }
 
+    public List<SwitchNode> getDomainSwitches(String domainId) {
+        return switches.stream()
+                .filter(node -> node.getDomain().equals(domainId))
+                .toList();
+    }
+
     public SwitchNode getSwitch(String id) {
         return switches.get(network.getSwitchIndex(id));
     }
@@ -156,6 +162,10 @@ public final class Fabric {
             }
         }
         return walk.ingress().isDown || walk.ingress().lastDownNs >= sinceNs;
+    }
+
+    public boolean hasCompromisedDomain() {
+        return switches.stream().anyMatch(SwitchNode::wasCompromised);
     }
 
     /** Returns the time of the latest cut, repair, power loss or reboot. */

@@ -27,6 +27,7 @@ public final class SwitchNode {
     boolean isDown;
     long lastDownNs = Long.MIN_VALUE;
 
+    private boolean wasCompromised;
     private final Switch element;
     private final Host host;
 
@@ -43,6 +44,15 @@ public final class SwitchNode {
     /** Returns the switch's control processor. Faults in it do not affect forwarding. */
     public Host getHost() {
         return host;
+    }
+
+    /** Notes that its domain has started to lie. That stays an excuse for the rest of the run. */
+    public void markCompromised() {
+        wasCompromised = true;
+    }
+
+    public boolean wasCompromised() {
+        return wasCompromised;
     }
 
     public boolean isDown() {

@@ -13,6 +13,11 @@ public record Walk(long version, SwitchNode ingress, List<Wire> wires, boolean i
         return wires.stream().distinct().count() < wires.size();
     }
 
+    public boolean crossesCompromisedDomain() {
+        return ingress.wasCompromised()
+                || wires.stream().anyMatch(wire -> wire.to().wasCompromised());
+    }
+
     public boolean crosses(SwitchNode node) {
         for (Wire wire : wires) {
             if (wire.to().equals(node)) {

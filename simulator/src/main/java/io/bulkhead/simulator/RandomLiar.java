@@ -1,0 +1,130 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
+
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.domain.NeighbourMessage;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.ForwardingDataPlane;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Makes compromised domains mutate, withhold and replay their messages, and accuse routes to their neighbours. */
+final class RandomLiar implements DomainWrapper {
+    private static final int ACCUSED_ROUTE_COUNT = 100;
+
+    private final Scheduler scheduler;
+    private final MessageMutator mutator;
+    private Set<String> domainIds = Set.of();
+    private double lieRate;
+
+    RandomLiar(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        mutator = new MessageMutator(scheduler);
+    }
+
+    /** From now on, exactly these domains lie, in about {@code rate} of their messages. */
+    void setLiars(Set<String> ids, double rate) {
+        domainIds = ids;
+        lieRate = rate;
+    }
+
+    private boolean drawLie(String domainId) {
+        return domainIds.contains(domainId) && scheduler.drawChance(lieRate);
+    }
+
+    @Override
+    public DataPlane wrapDataPlane(String domainId, DataPlane dataPlane) {
+        return new ForwardingDataPlane(dataPlane) {
+            @Override
+            public void sendToNeighbour(int boundaryPort, byte[] payload) {
+                super.sendToNeighbour(boundaryPort, drawLie(domainId) ? forgeFrame() : payload);
+            }
+        };
+    }
+
+    private byte[] forgeFrame() {
+        return NeighbourMessage.newBuilder()
+                .setToken(scheduler.drawChance(0.5) ? 0 : scheduler.getRandom().nextLong())
+                .addAllFailedRoutes(IntStream.range(MIN_LABEL, MIN_LABEL + ACCUSED_ROUTE_COUNT)
+                        .boxed()
+                        .toList())
+                .build()
+                .toByteArray();
+    }
+
+    @Override
+    public PeerHandler<ParentMessage, ChildMessage> wrapParentHandler(
+            String domainId, PeerHandler<ParentMessage, ChildMessage> handler) {
+        Map<Connection<ChildMessage>, LyingConnection> connections = new HashMap<>();
+        return new PeerHandler<>() {
+            @Override
+            public void onConnected(Connection<ChildMessage> connection, String peerName) {
+                LyingConnection lying = new LyingConnection(domainId, connection);
+                connections.put(connection, lying);
+                handler.onConnected(lying, peerName);
+            }
+
+            @Override
+            public void onMessage(Connection<ChildMessage> connection, ParentMessage message) {
+                handler.onMessage(Objects.requireNonNull(connections.get(connection)), message);
+            }
+
+            @Override
+            public void onDisconnected(Connection<ChildMessage> connection) {
+                handler.onDisconnected(Objects.requireNonNull(connections.remove(connection)));
+            }
+        };
+    }
+
+    private final class LyingConnection implements Connection<ChildMessage> {
+        private final String domainId;
+        private final Connection<ChildMessage> connection;
+        private final List<ChildMessage> history = new ArrayList<>();
+
+        LyingConnection(String domainId, Connection<ChildMessage> connection) {
+            this.domainId = domainId;
+            this.connection = connection;
+        }
+
+        @Override
+        public void send(ChildMessage message) {
+            history.add(message);
+            if (!drawLie(domainId)) {
+                connection.send(message);
+                return;
+            }
+            // Without the true message this is an omission or a substitution; with it, an equivocation.
+            if (scheduler.drawChance(0.4)) {
+                connection.send(message);
+            }
+            for (int count = scheduler.getRandom().nextInt(3); count > 0; count--) {
+                ChildMessage lie = scheduler.drawChance(0.7) ? message : scheduler.drawElement(history);
+                for (int mutationCount = scheduler.getRandom().nextInt(4); mutationCount > 0; mutationCount--) {
+                    lie = (ChildMessage) mutator.mutateMessage(lie);
+                }
+                connection.send(lie);
+            }
+        }
+
+        @Override
+        public boolean isWritable() {
+            return connection.isWritable();
+        }
+
+        @Override
+        public void close(String reason) {
+            connection.close(reason);
+        }
+    }
+}
