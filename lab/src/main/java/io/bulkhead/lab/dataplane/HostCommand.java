@@ -1,7 +1,6 @@
 package io.bulkhead.lab.dataplane;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -17,12 +16,12 @@ import java.util.List;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
-    @Type(HostCommand.SetCondition.class),
-    @Type(HostCommand.SetTraffic.class),
-    @Type(HostCommand.StopTraffic.class),
-    @Type(HostCommand.InjectFrames.class),
-    @Type(HostCommand.SetTransitPolicy.class),
-    @Type(HostCommand.FlushRecordings.class)
+    @JsonSubTypes.Type(HostCommand.SetCondition.class),
+    @JsonSubTypes.Type(HostCommand.SetTraffic.class),
+    @JsonSubTypes.Type(HostCommand.StopTraffic.class),
+    @JsonSubTypes.Type(HostCommand.InjectFrames.class),
+    @JsonSubTypes.Type(HostCommand.SetTransitPolicy.class),
+    @JsonSubTypes.Type(HostCommand.FlushRecordings.class)
 })
 sealed interface HostCommand {
     ObjectMapper MAPPER = new ObjectMapper().disable(SerializationFeature.FAIL_ON_EMPTY_BEANS);

@@ -21,7 +21,6 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,9 +79,7 @@ public final class LabSwitchHost {
             }
             HostCommand command = HostCommand.MAPPER.readValue(input.readAllBytes(), HostCommand.class);
             List<CompletableFuture<Long>> results = agents.stream()
-                    .map(agent -> agent.partition
-                            .submit(() -> executeCommand(command, agent))
-                            .thenCompose(Function.identity()))
+                    .map(agent -> agent.partition.submit(() -> executeCommand(command, agent)))
                     .toList();
             socket.getOutputStream()
                     .write(HostCommand.MAPPER.writeValueAsBytes(
@@ -92,7 +89,7 @@ public final class LabSwitchHost {
         }
     }
 
-    private static CompletableFuture<Long> executeCommand(HostCommand command, Agent agent) {
+    private static long executeCommand(HostCommand command, Agent agent) {
         long result = 0;
         if (command instanceof HostCommand.SetCondition setCondition) {
             result = agent.faults.scheduleCondition(setCondition);
@@ -108,8 +105,9 @@ public final class LabSwitchHost {
         } else if (command instanceof HostCommand.SetTransitPolicy setPolicy) {
             agent.faults.setTransitPolicy(setPolicy.domainIndex(), setPolicy.policy());
         } else {
-            return agent.recorder.flush().thenApply(flushed -> 0L);
+            // The run is over, so the thread may wait for the disk.
+            agent.recorder.flush().join();
         }
-        return CompletableFuture.completedFuture(result);
+        return result;
     }
 }
