@@ -24,6 +24,9 @@ final class OvsInstance implements AutoCloseable {
 
     private static final int COMMAND_TIMEOUT_SECONDS = 120;
 
+    /** As in Open vSwitch's own start-up script: a daemon that waits for a core drops packets and BFD sessions. */
+    private static final String NICENESS = "-10";
+
     private final Path directory;
     private final NetworkNamespace namespace;
 
@@ -81,7 +84,8 @@ final class OvsInstance implements AutoCloseable {
     }
 
     private Process startDaemon(String program, String... arguments) throws IOException {
-        List<String> command = namespace.wrapCommand("setpriv", "--pdeathsig=KILL", program, "-vsyslog:off");
+        List<String> command =
+                namespace.wrapCommand("nice", "-n", NICENESS, "setpriv", "--pdeathsig=KILL", program, "-vsyslog:off");
         command.addAll(List.of(arguments));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -1,0 +1,105 @@
+package io.bulkhead.lab.dataplane.ovs;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+
+/** Pairs of {@code socat} processes on two Linux hosts. Each sender gets numbered lines at a steady rate. */
+final class HostPrograms implements AutoCloseable {
+    private static final long LINE_INTERVAL_NS = 10_000_000;
+
+    /** Three lines exceed one TCP segment, so that full-size packets cross the labelled links. */
+    private static final int LINE_LENGTH = 500;
+
+    private static final Pattern LISTENING_MESSAGE = Pattern.compile("listening on|starting data transfer loop");
+
+    private final OvsNetwork network;
+    private final Path directory;
+    private final List<Process> processes = new ArrayList<>();
+    private final List<RepeatingTask> writers = new ArrayList<>();
+
+    HostPrograms(OvsNetwork network, Path directory) {
+        this.network = network;
+        this.directory = directory;
+    }
+
+    /** The addresses are those of {@code socat}. It returns once the receiver listens. */
+    Stream startStream(String source, String sendAddress, String destination, String receiveAddress, int linesPerWrite)
+            throws IOException {
+        Path receivedFile = Files.createTempFile(directory, "received", ".txt");
+        Path logFile = Files.createTempFile(directory, "receiver", ".log");
+        Process receiver = new ProcessBuilder(
+                        network.wrapHostCommand(destination, "socat", "-d", "-d", "-u", receiveAddress, "STDOUT"))
+                .redirectOutput(receivedFile.toFile())
+                .redirectError(logFile.toFile())
+                .start();
+        processes.add(receiver);
+        waitUntilListening(receiver, logFile);
+        String blockSize = "-b" + LINE_LENGTH * linesPerWrite;
+        Process sender = new ProcessBuilder(
+                        network.wrapHostCommand(source, "socat", blockSize, "-u", "STDIN", sendAddress))
+                .redirectError(Redirect.INHERIT)
+                .start();
+        processes.add(sender);
+        Stream stream = new Stream(sender.getOutputStream(), receivedFile);
+        writers.add(RepeatingTask.start("writer", () -> stream.writeLines(linesPerWrite)));
+        return stream;
+    }
+
+    @Override
+    public void close() {
+        processes.forEach(process -> process.toHandle().destroyForcibly());
+        writers.forEach(RepeatingTask::stop);
+    }
+
+    private static void waitUntilListening(Process receiver, Path logFile) throws IOException {
+        while (!LISTENING_MESSAGE.matcher(Files.readString(logFile)).find()) {
+            if (!receiver.isAlive()) {
+                throw new IOException("socat exited before it listened: " + Files.readString(logFile));
+            }
+            LockSupport.parkNanos(LINE_INTERVAL_NS);
+        }
+    }
+
+    static final class Stream {
+        private final OutputStream input;
+        private final Path receivedFile;
+        private volatile int sentCount;
+
+        private Stream(OutputStream input, Path receivedFile) {
+            this.input = input;
+            this.receivedFile = receivedFile;
+        }
+
+        int getSentCount() {
+            return sentCount;
+        }
+
+        /** Returns the numbers of the lines that have arrived, in their order of arrival. */
+        List<Integer> readReceivedNumbers() throws IOException {
+            return Files.readAllLines(receivedFile).stream()
+                    .filter(line -> line.endsWith("."))
+                    .map(line -> Integer.parseInt(line, 0, LINE_LENGTH - 2, 10))
+                    .toList();
+        }
+
+        private void writeLines(int count) throws IOException {
+            int number = sentCount;
+            for (int index = 0; index < count; index++) {
+                input.write(
+                        ("%0" + (LINE_LENGTH - 2) + "d.\n").formatted(number++).getBytes(US_ASCII));
+            }
+            input.flush();
+            sentCount = number;
+            LockSupport.parkNanos(count * LINE_INTERVAL_NS);
+        }
+    }
+}
