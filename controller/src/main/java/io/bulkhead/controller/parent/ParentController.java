@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
@@ -109,11 +110,7 @@ public final class ParentController implements Controller {
         records.sort(Comparator.comparingLong(FlowRecord::getSequence).thenComparingLong(FlowRecord::getKey));
         for (FlowRecord record : records) {
             FlowSpec spec = record.getSpec();
-            Flow flow = new Flow(
-                    record.getKey(),
-                    spec,
-                    topology.getEndpoint(spec.getSource()),
-                    topology.getEndpoint(spec.getDestination()));
+            Flow flow = new Flow(record.getKey(), spec, getEndpoint(record, spec.getSource()), getEndpoint(record, spec.getDestination()));
             flow.restoreFields(record);
             flow.paths = restorePaths(flow, record.getPathsList(), nowNs);
             flow.offeredPaths = restorePaths(flow, record.getOfferedPathsList(), nowNs);
@@ -126,6 +123,13 @@ public final class ParentController implements Controller {
         }
         records.removeIf(FlowRecord::getSuperseded);
         feed.append(records, counters.getPurgedSequence());
+    }
+
+    /** The endpoints of a deleted flow are never used, and may have left the inventory. */
+    private EndpointEntry getEndpoint(FlowRecord record, String id) {
+        return record.getState() == FlowState.DELETED && topology.findEndpoint(id) == null
+                ? EndpointEntry.getDefaultInstance()
+                : topology.getEndpoint(id);
     }
 
     private List<Path> restorePaths(Flow flow, List<PathRecord> records, long nowNs) {

@@ -1,0 +1,116 @@
+package io.bulkhead.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.bulkhead.deployment.ControllerConfig;
+import io.bulkhead.deployment.ControllerStatus;
+import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.JvmOptions;
+import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.deployment.Service;
+import io.bulkhead.lab.process.ProcessGroup;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+
+/** The processes of the output of {@code bulkhead init}, started and stopped as a service manager would. */
+final class TestDeployment implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private static final JsonMapper MAPPER = new JsonMapper();
+
+    final Deployment deployment;
+    final ProcessGroup processes;
+
+    record Result(int exitCode, String output) {}
+
+    TestDeployment(Path root) throws IOException {
+        deployment = new Deployment(root.resolve("deployment"));
+        processes = new ProcessGroup(root.resolve("logs"));
+    }
+
+    static Result tryCommand(Object... arguments) {
+        StringWriter output = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(Arrays.stream(arguments).map(Object::toString).toArray(String[]::new));
+        return new Result(exitCode, output.toString());
+    }
+
+    static String runCommand(Object... arguments) {
+        Result result = tryCommand(arguments);
+        assertThat(result.exitCode).as(result.output).isZero();
+        return result.output;
+    }
+
+    static void waitUntil(String description, Callable<Boolean> condition) {
+        await(description).atMost(TIMEOUT).ignoreExceptionsInstanceOf(IOException.class).until(condition);
+    }
+
+    List<String> listServers() throws IOException {
+        return List.copyOf(deployment.readListenAddresses().keySet());
+    }
+
+    void start(List<String> names) throws IOException {
+        for (String name : names) {
+            boolean isGateway = ProcessNames.isGateway(name);
+            JvmOptions options = isGateway ? JvmOptions.GATEWAY : JvmOptions.DOMAIN;
+            processes.launch(
+                    name,
+                    Stream.concat(options.getOptions().stream(), Stream.of("-XX:TieredStopAtLevel=1")).toList(),
+                    Main.class,
+                    List.of(isGateway ? "gateway" : "controller", deployment.getProcess(name).path().toString()));
+        }
+    }
+
+    /** Sends SIGTERM, and waits for the exits. */
+    void stop(List<String> names) {
+        List<ProcessHandle> handles = names.stream()
+                .map(name -> Objects.requireNonNull(processes.getRunningProcesses().get(name), name))
+                .toList();
+        handles.forEach(ProcessHandle::destroy);
+        waitUntil(names + " have exited", () -> handles.stream().noneMatch(ProcessHandle::isAlive));
+    }
+
+    void waitUntilReady(List<String> names) {
+        for (String name : names) {
+            if (ProcessNames.isReplica(name)) {
+                waitUntil(name + " is ready", () -> readStatus(name).ready());
+            }
+        }
+    }
+
+    ControllerStatus readStatus(String replica) throws IOException {
+        return MAPPER.readValue(readMonitoring(replica, "/status"), ControllerStatus.class);
+    }
+
+    String readMonitoring(String replica, String path) throws IOException {
+        ControllerConfig config = deployment.getProcess(replica).readConfig(ControllerConfig.class);
+        URLConnection connection = URI.create("http://" + config.getListenAddress(Service.MONITORING) + path)
+                .toURL()
+                .openConnection();
+        connection.setReadTimeout((int) TIMEOUT.toMillis());
+        try (InputStream input = connection.getInputStream()) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    @Override
+    public void close() {
+        processes.close();
+    }
+}
