@@ -19,7 +19,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "switch-host", description = "Run software switches for a deployment, until the process is stopped.")
 final class SwitchHostCommand implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "NETWORK", description = "The network.json that the deployment was made from.")
+    @Parameters(
+            index = "0",
+            paramLabel = "NETWORK",
+            description = "The network.json that the deployment was made from.")
     private Path networkFile = Path.of("");
 
     @Parameters(index = "1", paramLabel = "DEPLOYMENT", description = "Holds a switches-DOMAIN directory per domain.")

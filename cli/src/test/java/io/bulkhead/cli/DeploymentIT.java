@@ -49,8 +49,7 @@ final class DeploymentIT {
     /** What the switches have and the first inventory lacks: the cables exist before the operator declares them. */
     private static final String EXTRA_SWITCH = "{\"id\": \"east-3\", \"domain\": \"east\", \"datapath_id\": 7},";
 
-    private static final String EXTRA_LINKS =
-            """
+    private static final String EXTRA_LINKS = """
             {"id": "spur", "a": "east-2", "a_port": 5, "b": "east-3", "b_port": 1, "latency_us": 50, "capacity_mbps": 100},
             {"id": "tie", "a": "west-1", "a_port": 5, "b": "east-3", "b_port": 2, "latency_us": 900, "capacity_mbps": 100},""";
     private static final String EXTRA_ENDPOINT =
@@ -78,17 +77,20 @@ final class DeploymentIT {
                         .replace("\"links\": [", "\"links\": [" + EXTRA_LINKS)
                         .replace("\"endpoints\": [", "\"endpoints\": [" + EXTRA_ENDPOINT));
         Path withoutCarrier = Files.writeString(
-                root.resolve("two-domains.json"), example.replaceAll(".*carrier.*\n", "").replaceAll(",(\\s*])", "$1"));
+                root.resolve("two-domains.json"),
+                example.replaceAll(".*carrier.*\n", "").replaceAll(",(\\s*])", "$1"));
         int firstPort = ports.allocatePort();
 
         runCommand("init", withoutCarrier, "--directory", directory, "--first-port", firstPort);
         servers.start(servers.listServers());
         servers.waitUntilReady(servers.listServers());
-        assertThat(runCommand("network", "apply", EXAMPLE, "--directory", directory, "--first-port", firstPort, "--yes"))
+        assertThat(runCommand(
+                        "network", "apply", EXAMPLE, "--directory", directory, "--first-port", firstPort, "--yes"))
                 .contains("parent: add domain carrier", "west: add boundary link lease-w1");
         servers.start(ProcessNames.getReplicaNames("carrier"));
 
-        switches = SoftwareNetwork.start(directory, NetworkFile.read(extendedNetwork), root.resolve("switches"), servers.processes);
+        switches = SoftwareNetwork.start(
+                directory, NetworkFile.read(extendedNetwork), root.resolve("switches"), servers.processes);
         client = new BulkheadClient(ClientConfig.readFile(servers.deployment.getClientFile()), TIMEOUT);
         switches.putFlows(List.of(PHASORS));
         installFlow(PHASORS);
@@ -111,16 +113,26 @@ final class DeploymentIT {
                 .contains("east: add switch east-3", "parent: add endpoint rtu", "Nothing was changed");
         runCommand("network", "apply", extendedNetwork, "--directory", directory, "--yes");
         waitUntil("the new link is up", () -> client.getStatus().boundaryLinks().up() == 5);
-        assertThat(installFlow(createFlow("control", "rtu", 20_000)).paths().get(0).boundaryLinks()).containsExactly("tie");
+        assertThat(installFlow(createFlow("control", "rtu", 20_000))
+                        .paths()
+                        .get(0)
+                        .boundaryLinks())
+                .containsExactly("tie");
 
         TestDeployment.Result refused = tryCommand("network", "apply", EXAMPLE, "--directory", directory, "--yes");
         assertThat(refused.exitCode()).isOne();
-        assertThat(refused.output()).contains("flows still use the elements of: remove boundary link tie; remove endpoint rtu");
+        assertThat(refused.output())
+                .contains("flows still use the elements of: remove boundary link tie; remove endpoint rtu");
 
         client.deleteFlow("control");
-        waitUntil("the removal is accepted", () -> tryCommand("network", "apply", EXAMPLE, "--directory", directory).exitCode() == 0);
+        waitUntil(
+                "the removal is accepted",
+                () -> tryCommand("network", "apply", EXAMPLE, "--directory", directory)
+                                .exitCode()
+                        == 0);
         runCommand("network", "apply", EXAMPLE, "--directory", directory, "--yes");
-        assertThat(runCommand("network", "apply", EXAMPLE, "--directory", directory)).contains("No changes");
+        assertThat(runCommand("network", "apply", EXAMPLE, "--directory", directory))
+                .contains("No changes");
         installAnotherFlow();
     }
 
@@ -130,7 +142,9 @@ final class DeploymentIT {
         String expiry = readExpiryMetrics();
 
         runCommand("certificate", "rotate", "--directory", directory);
-        waitUntil("every replica has its new certificate", () -> readExpiryMetrics().lines().noneMatch(expiry::contains));
+        waitUntil(
+                "every replica has its new certificate",
+                () -> readExpiryMetrics().lines().noneMatch(expiry::contains));
         runCommand("certificate", "revoke-superseded", "--directory", directory);
 
         installAnotherFlow();
@@ -175,9 +189,13 @@ final class DeploymentIT {
     void disconnectsARevokedDomain() throws IOException {
         runCommand("certificate", "revoke", "carrier", "--directory", directory);
 
-        waitUntil("the domain is unreachable", () -> client.getStatus().domains().unreachable() == 1);
+        waitUntil(
+                "the domain is unreachable", () -> client.getStatus().domains().unreachable() == 1);
         for (String parent : PARENTS) {
-            waitUntil(parent + " has only the other domains' connections", () -> servers.readMonitoring(parent, "/metrics").contains("bulkhead_connections{peer=\"domain\"} 6.0"));
+            waitUntil(
+                    parent + " has only the other domains' connections",
+                    () -> servers.readMonitoring(parent, "/metrics")
+                            .contains("bulkhead_connections{peer=\"domain\"} 6.0"));
         }
     }
 
@@ -189,7 +207,8 @@ final class DeploymentIT {
 
         assertThat(JsonFiles.readLines(root.resolve("packets.jsonl"), packet -> packet.getString("outcome")))
                 .containsOnly("delivered");
-        assertThat(JsonFiles.readLines(root.resolve("paths.jsonl"), path -> path.getString("id"))).containsExactly("phasors");
+        assertThat(JsonFiles.readLines(root.resolve("paths.jsonl"), path -> path.getString("id")))
+                .containsExactly("phasors");
     }
 
     private String findLeader() throws IOException {
@@ -203,7 +222,8 @@ final class DeploymentIT {
 
     private String readExpiryMetrics() throws IOException {
         StringBuilder metrics = new StringBuilder();
-        for (String name : servers.listServers().stream().filter(ProcessNames::isReplica).toList()) {
+        for (String name :
+                servers.listServers().stream().filter(ProcessNames::isReplica).toList()) {
             metrics.append(servers.readMonitoring(name, "/metrics")
                     .lines()
                     .filter(line -> line.startsWith("bulkhead_certificate_expiry"))
@@ -219,7 +239,9 @@ final class DeploymentIT {
 
     private Flow installFlow(FlowSpec spec) throws IOException {
         client.putFlow(spec);
-        waitUntil(spec.getId() + " is installed", () -> client.getFlow(spec.getId(), Duration.ZERO).state() == FlowState.INSTALLED);
+        waitUntil(
+                spec.getId() + " is installed",
+                () -> client.getFlow(spec.getId(), Duration.ZERO).state() == FlowState.INSTALLED);
         return client.getFlow(spec.getId(), Duration.ZERO);
     }
 

@@ -58,7 +58,10 @@ final class TestDeployment implements AutoCloseable {
     }
 
     static void waitUntil(String description, Callable<Boolean> condition) {
-        await(description).atMost(TIMEOUT).ignoreExceptionsInstanceOf(IOException.class).until(condition);
+        await(description)
+                .atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(condition);
     }
 
     List<String> listServers() throws IOException {
@@ -71,16 +74,20 @@ final class TestDeployment implements AutoCloseable {
             JvmOptions options = isGateway ? JvmOptions.GATEWAY : JvmOptions.DOMAIN;
             processes.launch(
                     name,
-                    Stream.concat(options.getOptions().stream(), Stream.of("-XX:TieredStopAtLevel=1")).toList(),
+                    Stream.concat(options.getOptions().stream(), Stream.of("-XX:TieredStopAtLevel=1"))
+                            .toList(),
                     Main.class,
-                    List.of(isGateway ? "gateway" : "controller", deployment.getProcess(name).path().toString()));
+                    List.of(
+                            isGateway ? "gateway" : "controller",
+                            deployment.getProcess(name).path().toString()));
         }
     }
 
     /** Sends SIGTERM, and waits for the exits. */
     void stop(List<String> names) {
         List<ProcessHandle> handles = names.stream()
-                .map(name -> Objects.requireNonNull(processes.getRunningProcesses().get(name), name))
+                .map(name ->
+                        Objects.requireNonNull(processes.getRunningProcesses().get(name), name))
                 .toList();
         handles.forEach(ProcessHandle::destroy);
         waitUntil(names + " have exited", () -> handles.stream().noneMatch(ProcessHandle::isAlive));

@@ -182,7 +182,9 @@ final class RatisReplica implements Replica {
         try {
             return startRatis();
         } catch (IOException | RuntimeException e) {
+            // The peers of a restored replica are empty, so they cannot repair it.
             boolean corrupt = !config.peers().isEmpty()
+                    && !directory.isRestored()
                     && Throwables.getCausalChain(e).stream()
                             .noneMatch(cause -> cause instanceof UnsupportedFormatException
                                     || cause instanceof AccessDeniedException

@@ -59,6 +59,8 @@ final class SnapshotStore implements StateMachineStorage {
 
     /** Finds the newest snapshot on disk and makes it durable, which Ratis omits for one that a leader sent. */
     synchronized void refresh() throws IOException {
+        // A backup that was taken before the first snapshot lacks the directory.
+        Files.createDirectories(directory);
         Optional<Path> file = listSnapshots().stream().max(Comparator.comparing(SnapshotStore::getPosition));
         if (file.isPresent()) {
             ReplicaDirectory.sync(file.get());

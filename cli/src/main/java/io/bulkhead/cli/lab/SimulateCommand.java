@@ -84,7 +84,9 @@ final class SimulateCommand implements Callable<Integer> {
             spec.commandLine().getOut().println(result);
         }
         if (++finishedCount % PROGRESS_INTERVAL == 0) {
-            spec.commandLine().getErr().printf("%d of %d seeds run, %d failed%n", finishedCount, seedCount, failedCount);
+            spec.commandLine()
+                    .getErr()
+                    .printf("%d of %d seeds run, %d failed%n", finishedCount, seedCount, failedCount);
         }
     }
 }

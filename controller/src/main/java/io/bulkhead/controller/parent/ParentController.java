@@ -110,7 +110,11 @@ public final class ParentController implements Controller {
         records.sort(Comparator.comparingLong(FlowRecord::getSequence).thenComparingLong(FlowRecord::getKey));
         for (FlowRecord record : records) {
             FlowSpec spec = record.getSpec();
-            Flow flow = new Flow(record.getKey(), spec, getEndpoint(record, spec.getSource()), getEndpoint(record, spec.getDestination()));
+            Flow flow = new Flow(
+                    record.getKey(),
+                    spec,
+                    getEndpoint(record, spec.getSource()),
+                    getEndpoint(record, spec.getDestination()));
             flow.restoreFields(record);
             flow.paths = restorePaths(flow, record.getPathsList(), nowNs);
             flow.offeredPaths = restorePaths(flow, record.getOfferedPathsList(), nowNs);
