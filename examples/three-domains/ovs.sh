@@ -1,0 +1,101 @@
+#!/usr/bin/env bash
+# Builds network.json from Open vSwitch, with one network namespace per domain and per endpoint. Needs root.
+#   ovs.sh up DEPLOYMENT
+#   ovs.sh down DEPLOYMENT
+set -euo pipefail
+
+usage="usage: ovs.sh up|down DEPLOYMENT"
+deployment=$(realpath "${2:?$usage}")
+run_directory=/run/bulkhead-example
+
+configure_ovs() {
+    local domain=$1
+    shift
+    ovs-vsctl --db="unix:$run_directory/$domain/db.sock" "$@"
+}
+
+# Arguments: domain, the controllers' address, the switches' address.
+add_domain() {
+    local domain=$1 tls=$deployment/switches-$1/tls
+    ip netns add "bulkhead-$domain"
+    ip link add "bh-$domain" up type veth peer name control netns "bulkhead-$domain"
+    ip address add "$2/30" dev "bh-$domain"
+    ip -n "bulkhead-$domain" address add "$3/30" dev control
+    ip -n "bulkhead-$domain" link set control up
+
+    export OVS_RUNDIR=$run_directory/$domain OVS_LOGDIR=$run_directory/$domain
+    mkdir -p "$OVS_RUNDIR"
+    ovsdb-tool create "$OVS_RUNDIR/conf.db"
+    local options=(--detach --pidfile -vconsole:off -vsyslog:off --log-file)
+    ip netns exec "bulkhead-$domain" ovsdb-server "$OVS_RUNDIR/conf.db" --remote=punix:db.sock "${options[@]}"
+    ip netns exec "bulkhead-$domain" ovs-vswitchd "${options[@]}"
+    configure_ovs "$domain" set-ssl "$tls/key.pem" "$tls/cert.pem" "$tls/ca.pem"
+}
+
+# Arguments: switch, datapath ID. A switch's name is its domain's, a dash and a number.
+add_switch() {
+    local domain=${1%-*} controllers
+    mapfile -t controllers < <(grep -oE '[0-9.]+:[0-9]+' "$deployment/switches-$domain/config.json")
+    configure_ovs "$domain" add-br "$1" -- set Bridge "$1" datapath_type=netdev fail_mode=secure protocols=OpenFlow13 \
+        other_config:disable-in-band=true "other_config:datapath-id=$(printf %016x "$2")" \
+        -- set-controller "$1" "${controllers[@]/#/ssl:}"
+}
+
+# Arguments: switch, port, further settings of the interface.
+add_port() {
+    local switch=$1 port=$2 domain=${1%-*}
+    shift 2
+    ip -n "bulkhead-$domain" link set "$switch.$port" up
+    configure_ovs "$domain" add-port "$switch" "$switch.$port" -- set Interface "$switch.$port" ofport_request="$port" "$@"
+}
+
+# Arguments: switch, port, switch, port. The MTU leaves room for labels.
+add_link() {
+    ip link add "$1.$2" mtu 1600 netns "bulkhead-${1%-*}" type veth peer name "$3.$4" mtu 1600 netns "bulkhead-${3%-*}"
+    add_port "$1" "$2" bfd:enable=true bfd:min_rx=250 bfd:min_tx=250
+    add_port "$3" "$4" bfd:enable=true bfd:min_rx=250 bfd:min_tx=250
+}
+
+# Arguments: endpoint, switch, port, IP address, MAC address.
+add_endpoint() {
+    ip netns add "bulkhead-$1"
+    ip link add "$2.$3" netns "bulkhead-${2%-*}" type veth peer name eth0 address "$5" netns "bulkhead-$1"
+    add_port "$2" "$3"
+    ip -n "bulkhead-$1" link set eth0 up
+    ip -n "bulkhead-$1" address add "$4/32" dev eth0
+    ip -n "bulkhead-$1" route add default via 169.254.1.1 dev eth0 onlink
+    # The userspace datapath does not complete checksums.
+    ip netns exec "bulkhead-$1" ethtool --offload eth0 tx off >/dev/null
+}
+
+case $1 in
+up)
+    add_domain west 192.0.2.1 192.0.2.2
+    add_domain carrier 192.0.2.5 192.0.2.6
+    add_domain east 192.0.2.9 192.0.2.10
+    datapath_id=0
+    for switch in {west,carrier,east}-{1,2}; do
+        add_switch "$switch" $((++datapath_id))
+    done
+    for domain in west carrier east; do
+        add_link "$domain-1" 1 "$domain-2" 1
+    done
+    for number in 1 2; do
+        add_link "west-$number" 2 "carrier-$number" 2
+        add_link "carrier-$number" 3 "east-$number" 2
+    done
+    add_endpoint pmu west-1 9 10.99.0.1 02:00:00:00:00:01
+    add_endpoint pdc east-1 9 10.99.0.2 02:00:00:00:00:02
+    ;;
+down)
+    for name in west carrier east pmu pdc; do
+        ip netns pids "bulkhead-$name" | xargs --no-run-if-empty kill
+        ip netns delete "bulkhead-$name"
+    done
+    rm -r "$run_directory"
+    ;;
+*)
+    echo "$usage" >&2
+    exit 2
+    ;;
+esac

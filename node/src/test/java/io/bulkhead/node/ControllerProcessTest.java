@@ -1,0 +1,102 @@
+package io.bulkhead.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.deployment.ControllerConfig;
+import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.deployment.Service;
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.transport.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ControllerProcessTest {
+    private final Deployment deployment;
+    private final List<ControllerProcess> processes = new ArrayList<>();
+
+    ControllerProcessTest(@TempDir Path root) throws IOException {
+        Inventories split =
+                Inventories.split(NetworkFile.read(Path.of("../examples/three-domains/network.json")), new Random(1));
+        List<ServerSocket> reservations = new ArrayList<>();
+        deployment = Deployment.create(root, split.parent(), split.domains(), 1, (process, service) -> {
+            try {
+                ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                reservations.add(socket);
+                return new Address(Address.LOOPBACK, socket.getLocalPort());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        for (ServerSocket socket : reservations) {
+            socket.close();
+        }
+    }
+
+    @AfterEach
+    void stopProcesses() {
+        processes.forEach(ControllerProcess::close);
+    }
+
+    @Test
+    void anExceptionEndsTheTermAndItsCallbacks() throws IOException {
+        List<Long> terms = new CopyOnWriteArrayList<>();
+        AtomicBoolean hasStaleCallbackRun = new AtomicBoolean();
+        DomainFactory failingTwice = (inventory, store, environment, dataPlane) -> {
+            terms.add(environment.getLog().getTerm());
+            if (terms.size() == 1) {
+                environment.getLog().append(List.of(), () -> hasStaleCallbackRun.set(true));
+                environment.runOnWorker(() -> {}, () -> hasStaleCallbackRun.set(true));
+                throw new IllegalStateException("the constructor failed");
+            } else if (terms.size() == 2) {
+                failOnWorker(environment);
+            }
+            return DomainFactory.STANDARD.createLeader(inventory, store, environment, dataPlane);
+        };
+
+        for (String name : ProcessNames.getReplicaNames("west")) {
+            processes.add(new ControllerProcess(deployment.getProcess(name), failingTwice));
+        }
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> terms.size() >= 3);
+        assertThat(terms).isSorted().doesNotHaveDuplicates();
+        assertThat(hasStaleCallbackRun).isFalse();
+    }
+
+    @Test
+    void namesThePortThatIsInUse() throws IOException {
+        ProcessDirectory directory = deployment.getProcess("controller-parent-1");
+        Address address = directory.readConfig(ControllerConfig.class).getListenAddress(Service.GATEWAYS);
+
+        try (ServerSocket occupant = new ServerSocket()) {
+            occupant.bind(address.toSocketAddress());
+            assertThatThrownBy(() -> new ControllerProcess(directory, DomainFactory.STANDARD))
+                    .hasMessageStartingWith("cannot listen on " + address);
+        }
+    }
+
+    private static void failOnWorker(Environment environment) {
+        environment.runOnWorker(
+                () -> {
+                    throw new IllegalStateException("the search failed");
+                },
+                () -> {});
+    }
+}
