@@ -13,6 +13,7 @@ import io.bulkhead.cli.deployment.InitCommand;
 import io.bulkhead.cli.deployment.NetworkCommand;
 import io.bulkhead.cli.deployment.ReplicaCommand;
 import io.bulkhead.cli.deployment.RestoreCommand;
+import io.bulkhead.cli.lab.DemoCommand;
 import io.bulkhead.cli.lab.LabCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
         subcommands = {
+            DemoCommand.class,
             GatewayCommand.class,
             StatusCommand.class,
             FlowCommand.class,

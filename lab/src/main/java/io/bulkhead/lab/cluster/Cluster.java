@@ -6,6 +6,7 @@ import io.bulkhead.client.Status;
 import io.bulkhead.deployment.JvmOptions;
 import io.bulkhead.gateway.GatewayMain;
 import io.bulkhead.lab.Progress;
+import io.bulkhead.lab.behavior.Attacker;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
 import io.bulkhead.lab.process.ProcessGroup;
 import io.bulkhead.lab.process.ResourceMonitor;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One host's share of a lab's processes, which on a single machine is all of them. Closing it stops them. */
@@ -33,12 +35,18 @@ public final class Cluster implements AutoCloseable {
     private final Network network;
     private final String host;
     private final ProcessGroup processes;
+    private final ReplicaLauncher launcher;
+    private final Attacker attacker;
     private final IsolationProxy proxy = new IsolationProxy();
     private final Map<String, ControllerGroup> groups = new LinkedHashMap<>();
     private @Nullable EmulatedNetwork dataPlane;
 
-    /** Prepares the share of {@code host}, or that of the first host if it is null. */
-    public Cluster(LabDirectory directory, @Nullable String host, Path logDirectory, ReplicaLauncher launcher)
+    /**
+     * Prepares the share of {@code host}, or that of the first host if it is null.
+     *
+     * @param compromisableDomains the domains that a {@code compromise} action may name
+     */
+    public Cluster(LabDirectory directory, @Nullable String host, Path logDirectory, Set<String> compromisableDomains)
             throws IOException {
         this.directory = directory;
         layout = directory.readLayout();
@@ -48,6 +56,8 @@ public final class Cluster implements AutoCloseable {
             throw new IllegalArgumentException("host=\"" + host + "\"; expected one of " + layout.listHosts());
         }
         processes = new ProcessGroup(logDirectory);
+        launcher = new ReplicaLauncher(compromisableDomains, listLocalReplicas().size());
+        attacker = new Attacker(directory.getDeployment(), network);
         for (String group : layout.listGroups()) {
             groups.put(
                     group,
@@ -74,7 +84,7 @@ public final class Cluster implements AutoCloseable {
                         directory.getDeployment().getProcess(gateway.name()).path();
                 processes.launch(
                         gateway.name(),
-                        JvmOptions.GATEWAY.getOptions(),
+                        JvmOptions.GATEWAY.getOptionsForSharedMachine(launcher.jvmCount()),
                         GatewayMain.class,
                         List.of(gatewayDirectory.toString()));
             }
@@ -175,6 +185,14 @@ public final class Cluster implements AutoCloseable {
 
     public boolean isFirstHost() {
         return host.equals(layout.listHosts().get(0));
+    }
+
+    Attacker getAttacker() {
+        return attacker;
+    }
+
+    boolean isCompromisable(String group) {
+        return launcher.compromisableDomains().contains(group);
     }
 
     boolean isLocal(Layout.Replica replica) {

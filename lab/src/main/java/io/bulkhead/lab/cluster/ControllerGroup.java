@@ -84,6 +84,10 @@ public final class ControllerGroup {
         }
     }
 
+    List<Layout.Replica> listReplicas() {
+        return replicas;
+    }
+
     void startReplica(Layout.Replica replica) throws IOException {
         processes.launch(replica.name(), launcher.createCommand(replica, getDirectory(replica)));
     }

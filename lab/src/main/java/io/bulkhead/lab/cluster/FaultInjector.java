@@ -1,14 +1,22 @@
 package io.bulkhead.lab.cluster;
 
+import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.lab.Deadlines;
+import io.bulkhead.lab.behavior.CompromisableMain;
+import io.bulkhead.lab.behavior.Lie;
 import io.bulkhead.lab.dataplane.EmulatedNetwork.Elements;
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.workload.Action;
+import io.bulkhead.lab.workload.Action.Behavior;
 import io.bulkhead.lab.workload.Action.Failure;
 import io.bulkhead.lab.workload.EventJson;
 import io.bulkhead.lab.workload.Target;
+import io.bulkhead.model.EnumNames;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** Applies actions to a cluster. Thread-safe. */
 public final class FaultInjector {
@@ -29,6 +37,13 @@ public final class FaultInjector {
         }
     }
 
+    private static final Set<Behavior> UNSUPPORTED_BEHAVIORS = Set.of(Behavior.FORGE, Behavior.CENSOR);
+
+    /** Lets the replicas read their files and the last lies arrive, which would otherwise undo the release. */
+    private static final long LIE_DRAIN_TIME_MS = 5 * CompromisableMain.POLL_INTERVAL_MS;
+
+    private static final Duration RELEASE_RETRY_TIMEOUT = Duration.ofSeconds(30);
+
     private final Cluster cluster;
 
     public FaultInjector(Cluster cluster) {
@@ -38,14 +53,27 @@ public final class FaultInjector {
     /** Throws an {@link IllegalArgumentException} if this cluster cannot apply {@code action}. */
     public void checkAction(Action action) {
         EventJson.checkReferences(action, cluster.getNetwork());
-        if (action instanceof Action.Compromise || action instanceof Action.Recover) {
-            throw new IllegalArgumentException("the lab does not support " + EventJson.formatAction(action));
+        if (!(action instanceof Action.GroupAction groupAction)) {
+            return;
         }
-        if (action instanceof Action.GroupAction groupAction) {
-            cluster.getGroup(groupAction.controller());
+        String group = groupAction.controller();
+        if (!cluster.getGroup(group).listReplicas().stream().allMatch(cluster::isLocal)) {
+            throw new IllegalArgumentException(
+                    "controller=\"" + group + "\" has replicas on other hosts, where the lab cannot inject faults");
         }
-        if (action instanceof Action.Fail fail) {
-            checkFailure(fail);
+        if (action instanceof Action.Fail fail
+                && fail.failure() == Failure.ISOLATE
+                && !cluster.getLayout().isolatableGroups().contains(group)) {
+            throw new IllegalArgumentException(
+                    "controller=\"" + group + "\" has no proxies; create the lab with --isolatable " + group);
+        }
+        if (action instanceof Action.Compromise compromise && UNSUPPORTED_BEHAVIORS.contains(compromise.behavior())) {
+            throw new IllegalArgumentException("behavior=\"" + EnumNames.formatName(compromise.behavior())
+                    + "\" is not supported: the parent group tolerates replicas that crash, not replicas that lie");
+        }
+        if ((action instanceof Action.Compromise || action instanceof Action.Recover)
+                && !cluster.isCompromisable(group)) {
+            throw new IllegalArgumentException("controller=\"" + group + "\"; only a domain can be compromised");
         }
     }
 
@@ -69,21 +97,29 @@ public final class FaultInjector {
         } else if (action instanceof Action.Restore restore) {
             Deadlines.sleepUntil(notBeforeNs);
             return createEffect(cluster.getGroup(restore.controller()).undoFailure(restore.failure(), restore.disk()));
+        } else if (action instanceof Action.Compromise compromise) {
+            Deadlines.sleepUntil(notBeforeNs);
+            return compromiseDomain(compromise);
         }
-        throw new IllegalArgumentException("the lab does not support " + EventJson.formatAction(action));
+        Deadlines.sleepUntil(notBeforeNs);
+        return recoverDomain(((Action.Recover) action).controller());
     }
 
-    private void checkFailure(Action.Fail fail) {
-        String group = fail.controller();
-        Layout layout = cluster.getLayout();
-        if (!layout.listReplicas(group).stream().allMatch(cluster::isLocal)) {
-            throw new IllegalArgumentException(
-                    "controller=\"" + group + "\" has replicas on other hosts, where the lab cannot inject faults");
+    /** The effect's time is that of the first step, so that all damage falls within the compromise. */
+    private Effect compromiseDomain(Action.Compromise compromise) throws IOException {
+        Effect effect = createEffect(cluster.getGroup(compromise.controller()).listReplicas());
+        Lie lie = new Lie(compromise.behavior(), compromise.hasHonestCosts());
+        cluster.getAttacker().setLie(compromise.controller(), Optional.of(lie), cluster.getDataPlane());
+        return effect;
+    }
+
+    private Effect recoverDomain(String domain) throws IOException, InterruptedException {
+        cluster.getAttacker().setLie(domain, Optional.empty(), cluster.getDataPlane());
+        Thread.sleep(LIE_DRAIN_TIME_MS);
+        try (BulkheadClient client = cluster.createClient(RELEASE_RETRY_TIMEOUT)) {
+            client.releaseDomain(domain);
         }
-        if (fail.failure() == Failure.ISOLATE && !layout.isolatableGroups().contains(group)) {
-            throw new IllegalArgumentException(
-                    "controller=\"" + group + "\" has no proxies; create the lab with --isolatable " + group);
-        }
+        return createEffect(cluster.getGroup(domain).listReplicas());
     }
 
     private Elements getElements(Target target) {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ public record LabDirectory(Path root) {
                         Stream.of(Network.PARENT_GROUP),
                         network.domains().stream().map(Domain::id))
                 .toList();
+    }
+
+    public static Set<String> listDomains(Network network) {
+        return network.domains().stream().map(Domain::id).collect(Collectors.toUnmodifiableSet());
     }
 
     public static void checkGroups(Set<String> names, Network network) {

@@ -2,23 +2,25 @@ package io.bulkhead.lab.cluster;
 
 import io.bulkhead.deployment.JvmOptions;
 import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.lab.behavior.CompromisableMain;
 import io.bulkhead.lab.process.JavaCommand;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.node.ControllerMain;
 import java.util.List;
+import java.util.Set;
 
-/** Chooses the JVM of a replica, at its first start and at every restart. */
-@FunctionalInterface
-public interface ReplicaLauncher {
-    /** Runs every replica as a deployment does. */
-    ReplicaLauncher PRODUCTION = (replica, directory) -> new JavaCommand(
-            getJvmOptions(replica),
-            ControllerMain.class,
-            List.of(directory.path().toString()));
-
-    JavaCommand createCommand(Layout.Replica replica, ProcessDirectory directory);
-
-    static List<String> getJvmOptions(Layout.Replica replica) {
-        return (replica.group().equals(Network.PARENT_GROUP) ? JvmOptions.PARENT : JvmOptions.DOMAIN).getOptions();
+/**
+ * Chooses the JVM of a replica, at its first start and at every restart.
+ *
+ * @param compromisableDomains the domains that run the lab's main class; all others run as in a deployment
+ * @param jvmCount the number of replicas that share this machine
+ */
+record ReplicaLauncher(Set<String> compromisableDomains, int jvmCount) {
+    JavaCommand createCommand(Layout.Replica replica, ProcessDirectory directory) {
+        JvmOptions options = replica.group().equals(Network.PARENT_GROUP) ? JvmOptions.PARENT : JvmOptions.DOMAIN;
+        return new JavaCommand(
+                options.getOptionsForSharedMachine(jvmCount),
+                compromisableDomains.contains(replica.group()) ? CompromisableMain.class : ControllerMain.class,
+                List.of(directory.path().toString()));
     }
 }

@@ -19,7 +19,9 @@ public interface EmulatedNetwork extends AutoCloseable {
         FORWARD,
         /** Drops the flows' packets, and forwards probes. */
         DROP_DATA,
-        DROP_ALL
+        DROP_ALL,
+        /** Forwards them, and with every flow's packet sends full-size copies, which exceed the reserved rate. */
+        REPLAY
     }
 
     /**

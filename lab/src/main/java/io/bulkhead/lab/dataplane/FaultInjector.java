@@ -6,11 +6,19 @@ import io.bulkhead.softswitch.link.Fabric;
 import io.bulkhead.softswitch.link.Wiring;
 import io.bulkhead.softswitch.pipeline.Frame;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.types.OFPort;
 
 /** Applies cuts, and the data-plane behavior of compromised domains, to one partition on its thread. */
 final class FaultInjector {
     private static final long INJECTION_INTERVAL_NS = 1_000_000;
+
+    /** A sampled flow's 20 packets a second become 900 kbit/s. */
+    private static final int REPLAY_COUNT = 4;
+
+    private static final int REPLAYED_FRAME_LENGTH = 1400;
 
     private final Wiring wiring;
     private final Partition partition;
@@ -40,9 +48,7 @@ final class FaultInjector {
             if (fabric.hasSwitch(nearSwitch)
                     && wiring.getDomainOfSwitch(nearSwitch) == domainIndex
                     && wiring.getDomainOfSwitch(farSwitch) != domainIndex) {
-                fabric.setEgressFilter(
-                        linkEnd,
-                        policy == TransitPolicy.FORWARD ? null : frame -> mayLeave(frame, domainIndex, policy));
+                fabric.setEgressFilter(linkEnd, createFilter(linkEnd, domainIndex, policy));
             }
         }
     }
@@ -54,6 +60,25 @@ final class FaultInjector {
             injectionsByLinkEnd.put(command.linkEnd(), injection);
             fabric.schedule(injection.startNs, injection);
         }
+    }
+
+    private @Nullable Predicate<Frame> createFilter(int linkEnd, int domainIndex, TransitPolicy policy) {
+        return switch (policy) {
+            case FORWARD -> null;
+            case DROP_DATA, DROP_ALL -> frame -> mayLeave(frame, domainIndex, policy);
+            case REPLAY -> frame -> replayFrame(frame, linkEnd);
+        };
+    }
+
+    /** The copies have no trace, so they are neither replayed again nor recorded as the flow's packets. */
+    private boolean replayFrame(Frame frame, int linkEnd) {
+        if (PacketTrace.find(frame) != null) {
+            byte[] padded = Arrays.copyOf(frame.toByteArray(), Math.max(frame.getLength(), REPLAYED_FRAME_LENGTH));
+            for (int count = 0; count < REPLAY_COUNT; count++) {
+                fabric.sendIntoLink(linkEnd, new Frame(padded));
+            }
+        }
+        return true;
     }
 
     /** The domain's own flows and the frames that its controller sends are not in transit. */

@@ -4,8 +4,10 @@ import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
 import io.bulkhead.lab.cluster.LabDirectory;
-import io.bulkhead.lab.cluster.ReplicaLauncher;
 import io.bulkhead.lab.cluster.SwitchKind;
+import io.bulkhead.lab.evidence.EvidenceFiles;
+import io.bulkhead.lab.judge.Judge;
+import io.bulkhead.lab.judge.Report;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.lab.process.PortAllocator;
 import io.bulkhead.lab.process.ResourceMonitor;
@@ -32,6 +34,7 @@ public final class LabRun implements AutoCloseable {
     private final OutputDirectory output;
     private final Progress progress;
     private final PortAllocator ports = new PortAllocator();
+    private final Set<String> compromisableDomains = new HashSet<>();
     private @Nullable Cluster cluster;
     private @Nullable String unexpectedExit;
     private long peakResidentBytes;
@@ -41,6 +44,12 @@ public final class LabRun implements AutoCloseable {
         this.scenario = scenario;
         this.output = output;
         this.progress = progress;
+        for (Event event : scenario.events()) {
+            if (event.action() instanceof Action.Compromise compromise
+                    && workload.network().hasDomain(compromise.controller())) {
+                compromisableDomains.add(compromise.controller());
+            }
+        }
     }
 
     /**
@@ -58,14 +67,22 @@ public final class LabRun implements AutoCloseable {
             throws IOException, InterruptedException {
         LabRun run = new LabRun(workload, scenario, output, progress);
         try (run) {
-            run.playScenario(directory == null ? run.createDeployment(Set.of()) : directory, switchKind);
+            run.playScenario(directory == null ? run.createDeployment(false) : directory, switchKind);
         }
         return run.judgeEvidence();
     }
 
-    /** Creates a deployment with proxies for {@code isolatableGroups} and the groups that the scenario isolates. */
-    public LabDirectory createDeployment(Set<String> isolatableGroups) throws IOException {
-        Set<String> groups = new HashSet<>(isolatableGroups);
+    /**
+     * Creates a deployment for this machine.
+     *
+     * @param allowsAnyFault whether to prepare every group for isolation and compromise, or only as the scenario needs
+     */
+    public LabDirectory createDeployment(boolean allowsAnyFault) throws IOException {
+        Set<String> groups = new HashSet<>();
+        if (allowsAnyFault) {
+            groups.addAll(LabDirectory.listGroups(workload.network()));
+            compromisableDomains.addAll(LabDirectory.listDomains(workload.network()));
+        }
         for (Event event : scenario.events()) {
             if (event.action() instanceof Action.Fail fail && fail.failure() == Action.Failure.ISOLATE) {
                 groups.add(fail.controller());
@@ -80,7 +97,7 @@ public final class LabRun implements AutoCloseable {
     /** Starts the cluster, plays the scenario and writes the evidence. The cluster runs until {@link #close}. */
     public void playScenario(LabDirectory directory, SwitchKind switchKind) throws IOException, InterruptedException {
         directory.checkNetwork(workload.network());
-        Cluster started = new Cluster(directory, null, output.getLogDirectory(), ReplicaLauncher.PRODUCTION);
+        Cluster started = new Cluster(directory, null, output.getLogDirectory(), compromisableDomains);
         cluster = started;
         FaultInjector injector = new FaultInjector(started);
         scenario.events().forEach(event -> injector.checkAction(event.action()));
@@ -100,13 +117,16 @@ public final class LabRun implements AutoCloseable {
 
     public Verdict judgeEvidence() throws IOException {
         progress.report("judging the evidence");
+        Report report = Judge.judge(workload, scenario, EvidenceFiles.read(output.root()));
+        report.writeMeasures(output.root());
         List<String> lines = new ArrayList<>();
-        lines.add("Peak resident memory of this host's processes: %.1f GiB".formatted(peakResidentBytes / 0x1p30));
+        lines.add("Peak resident memory: %.1f GiB".formatted(peakResidentBytes / 0x1p30));
+        lines.add(report.format());
         if (unexpectedExit != null) {
-            lines.add("FAILED: " + unexpectedExit);
+            lines.add("FAIL: " + unexpectedExit);
         }
         Files.write(output.getReportFile(), lines);
-        return new Verdict(unexpectedExit == null, String.join("\n", lines));
+        return new Verdict(!report.hasViolations() && unexpectedExit == null, String.join("\n", lines));
     }
 
     public Cluster getCluster() {

@@ -21,6 +21,7 @@ public record OutputDirectory(Path root) {
             "paths.jsonl",
             "packets.jsonl",
             "resources.jsonl",
+            "measures.json",
             "report.txt",
             "logs",
             "metrics",

@@ -5,7 +5,6 @@ import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
 import io.bulkhead.lab.cluster.LabDirectory;
-import io.bulkhead.lab.cluster.ReplicaLauncher;
 import io.bulkhead.lab.process.PortAllocator;
 import io.bulkhead.lab.run.Operator;
 import io.bulkhead.lab.workload.Workload;
@@ -59,8 +58,11 @@ public final class SupervisorMain {
                 progress.report("creating the deployment");
                 directory.createLocal(workload.network(), ports, getIsolatableGroups(workload.network()));
             }
-            try (Cluster cluster =
-                    new Cluster(directory, options.host(), directory.getLogDirectory(), ReplicaLauncher.PRODUCTION)) {
+            try (Cluster cluster = new Cluster(
+                    directory,
+                    options.host(),
+                    directory.getLogDirectory(),
+                    LabDirectory.listDomains(workload.network()))) {
                 cluster.start(options.switchKind(), progress);
                 // The other hosts must not wait: the switches, and so readiness, depend on the first.
                 if (cluster.isFirstHost()) {
