@@ -21,6 +21,9 @@ public final class Gateway implements AutoCloseable {
     /** Covers several elections, so that a client sees a failover only as a delay. */
     private static final Duration PARENT_TIMEOUT = Duration.ofSeconds(10);
 
+    /** Vert.x's default of 2 s logs a stack trace for an ordinary start on a busy machine. */
+    private static final Duration BLOCKED_LOOP_WARNING_DELAY = Duration.ofSeconds(30);
+
     private static final int WORKER_THREAD_COUNT = 4;
 
     private final Credentials credentials;
@@ -33,6 +36,7 @@ public final class Gateway implements AutoCloseable {
         transport = new Transport(credentials, 1);
         vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(1)
+                .setMaxEventLoopExecuteTime(BLOCKED_LOOP_WARNING_DELAY.toNanos())
                 .setWorkerPoolSize(WORKER_THREAD_COUNT)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         server = new ApiServer(config, credentials, transport, clock, parentTimeout);

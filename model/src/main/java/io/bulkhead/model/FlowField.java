@@ -2,11 +2,13 @@ package io.bulkhead.model;
 
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,9 @@ record FlowField(FieldDescriptor descriptor) {
             ALL.stream().collect(Collectors.toUnmodifiableMap(FlowField::getName, Function.identity()));
     private static final Set<String> REQUIRED_NAMES =
             Set.of("id", "source", "destination", "protocol", "port", "bandwidth_kbps", "max_latency_us");
+
+    /** 128.0, 128.00 and 1.28E+02, but not 128.000, whose point may separate thousands. */
+    private static final Pattern SPREADSHEET_INTEGER = Pattern.compile("\\d{1,10}\\.00?|\\d\\.\\d{1,9}[Ee]\\+?\\d\\d?");
 
     static @Nullable FlowField findField(String name) {
         return BY_NAME.get(name);
@@ -71,10 +76,12 @@ record FlowField(FieldDescriptor descriptor) {
 
     private int parseInteger(String text) {
         try {
-            return Integer.parseInt(text);
-        } catch (NumberFormatException e) {
+            return text.indexOf('.') >= 0 && SPREADSHEET_INTEGER.matcher(text).matches()
+                    ? new BigDecimal(text).intValueExact()
+                    : Integer.parseInt(text);
+        } catch (NumberFormatException | ArithmeticException e) {
             throw new InvalidFieldException(
-                    getName(), text, "must be an integer below 2^31, without separators, decimals or a unit");
+                    getName(), text, "must be an integer below 2^31, without thousands separators or a unit");
         }
     }
 

@@ -45,6 +45,7 @@ class FlowFilesTest {
                 "\uFEFF" + clean.replace("\n", "\r\n"),
                 clean.replace('\n', '\r'),
                 clean.replace(',', ';'),
+                clean.replace("256", "256.0").replace("20000", "2.00E+04"),
                 clean.replace(',', '\t'),
                 clean.replace(",", " , "),
                 "Flows of \"north, 2027\n\n,,,\n" + HEADER + "\n,,,,\n" + ROW + HEADER,

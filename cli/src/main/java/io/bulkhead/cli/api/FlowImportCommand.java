@@ -63,6 +63,9 @@ final class FlowImportCommand extends ApiCommand {
     @Override
     protected int execute(BulkheadClient client) throws IOException, InterruptedException {
         FlowSheet sheet = FlowFiles.readSheet(file);
+        if (sheet.getRows().isEmpty() && sheet.getErrors().isEmpty()) {
+            throw new IOException(file + ": the file has no flows");
+        }
         if (!sheet.getIgnoredColumns().isEmpty()) {
             printMessage("Warning: ignoring the unknown columns " + String.join(", ", sheet.getIgnoredColumns()));
         }

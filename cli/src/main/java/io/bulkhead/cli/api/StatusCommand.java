@@ -7,15 +7,6 @@ import picocli.CommandLine.Command;
 
 @Command(name = "status", description = "Count flows, domains, boundary links and alarms.")
 public final class StatusCommand extends ApiCommand {
-    private static final String FORMAT = """
-            flows           %d installed, %d refused, %d pending
-            updates         %d in progress, %d routes in use
-            domains         %d healthy, %d suspect, %d quarantined, %d unreachable
-            boundary links  %d up, %d down, %d unconfirmed
-            alarms          %d
-            parent          term %d
-            """;
-
     @Override
     protected int execute(BulkheadClient client) throws IOException {
         Status status = client.getStatus();
@@ -23,7 +14,14 @@ public final class StatusCommand extends ApiCommand {
                 status,
                 () -> getOutput()
                         .printf(
-                                FORMAT,
+                                """
+            flows           %d installed, %d refused, %d pending
+            updates         %d in progress, %d routes in use
+            domains         %d healthy, %d suspect, %d quarantined, %d unreachable
+            boundary links  %d up, %d down, %d unconfirmed
+            alarms          %d
+            parent          term %d
+            """,
                                 status.flows().installed(),
                                 status.flows().refused(),
                                 status.flows().pending(),

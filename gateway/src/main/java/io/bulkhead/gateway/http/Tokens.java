@@ -79,7 +79,7 @@ public final class Tokens {
         if (storedSet == null) {
             throw new ProblemException(503, "the gateway has not reached the parent group's leader yet");
         }
-        if (!storedSet.equals(indexedSet)) {
+        if (indexedSet == null || !storedSet.equals(indexedSet)) {
             tokensByName.clear();
             tokensByHash.clear();
             configuredTokens.forEach(token -> tokensByName.put(token.getName(), token));

@@ -67,7 +67,7 @@ public final class FlowMirror {
     }
 
     public int getFlowCount(FlowState state) {
-        return stateCounts[state.ordinal()];
+        return stateCounts[state.getNumber()];
     }
 
     public @Nullable FlowRecord findFlow(String id) {
@@ -142,10 +142,10 @@ public final class FlowMirror {
             slots.put(id, slot);
             sortedSlots.put(id, slot);
         } else {
-            stateCounts[slot.record.getState().ordinal()]--;
+            stateCounts[slot.record.getState().getNumber()]--;
             slot.record = record;
         }
-        stateCounts[record.getState().ordinal()]++;
+        stateCounts[record.getState().getNumber()]++;
         sequence = record.getSequence();
         LogEntry entry = new LogEntry(sequence, slot);
         log.add(entry);
@@ -163,7 +163,7 @@ public final class FlowMirror {
                 entry.slot().isPurged = true;
                 slots.remove(id);
                 sortedSlots.remove(id);
-                stateCounts[FlowState.DELETED.ordinal()]--;
+                stateCounts[FlowState.DELETED.getNumber()]--;
                 listeners.forEach(listener -> listener.onChangesLost(entry.sequence()));
             }
         }

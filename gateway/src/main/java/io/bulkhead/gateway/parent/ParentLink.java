@@ -42,7 +42,7 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     private final FlowMirror mirror = new FlowMirror();
     private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
     private final List<SequenceWaiter> sequenceWaiters = new ArrayList<>();
-    private final Map<Connection<GatewayMessage>, Claim> claims = new IdentityHashMap<>();
+    private final IdentityHashMap<Connection<GatewayMessage>, Claim> claims = new IdentityHashMap<>();
     private InventoryIndex inventory = new InventoryIndex(ParentInventory.getDefaultInstance());
     private @Nullable TokenSet tokenSet;
     private @Nullable Connection<GatewayMessage> leader;
