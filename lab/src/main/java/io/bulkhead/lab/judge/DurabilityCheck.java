@@ -10,6 +10,7 @@ import io.bulkhead.lab.workload.Change;
 import io.bulkhead.lab.workload.Scenario;
 import io.bulkhead.lab.workload.Workload;
 import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import java.util.List;
 import java.util.Map;
@@ -78,10 +79,13 @@ final class DurabilityCheck {
 
     private void checkRevisions(FlowHistory flow) {
         long previous = Long.MIN_VALUE;
+        FlowSpec previousSpec = null;
         for (RequestRecord request : flow.getRequests()) {
             Long revision = request.revision();
             if (revision != null) {
-                if (revision <= previous) {
+                // A request that changes nothing gets the stored revision.
+                boolean isRepeat = revision == previous && Objects.equals(request.flow(), previousSpec);
+                if (revision <= previous && !isRepeat) {
                     violations.add(
                             Violation.REVISION_NOT_INCREASING,
                             flow,
@@ -89,6 +93,7 @@ final class DurabilityCheck {
                             "revision " + revision + " follows " + previous);
                 }
                 previous = revision;
+                previousSpec = request.flow();
             }
         }
     }

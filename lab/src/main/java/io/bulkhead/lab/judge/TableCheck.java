@@ -42,7 +42,8 @@ final class TableCheck {
             previousActive = table.active();
         }
         for (StateRecord state : flow.getStates()) {
-            if (state.state() == FlowState.INSTALLED && !hadCompletePath(flow, state)) {
+            // paths.jsonl need not go back before time 0.
+            if (state.timeUs() > 0 && state.state() == FlowState.INSTALLED && !hadCompletePath(flow, state)) {
                 violations.add(Violation.INSTALLED_BEFORE_PATH, flow, state.timeUs(), "revision " + state.revision());
             }
         }

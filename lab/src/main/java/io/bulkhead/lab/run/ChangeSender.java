@@ -1,33 +1,37 @@
 package io.bulkhead.lab.run;
 
 import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.Change;
 import io.bulkhead.client.ChangeResult;
 import io.bulkhead.client.Problem;
 import io.bulkhead.lab.Progress;
-import io.bulkhead.lab.workload.Change;
 import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends operator changes open-loop: each on its own thread, however many are unacknowledged.
  *
- * <p>The changes of one flow must also take effect in order. A change whose predecessors are unacknowledged is
- * therefore sent on the condition that the flow has the revision that they will give it. If that condition fails, it is
- * sent again, unconditionally, once they have ended. One thread calls the methods.
+ * <p>The changes of one flow must also take effect in order, although an outage can delay an attempt without bound.
+ * So a change is conditional on the flow's acknowledged revision, which makes a late attempt harmless. If its successor
+ * is due before the acknowledgement, the two are sent together as a batch. A third change waits for them. One thread
+ * calls the methods.
  */
 final class ChangeSender implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-    private static final int HTTP_TOO_MANY_REQUESTS = 429;
+
+    /** A duplicate match (409) ends when an earlier change of the other flow takes effect. */
+    private static final Set<Integer> RETRYABLE_STATUSES = Set.of(409, 429, 503);
 
     private final BulkheadClient client;
     private final RequestLog requests;
@@ -38,8 +42,7 @@ final class ChangeSender implements AutoCloseable {
         return thread;
     });
 
-    /** For each flow, latches that open when its recent changes end. */
-    private final Map<String, List<CountDownLatch>> completions = new HashMap<>();
+    private final Map<String, Transmission> latestByFlowId = new HashMap<>();
 
     ChangeSender(BulkheadClient client, RequestLog requests, Progress progress) {
         this.client = client;
@@ -47,34 +50,26 @@ final class ChangeSender implements AutoCloseable {
         this.progress = progress;
     }
 
-    void sendChange(Change change) {
-        List<CountDownLatch> unfinished = completions.computeIfAbsent(change.flowId(), id -> new ArrayList<>());
-        unfinished.removeIf(latch -> latch.getCount() == 0);
-        List<CountDownLatch> predecessors = List.copyOf(unfinished);
-        // A predecessor that ends just now is counted twice. The condition then fails, which keeps the order.
-        long expectedRevision = requests.getRevision(change.flowId()) + predecessors.size();
-        CountDownLatch completion = new CountDownLatch(1);
-        unfinished.add(completion);
-        executor.execute(() -> {
-            try {
-                sendInOrder(change, predecessors, expectedRevision);
-            } catch (IOException e) {
-                if (!executor.isShutdown()) {
-                    progress.report("the change of flow " + change.flowId() + " failed: " + e.getMessage());
-                }
-            } catch (InterruptedException runEnded) {
-                Thread.currentThread().interrupt();
-            } finally {
-                completion.countDown();
-            }
-        });
+    void sendChange(String flowId, @Nullable FlowSpec flow) {
+        Change request = flow == null ? Change.createDelete(flowId) : Change.createPut(flow);
+        Transmission previous = latestByFlowId.get(flowId);
+        if (previous == null || previous.completion.getCount() == 0) {
+            Transmission first = new Transmission(request.withExpectedRevision(requests.getLiveRevision(flowId)));
+            first.recordSend();
+            startTransmission(first, () -> submitUntilAnswered(List.of(first)));
+        } else {
+            Transmission next = new Transmission(request);
+            startTransmission(next, () -> sendAfter(previous, next));
+        }
     }
 
     /** Waits up to {@code timeout} for the unacknowledged changes. No change may be sent afterwards. */
     void awaitAcknowledgements(Duration timeout) throws InterruptedException {
         executor.shutdown();
-        if (!executor.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
-            progress.report("some changes are still unacknowledged");
+        executor.awaitTermination(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        long unacknowledgedCount = requests.countUnacknowledged();
+        if (unacknowledgedCount > 0) {
+            progress.report(unacknowledgedCount + " changes were not acknowledged");
         }
     }
 
@@ -83,44 +78,81 @@ final class ChangeSender implements AutoCloseable {
         executor.shutdownNow();
     }
 
-    private void sendInOrder(Change change, List<CountDownLatch> predecessors, long expectedRevision)
-            throws IOException, InterruptedException {
-        FlowSpec flow = change.flow();
-        io.bulkhead.client.Change request = flow == null
-                ? io.bulkhead.client.Change.createDelete(change.flowId())
-                : io.bulkhead.client.Change.createPut(flow);
-        RequestLog.Entry entry = requests.recordSend(change.flowId(), flow);
-        if (!predecessors.isEmpty()) {
-            ChangeResult result = submit(request.withExpectedRevision(expectedRevision));
-            if (result.problem() == null) {
-                entry.recordAcknowledgement(result.revision());
-                return;
+    private void startTransmission(Transmission transmission, Task task) {
+        String flowId = transmission.request.id();
+        latestByFlowId.put(flowId, transmission);
+        executor.execute(() -> {
+            try {
+                task.run();
+            } catch (IOException e) {
+                if (!executor.isShutdown()) {
+                    progress.report("the change of flow " + flowId + " failed: " + e.getMessage());
+                }
+            } catch (InterruptedException runEnded) {
+                Thread.currentThread().interrupt();
+            } finally {
+                transmission.completion.countDown();
             }
-            for (CountDownLatch predecessor : predecessors) {
-                predecessor.await();
-            }
+        });
+    }
+
+    private void sendAfter(Transmission previous, Transmission next) throws IOException, InterruptedException {
+        Long condition = previous.request.ifRevision();
+        if (condition == null) {
+            previous.completion.await();
+            next.recordSend();
+            submitUntilAnswered(List.of(next));
+            return;
         }
+        next.recordSend();
+        // After a delete, a late creation would meet its condition again. But a delete fails until the flow exists.
+        boolean deletesNewFlow = condition == 0 && next.request.flow() == null;
+        boolean isAcknowledged = submitUntilAnswered(deletesNewFlow ? List.of(next) : List.of(previous, next));
+        previous.completion.await();
+        if (!isAcknowledged) {
+            submitUntilAnswered(List.of(next));
+        }
+    }
+
+    /** Submits {@code batch} until its last change is acknowledged or rejected for good, and returns which. */
+    private boolean submitUntilAnswered(List<Transmission> batch) throws IOException, InterruptedException {
         while (true) {
-            ChangeResult result = submit(request);
-            Problem problem = result.problem();
-            if (problem == null) {
-                entry.recordAcknowledgement(result.revision());
-                return;
-            } else if (!isRetryable(problem)) {
-                throw new IOException(problem.detail());
+            List<ChangeResult> results = client.submitBatch(
+                    batch.stream().map(transmission -> transmission.request).toList(), false);
+            for (int index = 0; index < batch.size(); index++) {
+                if (results.get(index).problem() == null) {
+                    batch.get(index).recordAcknowledgement(results.get(index).revision());
+                }
+            }
+            Problem problem = results.get(batch.size() - 1).problem();
+            if (problem == null || !RETRYABLE_STATUSES.contains(problem.status())) {
+                return problem == null;
             }
             Thread.sleep(RETRY_DELAY.toMillis());
         }
     }
 
-    private ChangeResult submit(io.bulkhead.client.Change request) throws IOException {
-        return client.submitBatch(List.of(request), false).get(0);
+    @FunctionalInterface
+    private interface Task {
+        void run() throws IOException, InterruptedException;
     }
 
-    /** A duplicate match ends when an earlier change of the other flow takes effect. */
-    private static boolean isRetryable(Problem problem) {
-        return problem.status() == HttpURLConnection.HTTP_CONFLICT
-                || problem.status() == HTTP_TOO_MANY_REQUESTS
-                || problem.status() == HttpURLConnection.HTTP_UNAVAILABLE;
+    /** One change, from its first attempt until its last has been answered. */
+    private final class Transmission {
+        final Change request;
+        final CountDownLatch completion = new CountDownLatch(1);
+        private volatile RequestLog.@Nullable Entry entry;
+
+        Transmission(Change request) {
+            this.request = request;
+        }
+
+        void recordSend() {
+            entry = requests.recordSend(request.id(), request.flow());
+        }
+
+        void recordAcknowledgement(long revision) {
+            Objects.requireNonNull(entry).recordAcknowledgement(revision);
+        }
     }
 }

@@ -17,18 +17,21 @@ final class RequestLog {
     final class Entry {
         private final String flowId;
         private final @Nullable FlowSpec flow;
+        private final @Nullable Entry previous;
         private final long sentNs = LabClock.getTimeNs();
         private @Nullable Acknowledgement acknowledgement;
 
-        private Entry(String flowId, @Nullable FlowSpec flow) {
+        private Entry(String flowId, @Nullable FlowSpec flow, @Nullable Entry previous) {
+            this.previous = previous;
             this.flowId = flowId;
             this.flow = flow;
         }
 
         void recordAcknowledgement(long revision) {
             synchronized (RequestLog.this) {
-                acknowledgement = new Acknowledgement(LabClock.getTimeNs(), revision);
-                revisions.merge(flowId, revision, Math::max);
+                if (acknowledgement == null) {
+                    acknowledgement = new Acknowledgement(LabClock.getTimeNs(), revision);
+                }
             }
         }
 
@@ -43,18 +46,29 @@ final class RequestLog {
     }
 
     private final List<Entry> entries = new ArrayList<>();
-    private final Map<String, Long> revisions = new HashMap<>();
+    private final Map<String, Entry> latestByFlowId = new HashMap<>();
 
     /** Call this just before the first attempt. A null {@code flow} means a delete. */
     synchronized Entry recordSend(String flowId, @Nullable FlowSpec flow) {
-        Entry entry = new Entry(flowId, flow);
+        Entry entry = new Entry(flowId, flow, latestByFlowId.get(flowId));
+        latestByFlowId.put(flowId, entry);
         entries.add(entry);
         return entry;
     }
 
-    /** Returns the flow's highest acknowledged revision, or 0. */
-    synchronized long getRevision(String flowId) {
-        return revisions.getOrDefault(flowId, 0L);
+    /** Returns the revision of the flow's last acknowledged request, or 0 if that left no flow. */
+    synchronized long getLiveRevision(String flowId) {
+        Entry entry = latestByFlowId.get(flowId);
+        while (entry != null && entry.acknowledgement == null) {
+            entry = entry.previous;
+        }
+        return entry == null || entry.flow == null || entry.acknowledgement == null
+                ? 0
+                : entry.acknowledgement.revision();
+    }
+
+    synchronized long countUnacknowledged() {
+        return entries.stream().filter(entry -> entry.acknowledgement == null).count();
     }
 
     synchronized List<RequestRecord> getRecords(long timeZeroNs) {

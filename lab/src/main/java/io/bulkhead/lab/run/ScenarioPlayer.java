@@ -93,7 +93,7 @@ final class ScenarioPlayer {
             for (Change change : scenario.changes()) {
                 Deadlines.sleepUntil(Deadlines.addMillis(timeZeroNs, change.atMs()));
                 declareChange(change);
-                sender.sendChange(change);
+                sender.sendChange(change.flowId(), change.flow());
                 events.checkFailure();
                 if (change.atMs() >= reportMs) {
                     progress.report("t=%d s of %d s".formatted(change.atMs() / 1000, scenario.durationMs() / 1000));
