@@ -29,8 +29,9 @@ public final class DomainController implements Controller {
             DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane) {
         context = new DomainContext(inventory, environment, dataPlane);
         hops = new HopTable(context);
-        flows = new IngressTable(context, routingQueue::reviewFlow);
-        updater = new IngressUpdater(context, flows);
+        PathResources resources = new PathResources(context);
+        flows = new IngressTable(context, resources, routingQueue::reviewFlow);
+        updater = new IngressUpdater(context, flows, resources);
         localRouter = new LocalRouter(context, flows, updater, routingQueue);
         parent = new ParentClient(context, hops, flows, new CommandProcessor(context, hops, flows, updater));
         context.legs.restore(store);

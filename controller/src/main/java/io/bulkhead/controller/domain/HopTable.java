@@ -12,6 +12,7 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.List;
 
 /** The routes that enter this domain by a boundary port. The parent admitted their rates against holds. */
 final class HopTable {
@@ -48,7 +49,7 @@ final class HopTable {
 
     void restore(StoreContents store) {
         for (StoredHop stored : StoreTables.readTable(store, DOMAIN_TABLE_HOPS, StoredHop.parser())) {
-            InstalledLeg leg = legs.acquireRestored(stored.getHop().getLegId());
+            InstalledLeg leg = legs.acquire(legs.getRestoredLeg(stored.getHop().getLegId()));
             int meterId = meterPools[leg.leg.getStartSwitch()].restore(stored.getMeterId());
             programHop(addHop(stored.getHop(), leg, meterId));
         }
@@ -139,7 +140,7 @@ final class HopTable {
                 return true;
             }
         }
-        return false;
+        return interior.conflictsWithStalePaths(leg, List.of());
     }
 
     private void programHop(InstalledHop installed) {
@@ -159,10 +160,10 @@ final class HopTable {
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_HOPS, getKey(hop), null));
         pipeline.addSwitchChange(() -> dataPlane.removeHop(hop.getEntryPort(), hop.getRouteLabel()));
         pipeline.onConfirmed(() -> {
-            if (!interior.network.isSwitchSettled(entrySwitch)) {
+            if (!interior.network.isSwitchSettled(entrySwitch, false)) {
                 reports.addUnconfirmedRoute(hop.getRouteLabel());
             }
-            interior.network.runWhenSettled(entrySwitch, () -> {
+            interior.network.runWhenSettled(entrySwitch, false, () -> {
                 legs.release(installed.installedLeg);
                 meterPools[entrySwitch].release(installed.meterId);
             });

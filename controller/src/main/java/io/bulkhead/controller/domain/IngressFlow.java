@@ -25,6 +25,8 @@ final class IngressFlow {
 
     final int meterId;
 
+    final List<RetiringPath> retiringPaths = new ArrayList<>(0);
+
     /** The latest Ingress that took effect, without its paths. */
     Ingress request;
 
@@ -106,7 +108,8 @@ final class IngressFlow {
                 .setRequest(request)
                 .setMeterId(meterId)
                 .setPathsRevision(pathsRevision)
-                .addAllAdoptedVersions(adoptedVersions);
+                .addAllAdoptedVersions(adoptedVersions)
+                .addAllRetiringPaths(retiringPaths);
         for (FlowPath path : paths) {
             stored.addPaths(StoredPath.newBuilder()
                     .setVersion(path.version)

@@ -2,8 +2,6 @@ package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
 
-import io.bulkhead.controller.domain.LegTable.InstalledLeg;
-import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.openflow.DataPlane;
@@ -24,7 +22,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The flows that enter here: their paths' resources, and each change's way to the log, the switch and the parent. */
+/** The flows that enter here: their paths, and each change's way to the log, the switch and the parent. */
 final class IngressTable {
     private final Interior interior;
     private final UpdatePipeline pipeline;
@@ -33,7 +31,7 @@ final class IngressTable {
     private final RouteTable routes;
     private final ReportBuffer reports;
     private final IdPool[] meterPools;
-    private final ExitCounters exitCounters;
+    private final PathResources resources;
     private final RemovalTable removals;
     private final Consumer<IngressFlow> changeListener;
     private final Long2ObjectMap<IngressFlow> flows = new Long2ObjectLinkedOpenHashMap<>();
@@ -42,7 +40,7 @@ final class IngressTable {
     private long switchoverCount;
 
     /** {@code changeListener} is told of each flow that is restored or removed, or whose paths or request changed. */
-    IngressTable(DomainContext context, Consumer<IngressFlow> changeListener) {
+    IngressTable(DomainContext context, PathResources resources, Consumer<IngressFlow> changeListener) {
         interior = context.interior;
         pipeline = context.pipeline;
         dataPlane = context.dataPlane;
@@ -50,8 +48,8 @@ final class IngressTable {
         routes = context.routes;
         reports = context.reports;
         meterPools = context.meterPools;
-        exitCounters = new ExitCounters(context);
-        removals = new RemovalTable(context);
+        this.resources = resources;
+        removals = new RemovalTable(context, resources);
         this.changeListener = changeListener;
     }
 
@@ -67,7 +65,9 @@ final class IngressTable {
             flow.pathsRevision = stored.getPathsRevision();
             flow.adoptedVersions = stored.getAdoptedVersionsList();
             flow.refusal = stored.hasRefusal() ? stored.getRefusal() : null;
-            flow.paths = stored.getPathsList().stream().map(this::restorePath).toList();
+            flow.paths =
+                    stored.getPathsList().stream().map(resources::restorePath).toList();
+            resources.restoreRetiringPaths(stored.getRetiringPathsList(), flow.retiringPaths);
             flow.loggedPaths = flow.paths;
             flow.loggedStatus = flow.createStatus();
             if (!flow.paths.isEmpty()) {
@@ -75,14 +75,6 @@ final class IngressTable {
             }
             changeListener.accept(flow);
         }
-    }
-
-    private FlowPath restorePath(StoredPath stored) {
-        InstalledLeg leg = legs.acquireRestored(stored.getLegId());
-        if (stored.getRouteLabel() != DataPlane.NO_LABEL) {
-            exitCounters.restore(stored.getRouteLabel(), leg.leg, stored.getExitMeterId());
-        }
-        return createPath(stored.getVersion(), leg, stored.getRouteLabel(), stored.getBandwidthKbps());
     }
 
     @Nullable
@@ -122,11 +114,12 @@ final class IngressTable {
             removals.confirmAbsentFlow(key);
             return;
         }
-        removals.addRemoval(key, flow.getIngressSwitch());
+
         flowsByMatch.remove(flow.match);
         flow.isRemoved = true;
-        flow.paths.forEach(this::withdrawPath);
+        flow.paths.forEach(path -> resources.withdrawPath(flow, path));
         flow.paths = List.of();
+        removals.addRemoval(flow);
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, key, null));
         if (!flow.loggedPaths.isEmpty()) {
             pipeline.addSwitchChange(() -> dataPlane.removeIngress(flow.match));
@@ -135,66 +128,11 @@ final class IngressTable {
         changeListener.accept(flow);
     }
 
-    /** Creates a path that owns the reference {@code leg}, and reserves its bandwidth. */
-    FlowPath createPath(long version, InstalledLeg leg, int routeLabel, int bandwidthKbps) {
-        interior.reserve(leg.leg, bandwidthKbps);
-        if (routeLabel == DataPlane.NO_LABEL) {
-            return new FlowPath(version, leg, null, bandwidthKbps, 0);
-        }
-        Route route = routes.acquire(routeLabel, leg.leg);
-        return new FlowPath(version, leg, route, bandwidthKbps, exitCounters.acquire(routeLabel, leg.leg));
-    }
-
-    /** Frees a path that no ingress entry ever selected. */
-    void discardPath(FlowPath path) {
-        releaseRoute(path);
-        releaseCapacity(path);
-        legs.release(path.installedLeg);
-    }
-
-    /** Frees a path whose entry the open batch replaces. It carries traffic until the switch has confirmed that. */
-    private void retirePath(FlowPath path) {
-        releaseRoute(path);
-        pipeline.onSettled(path.getLeg().getStartSwitch(), () -> {
-            releaseCapacity(path);
-            legs.release(path.installedLeg);
-        });
-    }
-
-    /** As {@link #retirePath}, but the capacity can be held at once; its next user moves after the confirmation. */
-    private void withdrawPath(FlowPath path) {
-        int ingressSwitch = path.getLeg().getStartSwitch();
-        if (!interior.network.isSwitchSettled(ingressSwitch)) {
-            retirePath(path);
-            return;
-        }
-        releaseRoute(path);
-        interior.release(path.getLeg(), path.bandwidthKbps);
-        reports.markResourcesFreed();
-        pipeline.markRelease();
-        pipeline.onSettled(ingressSwitch, () -> legs.release(path.installedLeg));
-    }
-
-    private void releaseRoute(FlowPath path) {
-        Route route = path.route;
-        if (route != null) {
-            routes.release(route);
-            exitCounters.release(route.label, path.getLeg());
-        }
-    }
-
-    private void releaseCapacity(FlowPath path) {
-        interior.release(path.getLeg(), path.bandwidthKbps);
-        if (path.isPlacedLocally()) {
-            reports.markResourcesFreed();
-        }
-    }
-
     /** Replaces the flow's paths. The caller has made sure that it is safe to move traffic to the new ones. */
     void replacePaths(IngressFlow flow, List<FlowPath> paths, long revision) {
         for (FlowPath path : flow.paths) {
             if (!paths.contains(path)) {
-                retirePath(path);
+                resources.retirePath(flow, path);
             }
         }
         for (FlowPath path : paths) {
@@ -234,7 +172,7 @@ final class IngressTable {
         } else {
             flow.paths = List.of(flow.paths.get(0));
         }
-        withdrawPath(broken);
+        resources.withdrawPath(flow, broken);
         markChanged(flow);
     }
 
@@ -309,7 +247,7 @@ final class IngressTable {
     /** A status releases the paths that it omits, so it waits for an ingress switch that may still use them. */
     private void confirmStatus(IngressFlow flow, IngressStatus status, boolean areEntriesChanged, boolean isFinal) {
         flow.loggedStatus = status;
-        if (areEntriesChanged) {
+        if (areEntriesChanged || !flow.retiringPaths.isEmpty()) {
             deferStatusIfUnsettled(flow);
         }
         if (isFinal && !flow.isRemoved && !flow.isStatusDeferred) {
@@ -318,9 +256,10 @@ final class IngressTable {
     }
 
     private void deferStatusIfUnsettled(IngressFlow flow) {
-        if (!flow.isStatusDeferred && !interior.network.isSwitchSettled(flow.getIngressSwitch())) {
+        boolean requiresReady = PathResources.needsNoInteriorLink(flow.retiringPaths);
+        if (!flow.isStatusDeferred && !interior.network.isSwitchSettled(flow.getIngressSwitch(), requiresReady)) {
             flow.isStatusDeferred = true;
-            interior.network.runWhenSettled(flow.getIngressSwitch(), () -> {
+            interior.network.runWhenSettled(flow.getIngressSwitch(), requiresReady, () -> {
                 flow.isStatusDeferred = false;
                 markDirty(flow);
             });

@@ -22,11 +22,13 @@ final class IngressUpdater {
     private final DomainContext context;
     private final Interior interior;
     private final IngressTable flows;
+    private final PathResources resources;
     private long nextLocalVersion;
     private long adoptedCount;
     private long rejectedCount;
 
-    IngressUpdater(DomainContext context, IngressTable flows) {
+    IngressUpdater(DomainContext context, IngressTable flows, PathResources resources) {
+        this.resources = resources;
         this.context = context;
         this.interior = context.interior;
         this.flows = flows;
@@ -118,7 +120,7 @@ final class IngressUpdater {
                             || interior.hasCapacity(leg, bandwidthKbps, flow.getReservations()))) {
                 return false;
             }
-            newPaths.add(flows.createPath(offered.getVersion(), context.legs.acquire(leg), routeLabel, bandwidthKbps));
+            newPaths.add(resources.createPath(offered.getVersion(), leg, routeLabel, bandwidthKbps));
         }
         return true;
     }
@@ -144,8 +146,7 @@ final class IngressUpdater {
         for (Leg leg : legs) {
             FlowPath path = findEqualPath(flow, leg, bandwidthKbps);
             if (path == null) {
-                path = flows.createPath(
-                        ++nextLocalVersion, context.legs.acquire(leg), DataPlane.NO_LABEL, bandwidthKbps);
+                path = resources.createPath(++nextLocalVersion, leg, DataPlane.NO_LABEL, bandwidthKbps);
                 newPaths.add(path);
             }
             versions.add(path.version);
@@ -172,7 +173,7 @@ final class IngressUpdater {
             }
             for (FlowPath path : newPaths) {
                 if (!flow.paths.contains(path)) {
-                    flows.discardPath(path);
+                    resources.discardPath(path);
                 }
             }
         });
@@ -189,7 +190,7 @@ final class IngressUpdater {
                 }
             } else if (flow.paths.indexOf(path) == 0) {
                 paths.add(0, path);
-            } else if (flow.paths.contains(path) || (!path.isRouteFailed() && interior.isUsable(path.getLeg()))) {
+            } else if (flow.paths.contains(path) || canAdopt(flow, path)) {
                 paths.add(path);
             } else {
                 return false;
@@ -201,6 +202,12 @@ final class IngressUpdater {
         flows.replacePaths(flow, List.copyOf(paths), revision);
         adoptedCount++;
         return true;
+    }
+
+    private boolean canAdopt(IngressFlow flow, FlowPath path) {
+        return !path.isRouteFailed()
+                && interior.isUsable(path.getLeg())
+                && !interior.conflictsWithStalePaths(path.getLeg(), flow.getReservations());
     }
 
     long getAdoptedCount() {

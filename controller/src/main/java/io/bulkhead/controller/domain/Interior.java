@@ -31,6 +31,7 @@ final class Interior {
     private final Map<String, AccessPort> endpoints = new HashMap<>();
     private long reservedKbps;
     private long releaseCount;
+    private int stalePathCount;
 
     Interior(DomainInventory inventory) {
         this.inventory = inventory;
@@ -137,6 +138,32 @@ final class Interior {
         router.getLedger().release(leg, bandwidthKbps);
         reservedKbps -= bandwidthKbps * leg.getLinkCount();
         releaseCount++;
+    }
+
+    /**
+     * Counts a path that a silent switch may still use. The parent has freed its route, so its exit port takes no new
+     * path meanwhile.
+     */
+    void addStalePath(Leg leg, long bandwidthKbps) {
+        stalePathCount++;
+        reserve(leg, bandwidthKbps);
+        if (leg.hasExitPort()) {
+            network.changeStaleCount(leg.getExitPort(), 1);
+        }
+    }
+
+    void removeStalePath(Leg leg, long bandwidthKbps) {
+        stalePathCount--;
+        release(leg, bandwidthKbps);
+        if (leg.hasExitPort()) {
+            network.changeStaleCount(leg.getExitPort(), -1);
+        }
+    }
+
+    /** Returns whether a reservation on {@code leg} may have been admitted into capacity that a stale path uses. */
+    boolean conflictsWithStalePaths(Leg leg, List<Reservation> credits) {
+        return stalePathCount > 0
+                && (!hasCapacity(leg, 0, credits) || (leg.hasExitPort() && network.hasStalePaths(leg.getExitPort())));
     }
 
     /** Returns the sum of the reservations on all directed links. */

@@ -83,7 +83,7 @@ final class LegTable {
             installed.isLogged = true;
             // Its first switch may have missed the change that made the leg unused.
             installed.referenceCount = 1;
-            interior.network.runWhenSettled(leg.getStartSwitch(), () -> release(installed));
+            interior.network.runWhenSettled(leg.getStartSwitch(), false, () -> release(installed));
         }
     }
 
@@ -93,9 +93,9 @@ final class LegTable {
         return installed == null ? null : installed.leg;
     }
 
-    /** Adds a reference to a leg that a stored record names. */
-    InstalledLeg acquireRestored(long id) {
-        return acquire(Objects.requireNonNull(findLeg(id), () -> "the store has no leg with ID " + id));
+    /** Returns a leg that a stored record names. */
+    Leg getRestoredLeg(long id) {
+        return Objects.requireNonNull(findLeg(id), () -> "the store has no leg with ID " + id);
     }
 
     /** Adds a reference to {@code leg}, and puts its segments if it had none. */

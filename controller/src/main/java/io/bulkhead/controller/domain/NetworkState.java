@@ -36,7 +36,8 @@ final class NetworkState {
         final String id;
         final Int2ObjectMap<LinkEnd> ends = new Int2ObjectOpenHashMap<>();
         final List<Link> interiorLinks = new ArrayList<>();
-        final List<Runnable> deferredActions = new ArrayList<>();
+        final List<Runnable> settledActions = new ArrayList<>();
+        final List<Runnable> readyActions = new ArrayList<>();
         Session session = Session.CONNECTING;
 
         /** The latest error with which it rejected a change, until it is ready again. */
@@ -56,6 +57,10 @@ final class NetworkState {
                     && !interiorLinks.isEmpty()
                     && interiorLinks.stream().allMatch(link -> link.damper.isDown());
         }
+
+        boolean isSettled(boolean requiresReady) {
+            return session == Session.READY || (!requiresReady && isDead());
+        }
     }
 
     /** An interior link, or the local half of a boundary link. */
@@ -63,6 +68,7 @@ final class NetworkState {
         final String id;
         final List<LinkEnd> ends = new ArrayList<>(2);
         final Damper damper = new Damper();
+        int stalePathCount;
 
         Link(String id) {
             this.id = id;
@@ -74,7 +80,7 @@ final class NetworkState {
                     return false;
                 }
             }
-            return !damper.isDown();
+            return !damper.isDown() && stalePathCount == 0;
         }
     }
 
@@ -192,34 +198,50 @@ final class NetworkState {
         if (!isChanged) {
             return false;
         }
-        isChanged = false;
         for (Switch candidate : switches.values()) {
-            if (!candidate.deferredActions.isEmpty() && isSettled(candidate)) {
-                List<Runnable> actions = List.copyOf(candidate.deferredActions);
-                candidate.deferredActions.clear();
-                actions.forEach(Runnable::run);
+            if (candidate.isSettled(false)) {
+                runActions(candidate.settledActions);
+            }
+            if (candidate.isSettled(true)) {
+                runActions(candidate.readyActions);
             }
         }
+        isChanged = false;
         return true;
     }
 
-    /** Returns whether the switch is known to forward nothing but the desired state. */
-    boolean isSwitchSettled(int switchNumber) {
-        return isSettled(get(switches, switchNumber));
+    private static void runActions(List<Runnable> actions) {
+        actions.forEach(Runnable::run);
+        actions.clear();
     }
 
-    private static boolean isSettled(Switch target) {
-        return target.session == Session.READY || target.isDead();
+    /**
+     * Returns whether the switch is known to forward nothing but the desired state.
+     *
+     * @param requiresReady a switch that seems dead does not count, because the rule in question needs no interior link
+     */
+    boolean isSwitchSettled(int switchNumber, boolean requiresReady) {
+        return get(switches, switchNumber).isSettled(requiresReady);
     }
 
-    /** Runs {@code action} once the switch is settled: until then it may still use the rules that it had. */
-    void runWhenSettled(int switchNumber, Runnable action) {
+    /** Runs {@code action} once {@link #isSwitchSettled}: until then the switch may still use the rules that it had. */
+    void runWhenSettled(int switchNumber, boolean requiresReady, Runnable action) {
         Switch target = get(switches, switchNumber);
-        if (isSettled(target) && target.deferredActions.isEmpty()) {
+        if (target.isSettled(requiresReady)) {
             action.run();
         } else {
-            target.deferredActions.add(action);
+            (requiresReady ? target.readyActions : target.settledActions).add(action);
         }
+    }
+
+    /** Counts the paths that may still leave by a boundary port without a reservation. Any makes it unusable. */
+    void changeStaleCount(int portNumber, int change) {
+        get(ports, portNumber).stalePathCount += change;
+        isChanged = true;
+    }
+
+    boolean hasStalePaths(int portNumber) {
+        return get(ports, portNumber).stalePathCount > 0;
     }
 
     /** Returns whether every switch has connected to this leader or timed out. */

@@ -5,6 +5,7 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REMOVALS;
 import io.bulkhead.replication.StoreContents;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 
 /**
  * The removed flows that their ingress switch may still forward. The parent keeps such a flow's capacity reserved, so
@@ -13,36 +14,44 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 final class RemovalTable {
     private final UpdatePipeline pipeline;
     private final ReportBuffer reports;
+    private final NetworkState network;
+    private final PathResources resources;
     private final LongSet pendingKeys = new LongOpenHashSet();
 
-    RemovalTable(DomainContext context) {
+    RemovalTable(DomainContext context, PathResources resources) {
+        network = context.interior.network;
+        this.resources = resources;
         pipeline = context.pipeline;
         reports = context.reports;
     }
 
     void restore(StoreContents store) {
-        StoreTables.readTable(store, DOMAIN_TABLE_REMOVALS, StoredRemoval.parser())
-                .forEach(this::awaitSwitch);
+        for (StoredRemoval removal : StoreTables.readTable(store, DOMAIN_TABLE_REMOVALS, StoredRemoval.parser())) {
+            resources.restoreRetiringPaths(removal.getRetiringPathsList(), new ArrayList<>());
+            awaitSwitch(removal);
+        }
     }
 
     /** Notes that the open batch removes the flow's ingress entries. */
-    void addRemoval(long flowKey, int ingressSwitch) {
+    void addRemoval(IngressFlow flow) {
         StoredRemoval removal = StoredRemoval.newBuilder()
-                .setFlowKey(flowKey)
-                .setIngressSwitch(ingressSwitch)
+                .setFlowKey(flow.key)
+                .setIngressSwitch(flow.getIngressSwitch())
+                .addAllRetiringPaths(flow.retiringPaths)
                 .build();
-        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flowKey, removal));
+        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flow.key, removal));
         awaitSwitch(removal);
     }
 
     private void awaitSwitch(StoredRemoval removal) {
         long flowKey = removal.getFlowKey();
         pendingKeys.add(flowKey);
-        pipeline.onSettled(removal.getIngressSwitch(), () -> {
+        boolean requiresReady = PathResources.needsNoInteriorLink(removal.getRetiringPathsList());
+        pipeline.onConfirmed(() -> network.runWhenSettled(removal.getIngressSwitch(), requiresReady, () -> {
             pendingKeys.remove(flowKey);
             pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flowKey, null));
             reports.addRemovedFlow(flowKey);
-        });
+        }));
     }
 
     /** Confirms the removal of a flow that is in no table, unless its confirmation is still to come. */

@@ -70,7 +70,7 @@ final class UpdatePipeline {
 
     /** As {@link #onConfirmed}, but if the switch was unavailable, also waits until it is synchronized or dead. */
     void onSettled(int switchNumber, Runnable action) {
-        onConfirmed(() -> network.runWhenSettled(switchNumber, action));
+        onConfirmed(() -> network.runWhenSettled(switchNumber, false, action));
     }
 
     /** Runs {@code move}, in order, once the switches have answered for all segments and releases so far. */

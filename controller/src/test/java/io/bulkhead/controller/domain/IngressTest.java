@@ -235,6 +235,24 @@ class IngressTest {
     }
 
     @Test
+    void keepsCapacityAndExitPortOfStalePathAcrossFailover() {
+        installPair();
+        domain.send(Commands.newBuilder().addFailedRoutes(100));
+        domain.runUntilIdle(true, false);
+        domain.failOver();
+        domain.connectSwitches(1, 2, 3, 4);
+        domain.welcome(1);
+        domain.runFor(NetworkState.CONNECT_TIMEOUT_NS);
+        assertThat(domain.getMetric("reserved_kbps")).isEqualTo(400);
+        assertThat(domain.getPortStatus(EAST).getSentToken()).isZero();
+
+        domain.connectSwitches(0);
+        domain.settle();
+        assertThat(domain.getMetric("reserved_kbps")).isEqualTo(200);
+        assertThat(domain.getPortStatus(EAST).getSentToken()).isNotZero();
+    }
+
+    @Test
     void marksStatusInHelloAsUnconfirmedWhileIngressSwitchIsSilent() {
         installPair();
         domain.dataPlane.getListener().onSwitchUnavailable(0, "timeout");

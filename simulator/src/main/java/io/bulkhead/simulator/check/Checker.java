@@ -107,7 +107,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         long[] loadsKbps = new long[fabric.getWires().size()];
         for (FlowMonitor monitor : monitors.values()) {
             Walk active = monitor.active;
-            if (active == null) {
+            if (active == null || monitor.wasCutOff(active)) {
                 continue;
             }
             for (Wire wire : active.wires()) {

@@ -182,6 +182,15 @@ final class FlowMonitor {
         });
     }
 
+    /**
+     * Returns whether the ingress switch has lost all its interior links. If it also loses its control connection, its
+     * domain cannot tell that from its death, and frees the capacity of its paths.
+     */
+    boolean wasCutOff(Walk walk) {
+        long sinceNs = getVersion(walk).firstSeenNs;
+        return fabric.wasWithoutInteriorLinks(ingress, sinceNs);
+    }
+
     /** Returns a lower bound, because the tables do not say which revision a path implements. */
     int getBandwidthKbps(Walk walk) {
         return getVersion(walk).bandwidthKbps;

@@ -157,11 +157,23 @@ public final class Fabric {
     /** Returns whether any link or switch of {@code walk} has been down at any time since {@code sinceNs}. */
     public boolean wasDownSince(Walk walk, long sinceNs) {
         for (Wire wire : walk.wires()) {
-            if (!isUp(wire) || lastCutNs[wire.index() / 2] >= sinceNs || wire.to().lastDownNs >= sinceNs) {
+            if (wasDownSince(wire, sinceNs)) {
                 return true;
             }
         }
         return walk.ingress().isDown || walk.ingress().lastDownNs >= sinceNs;
+    }
+
+    private boolean wasDownSince(Wire wire, long sinceNs) {
+        return !isUp(wire) || lastCutNs[wire.index() / 2] >= sinceNs || wire.to().lastDownNs >= sinceNs;
+    }
+
+    /** Returns whether the switch has interior links, and each has been down at some time since {@code sinceNs}. */
+    public boolean wasWithoutInteriorLinks(SwitchNode node, long sinceNs) {
+        List<Wire> interiorWires = node.wires.values().stream()
+                .filter(wire -> !network.isBoundary(wire.link()))
+                .toList();
+        return !interiorWires.isEmpty() && interiorWires.stream().allMatch(wire -> wasDownSince(wire, sinceNs));
     }
 
     public boolean hasCompromisedDomain() {

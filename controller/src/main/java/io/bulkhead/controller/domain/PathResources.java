@@ -1,0 +1,128 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.controller.domain.LegTable.InstalledLeg;
+import io.bulkhead.controller.domain.RouteTable.Route;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.routing.Leg;
+import java.util.List;
+
+/**
+ * Gives ingress paths their leg, route, exit counter and capacity, and takes them back. A path that has lost its entry
+ * is <em>retiring</em> until the ingress switch confirms that, and <em>stale</em> if the switch falls silent first.
+ */
+final class PathResources {
+    private final Interior interior;
+    private final UpdatePipeline pipeline;
+    private final LegTable legs;
+    private final RouteTable routes;
+    private final ReportBuffer reports;
+    private final ExitCounters exitCounters;
+
+    PathResources(DomainContext context) {
+        interior = context.interior;
+        pipeline = context.pipeline;
+        legs = context.legs;
+        routes = context.routes;
+        reports = context.reports;
+        exitCounters = new ExitCounters(context);
+    }
+
+    FlowPath createPath(long version, Leg leg, int routeLabel, int bandwidthKbps) {
+        InstalledLeg installed = legs.acquire(leg);
+        interior.reserve(leg, bandwidthKbps);
+        if (routeLabel == DataPlane.NO_LABEL) {
+            return new FlowPath(version, installed, null, bandwidthKbps, 0);
+        }
+        Route route = routes.acquire(routeLabel, leg);
+        return new FlowPath(version, installed, route, bandwidthKbps, exitCounters.acquire(routeLabel, leg));
+    }
+
+    FlowPath restorePath(StoredPath stored) {
+        Leg leg = legs.getRestoredLeg(stored.getLegId());
+        if (stored.getRouteLabel() != DataPlane.NO_LABEL) {
+            exitCounters.restore(stored.getRouteLabel(), leg, stored.getExitMeterId());
+        }
+        return createPath(stored.getVersion(), leg, stored.getRouteLabel(), stored.getBandwidthKbps());
+    }
+
+    /** Treats logged retiring paths as stale, and keeps them in {@code retiringPaths} for as long as they are. */
+    void restoreRetiringPaths(List<RetiringPath> stored, List<RetiringPath> retiringPaths) {
+        for (RetiringPath retiring : stored) {
+            // A leg is removed only after its paths' confirmations.
+            Leg leg = legs.findLeg(retiring.getLegId());
+            if (leg != null) {
+                retiringPaths.add(retiring);
+                awaitSilentSwitch(retiring, legs.acquire(leg), retiringPaths);
+            }
+        }
+    }
+
+    /** Frees a path that no ingress entry ever selected. */
+    void discardPath(FlowPath path) {
+        releaseRoute(path);
+        releaseCapacity(path, path.isPlacedLocally());
+        legs.release(path.installedLeg);
+    }
+
+    /** Frees a path whose entry the open batch replaces. It carries traffic until the switch has confirmed that. */
+    void retirePath(IngressFlow flow, FlowPath path) {
+        pipeline.onConfirmed(() -> releaseCapacity(path, path.isPlacedLocally()));
+        startRetirement(flow, path);
+    }
+
+    /** As {@link #retirePath}, but the capacity can be held at once; its next user moves after the confirmation. */
+    void withdrawPath(IngressFlow flow, FlowPath path) {
+        releaseCapacity(path, true);
+        pipeline.markRelease();
+        startRetirement(flow, path);
+    }
+
+    private void startRetirement(IngressFlow flow, FlowPath path) {
+        Leg leg = path.getLeg();
+        RetiringPath retiring = RetiringPath.newBuilder()
+                .setLegId(leg.getId())
+                .setBandwidthKbps(path.bandwidthKbps)
+                .setNeedsNoInteriorLink(leg.getLinkCount() == 0 && leg.hasExitPort() && !path.isRouteFailed())
+                .build();
+        flow.retiringPaths.add(retiring);
+        releaseRoute(path);
+        pipeline.onConfirmed(() -> {
+            if (interior.network.isSwitchSettled(leg.getStartSwitch(), retiring.getNeedsNoInteriorLink())) {
+                flow.retiringPaths.remove(retiring);
+                legs.release(path.installedLeg);
+            } else {
+                awaitSilentSwitch(retiring, path.installedLeg, flow.retiringPaths);
+            }
+        });
+    }
+
+    private void awaitSilentSwitch(RetiringPath retiring, InstalledLeg installed, List<RetiringPath> retiringPaths) {
+        interior.addStalePath(installed.leg, retiring.getBandwidthKbps());
+        interior.network.runWhenSettled(installed.leg.getStartSwitch(), retiring.getNeedsNoInteriorLink(), () -> {
+            interior.removeStalePath(installed.leg, retiring.getBandwidthKbps());
+            reports.markResourcesFreed();
+            retiringPaths.remove(retiring);
+            legs.release(installed);
+        });
+    }
+
+    /** Returns whether any of the paths would still deliver if its switch had lost all its interior links. */
+    static boolean needsNoInteriorLink(List<RetiringPath> retiringPaths) {
+        return retiringPaths.stream().anyMatch(RetiringPath::getNeedsNoInteriorLink);
+    }
+
+    private void releaseRoute(FlowPath path) {
+        Route route = path.route;
+        if (route != null) {
+            routes.release(route);
+            exitCounters.release(route.label, path.getLeg());
+        }
+    }
+
+    private void releaseCapacity(FlowPath path, boolean isNewsToParent) {
+        interior.release(path.getLeg(), path.bandwidthKbps);
+        if (isNewsToParent) {
+            reports.markResourcesFreed();
+        }
+    }
+}
