@@ -13,6 +13,7 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,12 +179,12 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
     private void addNetworkChanges(Report.Builder report) {
         isNetworkChanged = false;
         CostAdvertisement costs = context.interior.router.computeAdvertisement();
-        if (!costs.equals(reportedCosts)) {
+        if (!Objects.equals(costs, reportedCosts)) {
             reportedCosts = costs;
             report.setCosts(costs);
         }
         ChildAlarms alarms = DomainAlarms.createAlarms(context.interior.inventory.getId(), context.interior.network);
-        if (!alarms.equals(reportedAlarms)) {
+        if (!Objects.equals(alarms, reportedAlarms)) {
             reportedAlarms = alarms;
             report.setAlarms(alarms);
         }

@@ -154,7 +154,9 @@ final class Committer {
             resolveOffer(flow, nowNs);
         }
         if (flow.isLocal() && !flow.isAwaitingIngress) {
-            Refusal domainRefusal = status.hasRefusal() ? status.getRefusal() : null;
+            // A domain that keeps a version which the parent has given up sees no need to route the flow.
+            Refusal domainRefusal =
+                    status.hasRefusal() || hasForgottenInteriorPath(status, livePaths) ? status.getRefusal() : null;
             isChanged |= (domainRefusal == null) != (flow.domainRefusal == null);
             flow.domainRefusal = domainRefusal;
         }
@@ -168,6 +170,13 @@ final class Committer {
         if (isChanged && (isReplaced || flow.state != FlowState.INSTALLED || flow.isCompliant())) {
             flows.publish(flow);
         }
+    }
+
+    private static boolean hasForgottenInteriorPath(IngressStatus status, List<Path> livePaths) {
+        return livePaths.size() < status.getPathsCount()
+                && status.getPathsList().stream()
+                        .anyMatch(live -> live.getRouteLabel() == DataPlane.NO_LABEL
+                                && Path.findVersion(livePaths, live.getVersion()) == null);
     }
 
     /** Leaves out versions that the parent has given up, and any beyond the two that a flow can have. */
