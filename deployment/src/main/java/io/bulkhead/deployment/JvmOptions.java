@@ -14,7 +14,13 @@ public enum JvmOptions {
             "-XX:+UnlockExperimentalVMOptions",
             "-XX:G1NewSizePercent=20"),
     /** A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. */
-    DOMAIN("-Xms128m", "-Xmx384m", "-Xmn64m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2"),
+    DOMAIN(
+            "-Xms128m",
+            "-Xmx384m",
+            "-Xmn64m",
+            "-XX:+UseSerialGC",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:TieredStopAtLevel=1"),
     GATEWAY("-Xms128m", "-Xmx1g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:ActiveProcessorCount=4"),
     SWITCH_HOST("-Xms256m", "-Xmx4g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
 

@@ -144,9 +144,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
                 && children.getAll().stream().anyMatch(child -> child.session == null);
     }
 
-    void checkLags(long nowNs) {
+    void checkLags(Deadlines deadlines, long nowNs) {
         for (Child child : children.getAll()) {
-            long lagNs = child.session == null ? 0 : child.session.getLagNs(nowNs);
+            long lagNs = child.session == null ? 0 : child.session.getLagNs(nowNs) - deadlines.getCongestionNs();
             if (lagNs > MAX_LAG_NS) {
                 endSession(child, "it has applied no command for " + lagNs / Timing.MS + " ms");
             } else if (lagNs > Timing.STEP_TIMEOUT_NS) {

@@ -74,7 +74,10 @@ final class FailureHandler {
     void failUnverifiedRoute(Route route, long nowNs) {
         int toIndex = route.lossMeter == null ? -1 : route.lossMeter.findFirstSilentObserver();
         if (toIndex > 0) {
-            attribution.recordLoss(route, toIndex - 1, toIndex, nowNs);
+            // The source counts nothing before the commit, so only a later domain can witness that probes were sent.
+            if (toIndex > 1) {
+                attribution.recordLoss(route, toIndex - 1, toIndex, nowNs);
+            }
             failLossyRoute(route, toIndex - 1, toIndex, nowNs);
         } else {
             failLossyRoute(route, 0, route.links.length, nowNs);

@@ -126,7 +126,7 @@ final class Installer {
         if (session != null) {
             session.getOutbox().addProbes(verification.route.buildProbe(nonce));
         }
-        verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << verification.probeCount++);
+        verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << Math.min(verification.probeCount++, 3));
     }
 
     void onProbeReceived(Child child, long nonce) {
@@ -156,13 +156,13 @@ final class Installer {
     }
 
     /** Repeats lost probes, and fails the routes that none has got through. */
-    void repeatProbes(long nowNs) {
+    void repeatProbes(long timeoutNs, long nowNs) {
         for (long nonce : verificationsByNonce.keySet().toLongArray()) {
             Verification verification = verificationsByNonce.get(nonce);
             Route route = verification.route;
             boolean isAwaited =
                     verification.waiters.stream().anyMatch(update -> update.phase == Update.Phase.VERIFYING);
-            if (!isAwaited || nowNs - verification.startNs > Timing.STEP_TIMEOUT_NS) {
+            if (!isAwaited || nowNs - verification.startNs > timeoutNs) {
                 verificationsByNonce.remove(nonce);
                 verificationsByRoute.remove(route);
                 if (isAwaited && route.isInUse()) {

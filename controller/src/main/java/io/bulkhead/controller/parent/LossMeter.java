@@ -17,14 +17,17 @@ final class LossMeter {
     private static final long NO_BOUND = Long.MAX_VALUE;
 
     /** Bounds are renewed, so that the rare losses of a healthy link do not add up. */
-    private static final int WINDOW_ROUND_COUNT = 25;
+    private static final int WINDOW_ROUND_COUNT = 40;
+
+    private static final int OVERDUE_ROUND_COUNT = 3;
 
     /**
      * Packets that passed observer {@code fromIndex} and not {@code toIndex}.
      *
-     * @param isRepeated the previous round showed a loss too
+     * @param lostCount those that are missing after one round, which a stalled switch can also explain
+     * @param overdueCount the same, once one of them has been missing for {@link #OVERDUE_ROUND_COUNT} rounds; else 0
      */
-    record Loss(int fromIndex, int toIndex, long lostCount, long sentCount, boolean isRepeated) {}
+    record Loss(int fromIndex, int toIndex, long lostCount, long overdueCount, long sentCount) {}
 
     private static final class Observer {
         long count = UNKNOWN;
@@ -36,7 +39,10 @@ final class LossMeter {
         long offsetBound = NO_BOUND;
         long windowStartCount;
         int windowRoundCount;
-        boolean hasLoss;
+        /** The number of consecutive rounds with a loss, and the upstream count that the first of them missed. */
+        int lossRoundCount;
+
+        long firstMissedCount;
     }
 
     private final Observer[] observers;
@@ -121,11 +127,18 @@ final class LossMeter {
             observer.offsetBound = upperBound;
             observer.windowStartCount = upstream.count;
         }
-        boolean isRepeated = observer.hasLoss;
-        observer.hasLoss = lostCount > 0;
-        return observer.hasLoss
-                ? new Loss(
-                        upstreamIndex, index, lostCount, upstream.previousCount - observer.windowStartCount, isRepeated)
-                : null;
+        if (lostCount <= 0) {
+            observer.lossRoundCount = 0;
+            return null;
+        }
+        long arrivedCount = observer.count + observer.offsetBound;
+        if (observer.lossRoundCount++ == 0 || arrivedCount >= observer.firstMissedCount) {
+            // What was missing has arrived, so it was only late.
+            observer.lossRoundCount = 1;
+            observer.firstMissedCount = upstream.previousCount;
+        }
+        long overdueCount = observer.lossRoundCount >= OVERDUE_ROUND_COUNT ? lostCount : 0;
+        return new Loss(
+                upstreamIndex, index, lostCount, overdueCount, upstream.previousCount - observer.windowStartCount);
     }
 }

@@ -37,7 +37,7 @@ public final class ParentController implements Controller {
     private static final long TIMEOUT_CHECK_INTERVAL_NS = 25 * Timing.MS;
 
     /** With more updates than this, background work waits. */
-    private static final int BUSY_UPDATE_COUNT = 200;
+    private static final int BUSY_UPDATE_COUNT = 2_000;
 
     private final Environment environment;
     private final BoundaryTopology topology;
@@ -53,6 +53,7 @@ public final class ParentController implements Controller {
     private final TrustRegistry trust;
     private final AbstractNetwork network;
     private final ActiveUpdates updates;
+    private final Deadlines deadlines;
     private final FailureHandler failures;
     private final Committer committer;
     private final Installer installer;
@@ -74,6 +75,7 @@ public final class ParentController implements Controller {
         batch = new LogBatch(environment.getLog());
         counters = new Counters(store);
         children = new Children(topology, nowNs);
+        deadlines = new Deadlines(children, nowNs);
         ledger = new BoundaryLedger(topology);
         routes = new RouteTable(topology, ledger, counters, children);
         flows = new FlowTable(environment, counters, children);
@@ -89,7 +91,7 @@ public final class ParentController implements Controller {
         refusals = new Refusals(flows, children, network, trust, updates, retries);
         planner = new Planner(environment, network, ledger, children, trust, queue, updates, installer, refusals);
         reconciler = new Reconciler(flows, children, queue, updates, committer, refusals);
-        monitor = new RouteMonitor(topology, routes, children, trust, attribution, failures, nowNs);
+        monitor = new RouteMonitor(topology, routes, children, trust, attribution, failures, deadlines, nowNs);
         reports = new ReportHandler(
                 flows, routes, network, trust, retries, updates, planner, installer, committer, failures, monitor);
         Synchronizer synchronizer = new Synchronizer(topology, batch, flows, routes, committer, failures);
@@ -158,7 +160,8 @@ public final class ParentController implements Controller {
             checkTimeouts(nowNs);
         }
         network.applyClaims(nowNs);
-        monitor.advanceRound(nowNs);
+        boolean isBusy = queue.getSize() + updates.getCount() > BUSY_UPDATE_COUNT;
+        monitor.advanceRound(isBusy, nowNs);
         committer.releaseDrainedPaths(nowNs);
         retries.scheduleDue(nowNs);
         reconciler.reconcileFlows(nowNs);
@@ -170,16 +173,17 @@ public final class ParentController implements Controller {
         routes.sendChanges();
         childSessions.sendMessages(nowNs);
         flows.writeChanges(batch, feed, gatewaySessions.getAccess());
-        gatewaySessions.getAccess().step(queue.getSize() + updates.getCount() > BUSY_UPDATE_COUNT);
+        gatewaySessions.getAccess().step(isBusy);
         counters.writeChanges(batch);
         batch.append();
         return feed.sendChanges() || hasMore || flows.hasScheduled();
     }
 
     private void checkTimeouts(long nowNs) {
-        childSessions.checkLags(nowNs);
-        refusals.expireUpdates(nowNs);
-        installer.repeatProbes(nowNs);
+        deadlines.measureCongestion(nowNs);
+        childSessions.checkLags(deadlines, nowNs);
+        refusals.expireUpdates(deadlines, nowNs);
+        installer.repeatProbes(Timing.STEP_TIMEOUT_NS + deadlines.getCongestionNs(), nowNs);
         failures.publishSlowRepairs(nowNs);
         trust.refresh(nowNs);
     }

@@ -108,16 +108,16 @@ final class Refusals {
     }
 
     /** Ends the updates that have waited too long for a domain. */
-    void expireUpdates(long nowNs) {
-        for (Update update : updates.findUpdates(candidate -> findLateDomain(candidate, nowNs) >= 0)) {
-            int domain = findLateDomain(update, nowNs);
+    void expireUpdates(Deadlines deadlines, long nowNs) {
+        for (Update update : updates.findUpdates(candidate -> findLateDomain(candidate, deadlines, nowNs) >= 0)) {
+            int domain = findLateDomain(update, deadlines, nowNs);
             trust.markSlow(domain, nowNs);
             blameDomain(update, domain, "does not answer in time", nowNs);
         }
     }
 
-    private static int findLateDomain(Update update, long nowNs) {
-        long waitNs = nowNs - update.phaseStartNs;
+    private static int findLateDomain(Update update, Deadlines deadlines, long nowNs) {
+        long waitNs = nowNs - update.phaseStartNs - deadlines.getCongestionNs();
         if (waitNs > Timing.STEP_TIMEOUT_NS) {
             BitSet awaited = update.awaitedDomains;
             for (int domain = awaited.nextSetBit(0); domain >= 0; domain = awaited.nextSetBit(domain + 1)) {

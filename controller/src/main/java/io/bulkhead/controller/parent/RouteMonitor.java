@@ -14,7 +14,10 @@ final class RouteMonitor {
     /** Counts that arrive later than this are dropped, so that their packets have landed before the next round. */
     private static final long COLLECTION_NS = 150 * Timing.MS;
 
-    private static final int IDLE_ROUNDS_PER_PROBE = 10;
+    private static final int IDLE_ROUNDS_PER_PROBE = 25;
+
+    /** Counters wait during a storm, which needs the switches' time, but no domain can prolong that beyond this. */
+    private static final long MAX_PAUSE_NS = 1_000 * Timing.MS;
 
     /** A route fails when it has lost this many packets, or one in or next to a suspect domain. */
     private static final int MIN_LOST_COUNT = 3;
@@ -28,6 +31,7 @@ final class RouteMonitor {
     private final TrustRegistry trust;
     private final LossAttribution attribution;
     private final FailureHandler failures;
+    private final Deadlines deadlines;
     private long round;
     private long phaseStartNs;
     private boolean isCollecting;
@@ -40,7 +44,9 @@ final class RouteMonitor {
             TrustRegistry trust,
             LossAttribution attribution,
             FailureHandler failures,
+            Deadlines deadlines,
             long nowNs) {
+        this.deadlines = deadlines;
         this.topology = topology;
         this.routes = routes;
         this.children = children;
@@ -80,7 +86,8 @@ final class RouteMonitor {
         }
     }
 
-    void advanceRound(long nowNs) {
+    void advanceRound(boolean isBusy, long nowNs) {
+        long pauseNs = isBusy ? MAX_PAUSE_NS : ROUND_INTERVAL_NS - COLLECTION_NS;
         if (isCollecting && nowNs - phaseStartNs >= COLLECTION_NS) {
             isCollecting = false;
             phaseStartNs = nowNs;
@@ -90,7 +97,7 @@ final class RouteMonitor {
                 }
             }
         } else if (!isCollecting
-                && nowNs - phaseStartNs >= ROUND_INTERVAL_NS - COLLECTION_NS
+                && nowNs - phaseStartNs >= pauseNs + deadlines.getCongestionNs()
                 && !routes.getRoutes().isEmpty()) {
             isCollecting = true;
             phaseStartNs = nowNs;
@@ -109,9 +116,8 @@ final class RouteMonitor {
             return;
         }
         if (loss != null && loss.lostCount() * MAX_SENT_PER_LOST >= loss.sentCount()) {
-            // Waiting for a second round lets an honest domain report a cut by itself.
-            boolean isProven = loss.isRepeated() && loss.lostCount() >= MIN_LOST_COUNT;
-            if (isProven || involvesSuspect(route, loss)) {
+            // The wait for overdue packets also lets an honest domain report a cut by itself.
+            if (loss.overdueCount() >= MIN_LOST_COUNT || involvesSuspect(route, loss)) {
                 lossyRouteCount++;
                 attribution.recordLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
                 failures.failLossyRoute(route, loss.fromIndex(), loss.toIndex(), nowNs);

@@ -42,8 +42,19 @@ class LossMeterTest {
         closeRound(5, 7, 9);
         closeRound(5, 7, 9);
         assertThat(closeRound(6, 8, 9)).isNull();
-        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, false));
-        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, true));
+        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 0, 1));
+        closeRound(6, 8, 9);
+        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, 1));
+    }
+
+    @Test
+    void delayedPacketsAreNeverOverdue() {
+        closeRound(0, 0, 0);
+        closeRound(0, 0, 0);
+        for (int round = 1; round < 20; round++) {
+            LossMeter.Loss loss = closeRound(10L * round, 10L * round, 10L * Math.max(0, round - 2));
+            assertThat(loss == null ? 0 : loss.overdueCount()).isZero();
+        }
     }
 
     @Test
@@ -51,7 +62,7 @@ class LossMeterTest {
         closeRound(0, MISSING, 0);
         closeRound(0, MISSING, 0);
         closeRound(4, MISSING, 0);
-        assertThat(closeRound(8, MISSING, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 4, false));
+        assertThat(closeRound(8, MISSING, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 0, 4));
     }
 
     @Test
