@@ -61,7 +61,7 @@ final class CandidateSearch {
     }
 
     @Nullable
-    Candidate findPartner(TopologyView view, IntPredicate hasCapacity, PathRecord survivor) {
+    Candidate findPartner(TopologyView view, IntPredicate hasCapacity, PathRecord survivor, int maxLatencyUs) {
         BitSet links = new BitSet(demand.topology().getLinkCount());
         BitSet domains = new BitSet();
         RouteRecord route = survivor.getRoute();
@@ -74,7 +74,7 @@ final class CandidateSearch {
         if (demand.rules().srlg()) {
             constraints = constraints.withoutSrlgs(Ints.toArray(survivor.getSharedSrlgsList()));
         }
-        return findSinglePath(new AbstractPathFinder(demand, view, hasCapacity), constraints);
+        return findSinglePath(new AbstractPathFinder(demand, view, hasCapacity), constraints, maxLatencyUs);
     }
 
     @Nullable
@@ -87,6 +87,13 @@ final class CandidateSearch {
         }
         capacityLimited = finder.isCapacityLimited() || findings.capacityLimited;
         return candidate;
+    }
+
+    /** Tries briefly to find a pair whose total latency is at most {@code maxTotalUs}. */
+    @Nullable
+    Candidate findShorterPair(TopologyView view, IntPredicate hasCapacity, int maxTotalUs) {
+        return new PairSearch(demand, new AbstractPathFinder(demand, view, hasCapacity), findings, maxTotalUs)
+                .findPair(findings.applyUnconditionalBounds(getConstraints(), false));
     }
 
     private boolean dropLastCorrectedDomain() {
@@ -106,17 +113,16 @@ final class CandidateSearch {
 
     private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints) {
         if (!needsPair()) {
-            return findSinglePath(finder, constraints);
+            return findSinglePath(finder, constraints, demand.boundUs());
         }
-        PairSearch search = new PairSearch(demand, finder, findings);
+        PairSearch search = new PairSearch(demand, finder, findings, PairSearch.NO_TOTAL_LIMIT);
         Candidate candidate = search.findPair(findings.applyUnconditionalBounds(constraints, false));
         truncated = candidate == null && search.isTruncated();
         return candidate;
     }
 
-    private @Nullable Candidate findSinglePath(AbstractPathFinder finder, PathConstraints constraints) {
-        AbstractPath path =
-                finder.findPath(findings.applyUnconditionalBounds(constraints, true), demand.boundUs(), null);
+    private @Nullable Candidate findSinglePath(AbstractPathFinder finder, PathConstraints constraints, int limitUs) {
+        AbstractPath path = finder.findPath(findings.applyUnconditionalBounds(constraints, true), limitUs, null);
         return path == null ? null : new Candidate(demand, List.of(path), List.of(constraints));
     }
 

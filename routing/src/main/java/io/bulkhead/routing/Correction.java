@@ -31,20 +31,19 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
 
     /** Returns whether every alternative raises the latency of a leg. {@code second} is null for a single path. */
     boolean contradictsPaths(AbstractPath first, @Nullable AbstractPath second) {
-        int[] firstLegs = first.getLegsIn(domain);
-        int[] secondLegs = second == null ? IntSets.EMPTY : second.getLegsIn(domain);
         for (Alternative alternative : alternatives) {
-            if (!raisesLeg(alternative.firstBoundsUs, first, firstLegs)
-                    && (second == null || !raisesLeg(alternative.secondBoundsUs, second, secondLegs))) {
+            if (!raisesPath(alternative.firstBoundsUs, first)
+                    && (second == null || !raisesPath(alternative.secondBoundsUs, second))) {
                 return false;
             }
         }
         return true;
     }
 
-    private static boolean raisesLeg(int @Nullable [] boundsUs, AbstractPath path, int[] legs) {
-        for (int index = 0; boundsUs != null && index < legs.length; index++) {
-            if (boundsUs[path.getCell(legs[index])] > path.legLatenciesUs[legs[index]]) {
+    /** Returns whether one of this correction's matrices is above the latency of a leg of {@code path}. */
+    boolean raisesPath(int @Nullable [] boundsUs, AbstractPath path) {
+        for (int leg = 0; boundsUs != null && leg < path.getLegCount(); leg++) {
+            if (path.getDomain(leg) == domain && boundsUs[path.getCell(leg)] > path.legLatenciesUs[leg]) {
                 return true;
             }
         }

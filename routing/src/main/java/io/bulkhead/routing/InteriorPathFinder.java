@@ -1,5 +1,8 @@
 package io.bulkhead.routing;
 
+import static io.bulkhead.routing.InteriorState.ARC_SIZE;
+
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Searches for single paths inside a domain, for one bandwidth at a time. */
@@ -9,6 +12,7 @@ final class InteriorPathFinder {
     private final long[] residualsKbps;
     private final SearchTree tree;
     private final RiskSet avoidedRisks;
+    private final int[] zeroRemainingUs;
     private long bandwidthKbps;
     private boolean capacityLimited;
 
@@ -18,6 +22,7 @@ final class InteriorPathFinder {
         residualsKbps = ledger.residualsKbps;
         tree = new SearchTree(graph.getSwitchCount());
         avoidedRisks = new RiskSet(graph);
+        zeroRemainingUs = new int[graph.getSwitchCount()];
     }
 
     void startFlow(long flowBandwidthKbps) {
@@ -46,59 +51,72 @@ final class InteriorPathFinder {
                 || avoidedRisks.containsSwitch(target)) {
             return null;
         }
-        tree.clear();
-        tree.setLabel(source, 0, remainingUs[source], SearchTree.NO_NODE);
-        for (int node = tree.settleNext(); node != SearchTree.NO_NODE; node = tree.settleNext()) {
-            if (node == target) {
-                return extractPath(source, target);
-            }
-            long nodeCost = tree.getCost(node);
-            int slackUs = limitUs - SearchTree.getLatencyUs(nodeCost);
-            for (int link : graph.outgoingLinks[node]) {
-                int next = graph.toSwitches[link];
-                int latencyUs = graph.latenciesUs[link >> 1];
-                long cost = nodeCost + latencyUs;
-                if (penalizedRisks != null && penalizedRisks.containsHop(link, next)) {
-                    cost += SearchTree.PENALTY;
-                }
-                if (cost < tree.getCost(next) && latencyUs + remainingUs[next] <= slackUs && canUse(link, next)) {
-                    tree.setLabel(next, cost, remainingUs[next], link);
-                }
-            }
-        }
-        return null;
+        return runSearch(source, target, remainingUs, limitUs, penalizedRisks, 0) ? extractPath(source, target) : null;
     }
 
     /** Returns the least latency from {@code origin} to each of {@code switches}, or the reverse if {@code inbound}. */
     int[] computeDistancesUs(int origin, boolean inbound, int[] switches) {
-        tree.clear();
-        if (state.isSwitchUsable(origin) && !avoidedRisks.containsSwitch(origin)) {
-            tree.setLabel(origin, 0, 0, SearchTree.NO_NODE);
-        }
-        int reversal = inbound ? 1 : 0;
-        for (int node = tree.settleNext(); node != SearchTree.NO_NODE; node = tree.settleNext()) {
-            for (int link : graph.outgoingLinks[node]) {
-                int next = graph.toSwitches[link];
-                long cost = tree.getCost(node) + graph.latenciesUs[link >> 1];
-                if (cost < tree.getDistanceUs(next) && state.isSwitchUsable(next) && canUse(link ^ reversal, next)) {
-                    tree.setLabel(next, cost, 0, link);
-                }
-            }
-        }
         int[] distancesUs = new int[switches.length];
+        if (!state.isSwitchUsable(origin) || avoidedRisks.containsSwitch(origin)) {
+            Arrays.fill(distancesUs, Latency.UNREACHABLE);
+            return distancesUs;
+        }
+        runSearch(origin, SearchTree.NO_NODE, zeroRemainingUs, Latency.UNBOUNDED, null, inbound ? 1 : 0);
         for (int index = 0; index < switches.length; index++) {
             distancesUs[index] = tree.getDistanceUs(switches[index]);
         }
         return distancesUs;
     }
 
+    /** Returns whether it reached {@code target}. If {@code reversal} is 1, traffic runs against the search. */
+    private boolean runSearch(
+            int source, int target, int[] remainingUs, int limitUs, @Nullable RiskSet penalizedRisks, int reversal) {
+        int[][] allArcs = state.getArcs();
+        tree.clear();
+        tree.setLabel(source, 0, remainingUs[source], SearchTree.NO_NODE);
+        for (int node = tree.settleNext(); node != SearchTree.NO_NODE; node = tree.settleNext()) {
+            if (node == target) {
+                return true;
+            }
+            for (int firstArc = 0; firstArc < allArcs[node].length; firstArc += ARC_SIZE) {
+                int[] arcs = allArcs[node];
+                int arc = firstArc;
+                long cost = tree.getCost(node);
+                // Most switches of a ring have two links. The search follows such a chain without the queue.
+                while (true) {
+                    int link = arcs[arc];
+                    int next = arcs[arc + 1];
+                    cost += arcs[arc + 2];
+                    if (penalizedRisks != null && penalizedRisks.containsHop(link, next)) {
+                        cost += SearchTree.PENALTY;
+                    }
+                    if (cost >= tree.getCost(next)
+                            || SearchTree.getLatencyUs(cost) + remainingUs[next] > limitUs
+                            || !canUse(link ^ reversal, next)) {
+                        break;
+                    }
+                    arcs = allArcs[next];
+                    if (arcs.length != 2 * ARC_SIZE || next == target) {
+                        tree.setLabel(next, cost, remainingUs[next], link);
+                        break;
+                    }
+                    tree.setLabelWithoutQueueing(next, cost, link);
+                    arc = arcs[0] == (link ^ 1) ? ARC_SIZE : 0;
+                }
+            }
+        }
+        return false;
+    }
+
     private boolean canUse(int directedLink, int next) {
-        if (!state.isLinkUsable(directedLink) || avoidedRisks.containsHop(directedLink, next)) {
+        if (avoidedRisks.containsHop(directedLink, next)) {
             return false;
         }
-        boolean fits = residualsKbps[directedLink] >= bandwidthKbps;
-        capacityLimited |= !fits;
-        return fits;
+        if (residualsKbps[directedLink] < bandwidthKbps) {
+            capacityLimited = true;
+            return false;
+        }
+        return true;
     }
 
     private int[] extractPath(int source, int target) {

@@ -47,7 +47,7 @@ public final class InteriorRouter {
     /** Returns whether all interior links and switches of {@code leg} are usable. */
     public boolean isUsable(Leg leg) {
         for (int link : leg.links) {
-            if (!state.isLinkUsable(link) || !state.isSwitchUsable(graph.toSwitches[link])) {
+            if (!state.isHopUsable(link)) {
                 return false;
             }
         }

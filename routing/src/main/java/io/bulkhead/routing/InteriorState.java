@@ -1,15 +1,20 @@
 package io.bulkhead.routing;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Which of a domain's links and switches are usable, and the least latencies over them whatever the bandwidth. */
+/** Which of a domain's links and switches are usable. */
 final class InteriorState {
+    /** An arc is three consecutive values: a directed link, the switch at its far end, and its latency. */
+    static final int ARC_SIZE = 3;
+
     private final InteriorGraph graph;
     private final boolean[] failedLinks;
     private final boolean[] failedSwitches;
     private final int[] @Nullable [] distancesUs;
     private final SearchTree tree;
+    private int @Nullable [][] arcs;
 
     InteriorState(InteriorGraph graph) {
         this.graph = graph;
@@ -32,19 +37,45 @@ final class InteriorState {
             return false;
         }
         flags[index] = failed;
+        arcs = null;
         Arrays.fill(distancesUs, null);
         return true;
     }
 
-    boolean isLinkUsable(int directedLink) {
-        return !failedLinks[directedLink >> 1];
+    /** Returns whether the link and the switch at its far end are usable. */
+    boolean isHopUsable(int directedLink) {
+        return !failedLinks[directedLink >> 1] && !failedSwitches[graph.toSwitches[directedLink]];
     }
 
     boolean isSwitchUsable(int switchNumber) {
         return !failedSwitches[switchNumber];
     }
 
-    /** Returns each switch's least latency to or from {@code origin}; an unusable switch is unreachable. Read-only. */
+    /** Returns, by switch, the usable arcs that leave it. Read-only. */
+    int[][] getArcs() {
+        if (arcs == null) {
+            arcs = new int[graph.getSwitchCount()][];
+            Arrays.setAll(arcs, this::collectArcs);
+        }
+        return arcs;
+    }
+
+    private int[] collectArcs(int switchNumber) {
+        IntArrayList values = new IntArrayList();
+        for (int link : graph.outgoingLinks[switchNumber]) {
+            if (isHopUsable(link)) {
+                values.add(link);
+                values.add(graph.toSwitches[link]);
+                values.add(graph.latenciesUs[link >> 1]);
+            }
+        }
+        return values.toIntArray();
+    }
+
+    /**
+     * Returns each switch's least latency to or from {@code origin}, whatever the bandwidth. An unusable switch is
+     * unreachable. Read-only.
+     */
     int[] getDistancesUs(int origin) {
         int[] distances = distancesUs[origin];
         if (distances == null) {
@@ -55,16 +86,17 @@ final class InteriorState {
     }
 
     private int[] computeDistancesUs(int origin) {
+        int[][] allArcs = getArcs();
         tree.clear();
         if (isSwitchUsable(origin)) {
             tree.setLabel(origin, 0, 0, SearchTree.NO_NODE);
         }
         for (int node = tree.settleNext(); node != SearchTree.NO_NODE; node = tree.settleNext()) {
-            for (int link : graph.outgoingLinks[node]) {
-                int next = graph.toSwitches[link];
-                long cost = tree.getCost(node) + graph.latenciesUs[link >> 1];
-                if (cost < tree.getDistanceUs(next) && isLinkUsable(link) && isSwitchUsable(next)) {
-                    tree.setLabel(next, cost, 0, link);
+            int[] nodeArcs = allArcs[node];
+            for (int arc = 0; arc < nodeArcs.length; arc += ARC_SIZE) {
+                long cost = tree.getCost(node) + nodeArcs[arc + 2];
+                if (cost < tree.getDistanceUs(nodeArcs[arc + 1])) {
+                    tree.setLabel(nodeArcs[arc + 1], cost, 0, nodeArcs[arc]);
                 }
             }
         }

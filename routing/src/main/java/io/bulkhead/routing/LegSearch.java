@@ -77,7 +77,7 @@ final class LegSearch {
     }
 
     boolean isWithinTargets() {
-        return best != null && best.getExcessUs() == 0;
+        return best != null && best.excessUs == 0;
     }
 
     boolean isTruncated() {
@@ -143,15 +143,20 @@ final class LegSearch {
     }
 
     private void addSolution(List<SidePaths> paths) {
-        for (SidePaths sidePaths : paths) {
+        int excessUs = 0;
+        int latencyUs = 0;
+        for (int side = 0; side < paths.size(); side++) {
+            SidePaths sidePaths = paths.get(side);
             // The loop can be cut out, which gives a shorter path over other ports. The correction shows it.
             if (risks.hasLoop(sidePaths)) {
                 return;
             }
+            excessUs += Math.max(0, sidePaths.latencyUs() - sidePaths.side().targetUs);
+            latencyUs += sidePaths.latencyUs();
         }
-        Solution solution = new Solution(paths);
+        Solution solution = new Solution(paths, excessUs, latencyUs);
         solutions.add(solution);
-        if (best == null || Solution.ORDER.compare(solution, best) < 0) {
+        if (best == null || solution.isBetterThan(best)) {
             best = solution;
         }
     }
@@ -181,20 +186,10 @@ final class LegSearch {
         }
     }
 
-    private record Solution(List<SidePaths> paths) {
-        static final Comparator<Solution> ORDER =
-                Comparator.comparingInt(Solution::getExcessUs).thenComparingInt(Solution::getTotalLatencyUs);
-
-        int getExcessUs() {
-            int excessUs = 0;
-            for (SidePaths sidePaths : paths) {
-                excessUs += Math.max(0, sidePaths.latencyUs() - sidePaths.side().targetUs);
-            }
-            return excessUs;
-        }
-
-        int getTotalLatencyUs() {
-            return paths.stream().mapToInt(SidePaths::latencyUs).sum();
+    /** {@code excessUs} is the latency above the targets. */
+    private record Solution(List<SidePaths> paths, int excessUs, int latencyUs) {
+        boolean isBetterThan(Solution other) {
+            return excessUs != other.excessUs ? excessUs < other.excessUs : latencyUs < other.latencyUs;
         }
     }
 }

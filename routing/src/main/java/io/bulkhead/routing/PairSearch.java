@@ -19,6 +19,11 @@ final class PairSearch {
     /** A node takes a few microseconds, so one round takes milliseconds at most. */
     static final int MAX_NODE_COUNT = 2000;
 
+    static final int NO_TOTAL_LIMIT = Integer.MAX_VALUE;
+
+    /** The search for a pair that is shorter than a compliant one is optional. */
+    private static final int MAX_IMPROVEMENT_NODE_COUNT = 100;
+
     private static final Comparator<Node> ORDER = Comparator.comparing((Node node) -> node.conflict != null)
             .thenComparingInt(node -> node.first.latencyUs + node.second.latencyUs)
             .thenComparingInt(node -> -node.serial);
@@ -29,9 +34,15 @@ final class PairSearch {
     private final Findings findings;
     private final List<Correction> corrections = new ArrayList<>();
     private final PriorityQueue<Node> queue = new PriorityQueue<>(ORDER);
+    private final int maxTotalUs;
+    private final int maxNodeCount;
+    private int leastLatencyUs;
     private int nodeCount;
 
-    PairSearch(Demand demand, AbstractPathFinder finder, Findings findings) {
+    /** {@code maxTotalUs} limits the latency of both paths together; it is {@link #NO_TOTAL_LIMIT} if none is held. */
+    PairSearch(Demand demand, AbstractPathFinder finder, Findings findings, int maxTotalUs) {
+        this.maxTotalUs = maxTotalUs;
+        maxNodeCount = maxTotalUs == NO_TOTAL_LIMIT ? MAX_NODE_COUNT : MAX_IMPROVEMENT_NODE_COUNT;
         this.demand = demand;
         this.finder = finder;
         this.findings = findings;
@@ -47,7 +58,12 @@ final class PairSearch {
     /** Returns null if no pair exists under {@code constraints}, or if {@link #isTruncated}. */
     @Nullable
     Candidate findPair(PathConstraints constraints) {
-        addNode(constraints, null, constraints);
+        AbstractPath shortest = finder.findPath(constraints, Math.min(demand.boundUs(), maxTotalUs / 2), null);
+        if (shortest == null) {
+            return null;
+        }
+        leastLatencyUs = shortest.latencyUs;
+        addNode(constraints, shortest, constraints);
         while (!queue.isEmpty() && !isTruncated()) {
             Node node = queue.remove();
             if (!branchOnCorrection(node) && !branchOnConflict(node)) {
@@ -59,23 +75,29 @@ final class PairSearch {
     }
 
     boolean isTruncated() {
-        return nodeCount >= MAX_NODE_COUNT && !queue.isEmpty();
+        return nodeCount >= maxNodeCount && !queue.isEmpty();
     }
 
     /** {@code knownFirst} is the shortest path under {@code firstLimits}, if the caller has it. */
     private void addNode(PathConstraints firstLimits, @Nullable AbstractPath knownFirst, PathConstraints secondLimits) {
         nodeCount++;
-        AbstractPath first = knownFirst != null ? knownFirst : finder.findPath(firstLimits, demand.boundUs(), null);
+        AbstractPath first =
+                knownFirst != null ? knownFirst : finder.findPath(firstLimits, getLimitUs(leastLatencyUs), null);
         if (first == null) {
             return;
         }
-        AbstractPath second = finder.findPath(secondLimits, demand.boundUs(), getSharedLinks(first));
+        int limitUs = getLimitUs(first.latencyUs);
+        AbstractPath second = finder.findPath(secondLimits, limitUs, getSharedLinks(first));
         if (second == null) {
-            second = finder.findPath(secondLimits, demand.boundUs(), null);
+            second = finder.findPath(secondLimits, limitUs, null);
         }
         if (second != null) {
             queue.add(new Node(firstLimits, first, secondLimits, second, findConflict(first, second), nodeCount));
         }
+    }
+
+    private int getLimitUs(int partnerLatencyUs) {
+        return Math.min(demand.boundUs(), maxTotalUs - partnerLatencyUs);
     }
 
     /** Returns the boundary links with which a partner would share a risk with {@code path}. */
@@ -155,9 +177,10 @@ final class PairSearch {
                 }
             }
             for (Alternative alternative : correction.alternatives()) {
+                boolean keepsFirst = !correction.raisesPath(alternative.firstBoundsUs(), node.first);
                 addNode(
                         node.firstLimits.withLowerBounds(correction.domain(), alternative.firstBoundsUs()),
-                        null,
+                        keepsFirst ? node.first : null,
                         node.secondLimits.withLowerBounds(correction.domain(), alternative.secondBoundsUs()));
             }
             return true;

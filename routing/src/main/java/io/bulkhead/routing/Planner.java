@@ -69,13 +69,19 @@ final class Planner {
         }
         IntPredicate hasCapacity =
                 createCapacityTest(residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks());
-        Candidate next = findNextCandidate(view, hasCapacity);
-        if (answered != null && isCandidateCompliant && (next == null || !isImprovement(next, answered))) {
-            return createAgreement(answered);
+        if (answered != null && isCandidateCompliant) {
+            Candidate shorter = findShorterCandidate(view, hasCapacity, answered);
+            return shorter == null ? createAgreement(answered) : askDomains(shorter);
         }
-        if (next == null && survivor != null) {
-            discardSurvivor(survivor);
-            next = findNextCandidate(view, hasCapacity);
+        Candidate next = null;
+        if (survivor != null) {
+            next = search.findPartner(view, hasCapacity, survivor, demand.boundUs());
+            if (next == null) {
+                discardSurvivor(survivor);
+            }
+        }
+        if (next == null) {
+            next = search.findCandidate(view, hasCapacity);
         }
         if (next == null) {
             return search.explainRefusal(view, hasCapacity);
@@ -87,14 +93,11 @@ final class Planner {
         return askDomains(next);
     }
 
-    private @Nullable Candidate findNextCandidate(TopologyView view, IntPredicate hasCapacity) {
+    private @Nullable Candidate findShorterCandidate(TopologyView view, IntPredicate hasCapacity, Candidate held) {
+        int maxTotalUs = held.computeTotalHeldLatencyUs() - computeToleranceUs(held) - 1;
         return survivor == null
-                ? search.findCandidate(view, hasCapacity)
-                : search.findPartner(view, hasCapacity, survivor);
-    }
-
-    private boolean isImprovement(Candidate next, Candidate held) {
-        return held.computeTotalHeldLatencyUs() - next.getTotalLatencyUs() > computeToleranceUs(next);
+                ? search.findShorterPair(view, hasCapacity, maxTotalUs)
+                : search.findPartner(view, hasCapacity, survivor, maxTotalUs);
     }
 
     /** Returns the tolerance for all new paths of {@code proposal} together. */

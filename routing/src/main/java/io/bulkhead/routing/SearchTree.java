@@ -63,12 +63,17 @@ final class SearchTree {
 
     /** Gives the node a lower cost. {@code remainingUs} is a consistent lower bound on its latency to the target. */
     void setLabel(int node, long cost, int remainingUs, int predecessor) {
+        setLabelWithoutQueueing(node, cost, predecessor);
+        queue.enqueue((cost + remainingUs) << NODE_BITS | node);
+    }
+
+    /** Gives a lower cost to a node that the caller expands at once. */
+    void setLabelWithoutQueueing(int node, long cost, int predecessor) {
         if (costs[node] == NO_COST) {
             visitedNodes[visitedCount++] = node;
         }
         costs[node] = cost;
         predecessors[node] = predecessor;
-        queue.enqueue((cost + remainingUs) << NODE_BITS | node);
     }
 
     /** Settles and returns the node with the least estimate, or returns {@link #NO_NODE}. */
