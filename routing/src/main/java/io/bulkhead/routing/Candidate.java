@@ -42,10 +42,14 @@ final class Candidate {
     private void addSides(int pathIndex, int[] avoidedSrlgs, int toleranceUs) {
         AbstractPath path = paths.get(pathIndex);
         int slackUs = demand.boundUs() - path.latencyUs;
-        int totalWeight = 0;
+        int endLegCount = 0;
         for (int leg = 0; leg < path.getLegCount(); leg++) {
-            totalWeight += getWeight(path.getDomain(leg));
+            endLegCount += demand.isEndDomain(path.getDomain(leg)) ? 1 : 0;
         }
+        int transitLegCount = path.getLegCount() - endLegCount;
+        int endShareUs = Math.min(
+                toleranceUs, slackUs / (endLegCount * END_DOMAIN_WEIGHT + transitLegCount) * END_DOMAIN_WEIGHT);
+        int transitShareUs = (slackUs - endLegCount * endShareUs) / Math.max(1, transitLegCount);
         for (int leg = 0; leg < path.getLegCount(); leg++) {
             int domain = path.getDomain(leg);
             int[] legs = path.getLegsIn(domain);
@@ -56,10 +60,7 @@ final class Candidate {
             for (int domainLeg : legs) {
                 lowerBoundUs += path.legLatenciesUs[domainLeg];
             }
-            int shareUs = (int) ((long) slackUs * getWeight(domain) * legs.length / totalWeight);
-            if (demand.isEndDomain(domain)) {
-                shareUs = Math.min(shareUs, toleranceUs);
-            }
+            int shareUs = legs.length * (demand.isEndDomain(domain) ? endShareUs : transitShareUs);
             DomainPlan plan = findPlan(domain);
             if (plan == null) {
                 plan = new DomainPlan(demand, domain);
@@ -68,10 +69,6 @@ final class Candidate {
             plan.sides.add(
                     new Side(pathIndex, path, legs, avoidedSrlgs, lowerBoundUs + shareUs, lowerBoundUs + slackUs));
         }
-    }
-
-    private int getWeight(int domain) {
-        return demand.isEndDomain(domain) ? END_DOMAIN_WEIGHT : 1;
     }
 
     @Nullable
@@ -160,7 +157,11 @@ final class Candidate {
             for (int srlg : getHeldSrlgs(firstPlan, 0)) {
                 for (DomainPlan secondPlan : plans) {
                     if (Ints.contains(getHeldSrlgs(secondPlan, 1), srlg)) {
-                        conflicts.add(new SrlgConflict(srlg, firstPlan.domain, secondPlan.domain));
+                        conflicts.add(new SrlgConflict(
+                                srlg,
+                                firstPlan.domain,
+                                secondPlan.domain,
+                                demand.isEndDomain(firstPlan.domain) && demand.isEndDomain(secondPlan.domain)));
                     }
                 }
             }

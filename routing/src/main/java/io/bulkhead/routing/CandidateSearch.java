@@ -82,7 +82,7 @@ final class CandidateSearch {
         AbstractPathFinder finder = new AbstractPathFinder(demand, view, hasCapacity);
         Candidate candidate = findPaths(finder, getConstraints());
         // A transit domain must not be able to exhaust the search for paths that could avoid it.
-        while (truncated && dropLastCorrectedDomain()) {
+        while (truncated && dropCostliestDomain()) {
             candidate = findPaths(finder, getConstraints());
         }
         capacityLimited = finder.isCapacityLimited() || findings.capacityLimited;
@@ -96,15 +96,19 @@ final class CandidateSearch {
                 .findPair(findings.applyUnconditionalBounds(getConstraints(), false));
     }
 
-    private boolean dropLastCorrectedDomain() {
-        for (int index = findings.corrections.size() - 1; index >= 0; index--) {
-            Correction correction = findings.corrections.get(index);
+    /** Drops the transit domain whose corrections have the most branches, and returns whether there was one. */
+    private boolean dropCostliestDomain() {
+        int[] branchCounts = new int[demand.topology().getDomainCount()];
+        for (Correction correction : findings.corrections) {
             if (!correction.isUnconditional() && !demand.isEndDomain(correction.domain())) {
-                findings.dropDomain(correction.domain());
-                return true;
+                branchCounts[correction.domain()] += correction.alternatives().size();
             }
         }
-        return false;
+        int maxBranchCount = Ints.max(branchCounts);
+        if (maxBranchCount > 0) {
+            findings.dropDomain(Ints.indexOf(branchCounts, maxBranchCount));
+        }
+        return maxBranchCount > 0;
     }
 
     private PathConstraints getConstraints() {

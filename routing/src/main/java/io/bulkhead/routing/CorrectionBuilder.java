@@ -16,15 +16,20 @@ import java.util.Map;
 
 /** Turns the leaves of a {@link LegSearch} into costs between terminals, which name no interior element. */
 final class CorrectionBuilder {
+    /** A row costs one search for each leaf, so a large tree has rows only for the terminals of the request. */
+    private static final int MAX_LEAF_COUNT_FOR_ALL_ROWS = 2;
+
     private final InteriorGraph graph;
     private final InteriorPathFinder finder;
     private final LegRequest request;
+    private final List<List<RiskList>> leaves;
     private final int[] terminals;
     private final int[] terminalSwitches;
     private final List<SideRows> sides = new ArrayList<>();
 
-    CorrectionBuilder(InteriorGraph graph, InteriorPathFinder finder, LegRequest request) {
+    CorrectionBuilder(InteriorGraph graph, InteriorPathFinder finder, LegRequest request, List<List<RiskList>> leaves) {
         this.graph = graph;
+        this.leaves = leaves;
         this.finder = finder;
         this.request = request;
         IntArrayList columns = new IntArrayList();
@@ -42,7 +47,7 @@ final class CorrectionBuilder {
         request.getSidesList().forEach(side -> sides.add(new SideRows(side)));
     }
 
-    CostCorrection buildCorrection(List<List<RiskList>> leaves) {
+    CostCorrection buildCorrection() {
         List<int[][][]> alternatives = new ArrayList<>();
         for (List<RiskList> leaf : leaves) {
             int[][][] alternative = new int[sides.size()][][];
@@ -104,7 +109,10 @@ final class CorrectionBuilder {
                 if (Terminal.isEndpoint(exit) || !Terminal.isEndpoint(entry)) {
                     exits.add(exit);
                 }
-                if (request.getNeedsAllRows() && !Terminal.isEndpoint(entry) && !Terminal.isEndpoint(exit)) {
+                if (request.getNeedsAllRows()
+                        && leaves.size() <= MAX_LEAF_COUNT_FOR_ALL_ROWS
+                        && !Terminal.isEndpoint(entry)
+                        && !Terminal.isEndpoint(exit)) {
                     Arrays.stream(graph.ports).map(Terminal::ofPort).forEach(entries::add);
                 }
             }

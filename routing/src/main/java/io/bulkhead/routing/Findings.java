@@ -6,8 +6,14 @@ import java.util.List;
 
 /** What the answers of one negotiation have shown beyond the advertised costs. */
 final class Findings {
+    /** After this many shared SRLGs between two domains, one of them may be inventing them. */
+    private static final int MAX_SRLG_CONFLICT_COUNT = 6;
+
     final List<Correction> corrections = new ArrayList<>();
     final List<SrlgConflict> srlgConflicts = new ArrayList<>();
+
+    /** One conflict for each two domains that had too many. The paths must not use both as transit domains. */
+    final List<SrlgConflict> incompatibilities = new ArrayList<>();
 
     /** Transit domains whose answers failed too often, or made the search too large. */
     final BitSet droppedDomains = new BitSet();
@@ -19,7 +25,12 @@ final class Findings {
     boolean inconclusive;
 
     /** Legs of the two paths, in two domains, had the same shared SRLG. */
-    record SrlgConflict(int srlg, int firstDomain, int secondDomain) {
+    record SrlgConflict(int srlg, int firstDomain, int secondDomain, boolean isBetweenEndDomains) {
+        boolean hasSameDomains(SrlgConflict other) {
+            return Math.min(firstDomain, secondDomain) == Math.min(other.firstDomain, other.secondDomain)
+                    && Math.max(firstDomain, secondDomain) == Math.max(other.firstDomain, other.secondDomain);
+        }
+
         boolean involvesDomain(int domain) {
             return firstDomain == domain || secondDomain == domain;
         }
@@ -30,7 +41,27 @@ final class Findings {
         }
     }
 
+    void addSrlgConflict(SrlgConflict conflict) {
+        long conflictCount =
+                srlgConflicts.stream().filter(conflict::hasSameDomains).count();
+        if (conflictCount < MAX_SRLG_CONFLICT_COUNT || conflict.isBetweenEndDomains) {
+            srlgConflicts.add(conflict);
+        } else if (incompatibilities.stream().noneMatch(conflict::hasSameDomains)) {
+            incompatibilities.add(conflict);
+            inconclusive = true;
+        }
+    }
+
+    int countIncompatibleDomains(int domain) {
+        int count = 0;
+        for (SrlgConflict conflict : incompatibilities) {
+            count += conflict.involvesDomain(domain) ? 1 : 0;
+        }
+        return count;
+    }
+
     void dropDomain(int domain) {
+        incompatibilities.removeIf(conflict -> conflict.involvesDomain(domain));
         droppedDomains.set(domain);
         corrections.removeIf(correction -> correction.domain() == domain);
         srlgConflicts.removeIf(conflict -> conflict.involvesDomain(domain));

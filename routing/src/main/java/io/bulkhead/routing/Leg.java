@@ -77,7 +77,7 @@ public final class Leg {
 
     @Override
     public int hashCode() {
-        return Long.hashCode(id);
+        return 31 * (31 * startSwitch + exitPort) + Arrays.hashCode(links);
     }
 
     @Override

@@ -35,9 +35,10 @@ final class LegSearch {
     /**
      * Searches until a solution is within the targets, the tree is complete, or {@code maxBranchCount} is reached.
      *
+     * @param freeBranchCount after this many branches, a node that is above a target becomes a leaf
      * @param symmetric the two sides are equal and the leaves are not needed, so mirrored branches can be skipped
      */
-    void run(int maxBranchCount, boolean symmetric) {
+    void run(int freeBranchCount, int maxBranchCount, boolean symmetric) {
         InteriorSide firstSide = sides.get(0);
         SidePaths first = findPaths(firstSide, firstSide.avoidedRisks, null);
         if (sides.size() == 1) {
@@ -56,7 +57,8 @@ final class LegSearch {
             Node node = queue.remove();
             boolean isMirrored = symmetric && branchCount == 0;
             truncated |= branchCount == maxBranchCount;
-            int conflict = truncated ? RiskSet.NO_RISK : findBranchingConflict(node, !symmetric && branchCount == 0);
+            boolean isLeaf = truncated || (branchCount >= freeBranchCount && node.exceedsTarget());
+            int conflict = isLeaf ? RiskSet.NO_RISK : findBranchingConflict(node, !symmetric && branchCount == 0);
             if (conflict == RiskSet.NO_RISK) {
                 leaves.add(List.of(node.firstRisks, node.secondRisks));
                 continue;
@@ -181,6 +183,10 @@ final class LegSearch {
 
     /** The risks that each side avoids, and its shortest paths without them. */
     private record Node(RiskList firstRisks, SidePaths first, RiskList secondRisks, SidePaths second) {
+        boolean exceedsTarget() {
+            return first.latencyUs() > first.side().targetUs || second.latencyUs() > second.side().targetUs;
+        }
+
         int getTotalLatencyUs() {
             return first.latencyUs() + second.latencyUs();
         }

@@ -70,7 +70,7 @@ final class LocalFlowSolver {
 
     private LegSearch runSearch(List<InteriorSide> sides) {
         LegSearch search = new LegSearch(graph, finder, risks, sides);
-        search.run(MAX_BRANCH_COUNT, true);
+        search.run(MAX_BRANCH_COUNT, MAX_BRANCH_COUNT, true);
         return search;
     }
 

@@ -66,7 +66,7 @@ final class PairSearch {
         addNode(constraints, shortest, constraints);
         while (!queue.isEmpty() && !isTruncated()) {
             Node node = queue.remove();
-            if (!branchOnCorrection(node) && !branchOnConflict(node)) {
+            if (!branchOnIncompatibility(node) && !branchOnCorrection(node) && !branchOnConflict(node)) {
                 return new Candidate(
                         demand, List.of(node.first, node.second), List.of(node.firstLimits, node.secondLimits));
             }
@@ -146,6 +146,21 @@ final class PairSearch {
             }
         }
         return null;
+    }
+
+    /** The parent cannot tell which of the two domains is wrong, so it tries without each. */
+    private boolean branchOnIncompatibility(Node node) {
+        for (SrlgConflict conflict : findings.incompatibilities) {
+            if (conflict.appliesTo(node.first, node.second)) {
+                for (int domain : new int[] {conflict.firstDomain(), conflict.secondDomain()}) {
+                    if (!demand.isEndDomain(domain)) {
+                        addNode(node.firstLimits.withoutDomain(domain), null, node.secondLimits.withoutDomain(domain));
+                    }
+                }
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean branchOnConflict(Node node) {

@@ -24,6 +24,9 @@ final class Planner {
     /** A transit domain is dropped after this many answers that missed their target. */
     static final int MAX_FAILURE_COUNT = 8;
 
+    /** A full matrix costs a domain one search for each port, and saves rounds only if the domain keeps failing. */
+    private static final int ALL_ROWS_FAILURE_COUNT = 3;
+
     /**
      * Advertised costs cannot show the detours by which two paths avoid each other in an end domain. If these exceed
      * this share of the pair's latency, one more round may choose better ports. See journal/abstraction.md.
@@ -126,14 +129,14 @@ final class Planner {
             if (isCandidateCompliant && (!search.needsPair() || answeredCount > 1 || answered.isWithinTargets())) {
                 return createAgreement(answered);
             }
-            findings.srlgConflicts.addAll(conflicts);
+            conflicts.forEach(findings::addSrlgConflict);
             for (DomainPlan plan : answered.plans) {
                 domain = plan.domain;
                 if (plan.hasAnswer() && !plan.isWithinTargets()) {
                     plan.addFindings(findings);
                     countFailure(domain);
-                } else if (conflicts.stream().anyMatch(conflict -> conflict.involvesDomain(plan.domain))) {
-                    countFailure(domain);
+                } else if (findings.countIncompatibleDomains(domain) > 1 && !demand.isEndDomain(domain)) {
+                    findings.dropDomain(domain);
                 }
             }
             return null;
@@ -144,9 +147,13 @@ final class Planner {
 
     private void countFailure(int domain) {
         failures.add(domain);
-        if (!demand.isEndDomain(domain) && Collections.frequency(failures, domain) >= MAX_FAILURE_COUNT) {
+        if (!demand.isEndDomain(domain) && getFailureCount(domain) >= MAX_FAILURE_COUNT) {
             findings.dropDomain(domain);
         }
+    }
+
+    private int getFailureCount(int domain) {
+        return failures.isEmpty() ? 0 : Collections.frequency(failures, domain);
     }
 
     /** The survivor has no partner. What its domains said was about legs disjoint from it, and no longer applies. */
@@ -201,7 +208,7 @@ final class Planner {
                 .setBandwidthKbps(demand.spec().getBandwidthKbps())
                 .setNodeDisjoint(demand.rules().node())
                 .setSrlgDisjoint(demand.rules().srlg())
-                .setNeedsAllRows(failures.contains(plan.domain));
+                .setNeedsAllRows(getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
         if (survivor != null) {
             visitLegs(survivor, plan.domain, request::addFixedLegIds);
         }

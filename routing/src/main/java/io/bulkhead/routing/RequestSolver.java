@@ -15,6 +15,9 @@ final class RequestSolver {
     /** A tree has one more leaf than branches, and each leaf can become an alternative. */
     private static final int MAX_BRANCH_COUNT = Correction.MAX_ALTERNATIVE_COUNT - 1;
 
+    /** Further branches only make a correction tighter, and each costs the domain and the parent several searches. */
+    private static final int FREE_BRANCH_COUNT = 4;
+
     private static final LegOffer NO_LEG_AT_ALL = new LegOffer(
             LegAnswer.newBuilder()
                     .setCorrection(CostCorrection.getDefaultInstance())
@@ -55,7 +58,7 @@ final class RequestSolver {
             sides.add(createSide(request.getSides(side), fixedRisks));
         }
         LegSearch search = new LegSearch(graph, finder, risks, sides);
-        search.run(MAX_BRANCH_COUNT, false);
+        search.run(FREE_BRANCH_COUNT, MAX_BRANCH_COUNT, false);
         return createOffer(request, search);
     }
 
@@ -109,7 +112,7 @@ final class RequestSolver {
             }
         }
         if (!search.isWithinTargets()) {
-            answer.setCorrection(new CorrectionBuilder(graph, finder, request).buildCorrection(search.getLeaves()));
+            answer.setCorrection(new CorrectionBuilder(graph, finder, request, search.getLeaves()).buildCorrection());
         }
         return new LegOffer(answer.build(), legs);
     }

@@ -1,0 +1,125 @@
+package io.bulkhead.routing;
+
+import static io.bulkhead.routing.NetworkBuilder.CAPACITY_KBPS;
+import static io.bulkhead.routing.NetworkBuilder.createFlow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.routing.SimulatedNetwork.SimulatedDomain;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class InteriorRouterTest {
+    private static final int SOURCE = 0;
+    private static final int DESTINATION = 3;
+
+    /** A trap: the shortest path from a0 to a3 has no partner, but a pair exists. */
+    private final SimulatedDomain domain = new NetworkBuilder()
+            .addLink("a0", "a1", 1)
+            .addLink("a1", "a2", 1)
+            .addLink("a2", "a3", 1)
+            .addLink("a0", "a2", 5)
+            .addLink("a1", "a3", 6)
+            .addLink("a3", "b0", 1)
+            .build()
+            .domains
+            .get(0);
+
+    private final InteriorRouter router = domain.router;
+    private final Leg shortest = domain.graph.createLeg(SOURCE, new int[] {0, 2, 4}, Leg.NO_EXIT_PORT);
+
+    private LocalPlacement placePair(int maxLatencyUs, List<Reservation> credits, @Nullable Leg survivor) {
+        return router.placeLocalFlow(
+                createFlow("a0", "a3", maxLatencyUs, Diversity.NODE), SOURCE, DESTINATION, credits, survivor);
+    }
+
+    @Test
+    void movesASurvivorOutOfATrapWithItsOwnCapacity() {
+        router.getLedger().reserve(shortest, CAPACITY_KBPS);
+
+        LocalPlacement placement = placePair(7, List.of(new Reservation(shortest, CAPACITY_KBPS)), shortest);
+
+        assertThat(placement.refusal()).isNull();
+        assertThat(placement.legs()).extracting(Leg::getLatencyUs).containsExactly(6, 7);
+        assertThat(router.getLedger().getResidualKbps(0)).isZero();
+    }
+
+    @Test
+    void offersTheBestSinglePathWithARefusal() {
+        LocalPlacement placement = placePair(6, List.of(), null);
+
+        assertThat(placement.legs()).containsExactly(shortest);
+        assertThat(placement.refusal()).extracting(Refusal::getReason).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
+        assertThat(placement.capacityLimited()).isFalse();
+    }
+
+    @Test
+    void reportsThatCapacityIsTheLimit() {
+        router.getLedger().reserve(shortest, 1);
+
+        LocalPlacement placement = placePair(7, List.of(), null);
+
+        assertThat(placement.legs()).isEmpty();
+        assertThat(placement.refusal()).extracting(Refusal::getReason).isEqualTo(RefusalReason.NO_CAPACITY);
+        assertThat(placement.capacityLimited()).isTrue();
+    }
+
+    @Test
+    void avoidsAFailedSwitchUntilItReturns() {
+        assertThat(router.setSwitchUsable(1, false)).isTrue();
+        assertThat(router.setSwitchUsable(1, false)).isFalse();
+
+        assertThat(router.isUsable(shortest)).isFalse();
+        assertThat(placePair(7, List.of(), shortest).legs())
+                .extracting(Leg::getLatencyUs)
+                .containsExactly(6);
+        assertThat(router.computeAdvertisement().getAccessCostsList())
+                .extracting(row -> row.getLatenciesUs(0))
+                .containsExactly(0, 1, 6, Latency.UNREACHABLE);
+
+        router.setSwitchUsable(1, true);
+        assertThat(placePair(7, List.of(), null).refusal()).isNull();
+    }
+
+    @Test
+    void rejectsARequestWithAnUnknownPortOrFixedLeg() {
+        SideRequest side = SideRequest.newBuilder()
+                .addAllTerminals(List.of(Terminal.ofEndpoint(0), Terminal.ofPort(0)))
+                .setTargetUs(10)
+                .setLimitUs(10)
+                .build();
+        LegRequest request = LegRequest.newBuilder().addSides(side).build();
+
+        assertThat(findLegs(request)).extracting(Leg::getExitPort).containsExactly(0);
+        assertThat(findLegs(request.toBuilder().addFixedLegIds(1).build())).isEmpty();
+        assertThat(findLegs(request.toBuilder()
+                        .setSides(0, side.toBuilder().setTerminals(1, Terminal.ofPort(9)))
+                        .build()))
+                .isEmpty();
+    }
+
+    private List<Leg> findLegs(LegRequest request) {
+        return router.answerRequest(request, List.of(), domain.legs::get).legs();
+    }
+
+    @Test
+    void derivesALegIdFromTheContentAndTheKey() {
+        InteriorGraph sameKey = new InteriorGraph(domain.inventory);
+        InteriorGraph otherKey =
+                new InteriorGraph(domain.inventory.toBuilder().setLegIdKey(7).build());
+        int[] links = shortest.getLinks();
+
+        assertThat(sameKey.createLeg(SOURCE, links, Leg.NO_EXIT_PORT).getId()).isEqualTo(shortest.getId());
+        assertThat(sameKey.createLeg(SOURCE, links, 0).getId()).isNotEqualTo(shortest.getId());
+        assertThat(otherKey.createLeg(SOURCE, links, Leg.NO_EXIT_PORT).getId()).isNotEqualTo(shortest.getId());
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> sameKey.createLeg(1, links, Leg.NO_EXIT_PORT))
+                .withMessage("links [0, 2, 4] are not a walk from switch 1");
+    }
+}
