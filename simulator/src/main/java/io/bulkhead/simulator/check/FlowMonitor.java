@@ -25,6 +25,8 @@ final class FlowMonitor {
     /** A controller that was stalled may act on an outage this long after it ended. */
     private static final long STALE_NEWS_NS = 4 * SECOND_NS;
 
+    private static final long RESYNCHRONIZATION_NS = 100 * MILLISECOND_NS;
+
     /** Keeps the packets within the meters' bursts. */
     private static final long MIN_PACKET_INTERVAL_NS = MILLISECOND_NS;
 
@@ -140,7 +142,7 @@ final class FlowMonitor {
     }
 
     private void checkTransition(@Nullable Walk newActive, @Nullable Walk newStandby) {
-        if (active != null && newActive == null && !isExcused(active)) {
+        if (active != null && newActive == null && !isExcused(active) && !mayHaveSkippedVersion(active)) {
             throw createViolation(FAIL_STATIC, "the healthy active " + active + " was removed");
         }
         isBystander &= (active == null || !isExcused(active)) && (standby == null || !isExcused(standby));
@@ -150,6 +152,14 @@ final class FlowMonitor {
                     "with no request or failure, %s and %s became %s and %s"
                             .formatted(active, standby, newActive, newStandby));
         }
+    }
+
+    /** A switch that was disconnected never shows a later revision's path that was adopted and failed meanwhile. */
+    private boolean mayHaveSkippedVersion(Walk walk) {
+        long nowNs = scheduler.getNowNs();
+        return nowNs - ingress.getLastTableReadNs() < RESYNCHRONIZATION_NS
+                && nowNs - STALE_NEWS_NS < fabric.getLastOutageNs()
+                && history.hasRequestAfter(getVersion(walk).oldestRequestIndex);
     }
 
     /** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */

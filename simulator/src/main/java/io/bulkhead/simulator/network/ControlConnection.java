@@ -10,6 +10,7 @@ import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
 import io.bulkhead.softswitch.core.ControllerSession;
 import java.util.List;
+import org.projectfloodlight.openflow.protocol.OFFlowStatsRequest;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFType;
 
@@ -78,6 +79,9 @@ public final class ControlConnection {
             if (isChange && isFirstChange) {
                 isFirstChange = false;
                 fabric.getListeners().forEach(listener -> listener.beforeTableChanges(node));
+            }
+            if (message instanceof OFFlowStatsRequest) {
+                node.lastTableReadNs = scheduler.getNowNs();
             }
             node.core.receiveMessage(session, message, scheduler.getNowNs());
             if (isChange) {

@@ -27,6 +27,8 @@ public final class SwitchNode {
     boolean isDown;
     long lastDownNs = Long.MIN_VALUE;
 
+    long lastTableReadNs;
+
     private boolean wasCompromised;
     private final Switch element;
     private final Host host;
@@ -53,6 +55,11 @@ public final class SwitchNode {
 
     public boolean wasCompromised() {
         return wasCompromised;
+    }
+
+    /** Returns when a controller last read its flow tables, which starts a resynchronization. */
+    public long getLastTableReadNs() {
+        return lastTableReadNs;
     }
 
     public boolean isDown() {
