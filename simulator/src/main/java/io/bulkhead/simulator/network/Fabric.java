@@ -32,7 +32,6 @@ public final class Fabric {
     }
 
     private static final int FRAME_LENGTH = 64;
-    private static final int IP_HEADER_LENGTH = 20;
 
     private final Scheduler scheduler;
     private final Network network;
@@ -205,7 +204,7 @@ public final class Fabric {
         ByteBuffer bytes = ByteBuffer.allocate(FRAME_LENGTH);
         bytes.position(Frame.ETHERNET_HEADER_LENGTH - Short.BYTES).putShort((short) Frame.ETH_TYPE_IPV4);
         // Version and header length, total length, no fragmentation, TTL, protocol, checksum.
-        bytes.putShort((short) (0x4000 | IP_HEADER_LENGTH / 4 << 8))
+        bytes.putShort((short) 0x4500)
                 .putShort((short) (FRAME_LENGTH - Frame.ETHERNET_HEADER_LENGTH))
                 .putInt(0)
                 .put((byte) 64)
