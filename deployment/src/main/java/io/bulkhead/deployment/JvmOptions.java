@@ -28,6 +28,8 @@ public enum JvmOptions {
             "-XX:+ExitOnOutOfMemoryError",
             // The counters are a memory-mapped file, whose writeback can stall a safepoint.
             "-XX:+PerfDisableSharedMem",
+            // Page faults and TLB misses are costly in virtual machines.
+            "-XX:+UseTransparentHugePages",
             "-Dio.netty.leakDetection.level=disabled");
 
     private static final int MAX_OPTIMIZING_JVMS_PER_CORE = 6;
