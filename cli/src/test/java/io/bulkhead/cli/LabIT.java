@@ -1,0 +1,200 @@
+package io.bulkhead.cli;
+
+import static io.bulkhead.cli.TestDeployment.TIMEOUT;
+import static io.bulkhead.cli.TestDeployment.runCommand;
+import static io.bulkhead.cli.TestDeployment.tryCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.ClientConfig;
+import io.bulkhead.client.FlowQuery;
+import io.bulkhead.lab.evidence.EvidenceFiles;
+import io.bulkhead.lab.evidence.RequestRecord;
+import io.bulkhead.lab.generate.GeneratedWorkload;
+import io.bulkhead.lab.generate.TopologyOptions;
+import io.bulkhead.lab.generate.TrafficOptions;
+import io.bulkhead.lab.generate.WorkloadGenerator;
+import io.bulkhead.lab.process.PortAllocator;
+import io.bulkhead.lab.workload.Action;
+import io.bulkhead.lab.workload.Action.Disk;
+import io.bulkhead.lab.workload.Action.Failure;
+import io.bulkhead.lab.workload.Action.ReplicaSelector;
+import io.bulkhead.lab.workload.Change;
+import io.bulkhead.lab.workload.Event;
+import io.bulkhead.lab.workload.Scenario;
+import io.bulkhead.lab.workload.Target;
+import io.bulkhead.lab.workload.WorkloadFiles;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the lab's commands on clusters of real processes. */
+final class LabIT {
+    private static final int FLOW_COUNT = 60;
+
+    private final GeneratedWorkload generated =
+            WorkloadGenerator.generate(new TopologyOptions(2, 12), new TrafficOptions(FLOW_COUNT, 300, 0), 1);
+    private final String domain =
+            generated.workload().network().domains().get(0).id();
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private Path root;
+
+    private Path workload;
+    private Path lab;
+    private Path output;
+
+    @BeforeEach
+    void writeWorkload() throws IOException {
+        workload = root.resolve("workload");
+        lab = root.resolve("lab");
+        output = root.resolve("output");
+        WorkloadFiles.write(generated.workload(), workload);
+    }
+
+    @AfterEach
+    void checkThatNoProcessIsLeft() {
+        tryCommand("lab", "down", "--directory", lab);
+        assertThat(ProcessHandle.allProcesses()
+                        .flatMap(process -> process.info().commandLine().stream())
+                        .filter(commandLine -> commandLine.contains(root.toString())))
+                .isEmpty();
+    }
+
+    @Test
+    void demoKeepsEveryPromise() {
+        assertThat(runCommand("demo", "--output", output)).contains("Cut at", "Compromise of", "PASS");
+    }
+
+    @Test
+    void runKeepsEveryPromiseThroughControllerFaults() throws IOException {
+        Target fiber = new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG);
+        writeScenario(
+                26_000,
+                generated.getScenario("steady").changes(),
+                new Event(1_000, new Action.Fail("parent", Failure.ISOLATE, ReplicaSelector.LEADER)),
+                new Event(1_000, new Action.Fail(domain, Failure.PAUSE, ReplicaSelector.LEADER)),
+                new Event(2_000, new Action.Cut(fiber, true)),
+                new Event(5_000, new Action.Restore("parent", Failure.ISOLATE, Disk.KEPT)),
+                new Event(5_000, new Action.Restore(domain, Failure.PAUSE, Disk.KEPT)),
+                new Event(9_000, new Action.Fail("parent", Failure.KILL, ReplicaSelector.LEADER)),
+                new Event(9_000, new Action.Fail(domain, Failure.KILL, ReplicaSelector.LEADER)),
+                new Event(11_000, new Action.Restore("parent", Failure.KILL, Disk.OLD)),
+                new Event(11_000, new Action.Restore(domain, Failure.KILL, Disk.EMPTY)),
+                new Event(12_000, new Action.Repair(fiber)));
+
+        assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--output", output))
+                .contains("PASS");
+        assertThat(output.resolve("cluster")).doesNotExist();
+        assertThat(output.resolve("metrics/controller-parent-1.prom")).isNotEmptyFile();
+    }
+
+    @Test
+    void runSendsChangesOnTimeAndInOrderWhileTheParentIsPaused() throws IOException {
+        List<FlowSpec> flows = generated.workload().flows();
+        FlowSpec modified = flows.get(0);
+        FlowSpec recreated = flows.get(1);
+        FlowSpec temporary = flows.get(2);
+        List<Change> changes = List.of(
+                Change.delete(100, temporary.getId()),
+                Change.put(2_100, modified.toBuilder().setBandwidthKbps(1).build()),
+                Change.delete(2_100, recreated.getId()),
+                Change.put(2_100, temporary),
+                Change.put(2_200, modified.toBuilder().setBandwidthKbps(2).build()),
+                Change.put(2_200, recreated),
+                Change.delete(2_200, temporary.getId()));
+        writeScenario(
+                14_000,
+                changes,
+                new Event(2_000, new Action.Fail("parent", Failure.PAUSE, ReplicaSelector.ALL)),
+                new Event(6_000, new Action.Restore("parent", Failure.PAUSE, Disk.KEPT)));
+
+        runCommand("lab", "run", workload, "--scenario", "test", "--output", output);
+
+        List<RequestRecord> requests = EvidenceFiles.read(output).requests();
+        assertThat(requests).hasSize(FLOW_COUNT + changes.size()).allMatch(request -> request.sentUs() < 6_000_000);
+        for (FlowSpec flow : List.of(modified, recreated, temporary)) {
+            assertThat(requests.stream()
+                            .filter(request -> request.flowId().equals(flow.getId()))
+                            .map(request -> Objects.requireNonNull(request.revision())))
+                    .isSorted()
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void upTakesFaultsAndKeepsItsFlowsAcrossDown() throws IOException {
+        runCommand("lab", "up", workload, "--directory", lab);
+        assertThat(tryCommand("lab", "up", workload, "--directory", lab).output())
+                .contains("already running");
+        assertThat(tryCommand("lab", "fault", "cut", "--links", "l9999", "--directory", lab)
+                        .output())
+                .contains("no link \"l9999\"");
+
+        assertThat(applyFault("isolate", "--controller", "parent", "--replica", "leader"))
+                .contains("controller-parent-");
+        FlowSpec changed = generated.workload().flows().get(0).toBuilder()
+                .setBandwidthKbps(1)
+                .build();
+        try (BulkheadClient client = createClient()) {
+            client.putFlow(changed);
+            assertThat(client.getFlow(changed.getId(), TIMEOUT.dividedBy(4)).state())
+                    .isEqualTo(FlowState.INSTALLED);
+        }
+        applyFault("pause", "--controller", domain, "--replica", "all");
+        runCommand("lab", "down", "--directory", lab);
+
+        runCommand("lab", "up", workload, "--directory", lab);
+        try (BulkheadClient client = createClient()) {
+            assertThat(client.listFlows(FlowQuery.ALL))
+                    .hasSize(FLOW_COUNT)
+                    .anyMatch(flow -> flow.spec().equals(changed));
+        }
+    }
+
+    @Test
+    void eachHostStartsItsOwnShare() throws IOException {
+        Path hosts = Files.writeString(root.resolve("hosts.txt"), "127.0.0.1 gateway\n127.0.0.2\n");
+        writeScenario(3_000, generated.getScenario("steady").changes());
+        try (PortAllocator ports = new PortAllocator()) {
+            runCommand(
+                    "lab",
+                    "init",
+                    workload,
+                    "--hosts",
+                    hosts,
+                    "--directory",
+                    lab,
+                    "--first-port",
+                    ports.allocatePort());
+            runCommand("lab", "up", workload, "--directory", lab, "--host", "127.0.0.2");
+
+            assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--output", output, "--directory", lab))
+                    .contains("starting 0 controller replicas", "PASS");
+        }
+    }
+
+    private void writeScenario(long durationMs, List<Change> changes, Event... events) throws IOException {
+        WorkloadFiles.writeScenarios(List.of(new Scenario("test", durationMs, changes, List.of(events))), workload);
+    }
+
+    private String applyFault(String... arguments) {
+        List<Object> command = new ArrayList<>(List.of("lab", "fault", "--directory", lab));
+        command.addAll(List.of(arguments));
+        return runCommand(command.toArray());
+    }
+
+    private BulkheadClient createClient() throws IOException {
+        return new BulkheadClient(ClientConfig.readFile(lab.resolve("client.json")), TIMEOUT);
+    }
+}
