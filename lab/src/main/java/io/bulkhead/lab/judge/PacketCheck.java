@@ -62,7 +62,10 @@ final class PacketCheck {
 
     private void checkPacket(FlowHistory flow, PacketRecord packet, long timeUs) {
         String pathId = packet.pathId();
-        if (pathId != null) {
+        if (timeUs < 0) {
+            // paths.jsonl need not go back before time 0.
+            return;
+        } else if (pathId != null) {
             checkRoute(flow, packet, pathId, timeUs);
         } else if (packet.outcome() == Outcome.DELIVERED || !packet.links().isEmpty()) {
             violations.add(Violation.PACKET_LINKS_MISMATCH, flow, timeUs, "forwarded without a path");
@@ -128,7 +131,7 @@ final class PacketCheck {
                         || flow.isMatchWithdrawn(timeUs)
                         || flow.hasStateAt(toUs, FlowState.REFUSED)
                         || flow.hasStateAt(fromUs, FlowState.REFUSED)
-                        || (packet.pathId() == null && flow.getTableAt(fromUs).startUs() == -NEVER)
+                        || (packet.pathId() == null && findPath(flow, null, fromUs) == null)
                         || (packet.outcome() == Outcome.METERED
                                 && flow.getPossibleFlows(fromUs, toUs).size() > 1);
         };
