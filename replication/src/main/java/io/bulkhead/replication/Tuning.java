@@ -11,5 +11,5 @@ import java.time.Duration;
  * @param segmentBytes the size of a log file, which is the unit of purging
  */
 record Tuning(Duration heartbeatInterval, Duration electionTimeout, long snapshotLogBytes, long segmentBytes) {
-    static final Tuning DEFAULT = new Tuning(Duration.ofMillis(200), Duration.ofMillis(1000), 16 << 20, 4 << 20);
+    static final Tuning DEFAULT = new Tuning(Duration.ofMillis(250), Duration.ofMillis(1000), 16 << 20, 4 << 20);
 }

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
+import java.security.Provider;
+import java.security.Security;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,7 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.conscrypt.Conscrypt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,10 +91,13 @@ public final class Credentials implements AutoCloseable {
                 SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null), isAllowed);
     }
 
-    /** Returns a JDK context for mutual TLS, as client or server, with the peers that pass {@code isAllowed}. */
+    /**
+     * Returns a context for mutual TLS on blocking sockets, as client or server, with the peers that pass
+     * {@code isAllowed}. It uses BoringSSL too, since the JDK's AES-GCM takes 15 to 50 ms per MB until it is compiled.
+     */
     public SSLContext createJdkContext(Predicate<Identity> isAllowed) throws SSLException {
-        SSLContext context = buildJdkContext(createTrustManager(isAllowed));
-        // The JDK resumes a session without asking the trust manager, which would admit a revoked peer.
+        SSLContext context = buildJdkContext(Conscrypt.newProvider(), createTrustManager(isAllowed));
+        // A session is resumed without asking the trust manager, which would admit a revoked peer.
         context.getServerSessionContext().setSessionTimeout(1);
         context.getClientSessionContext().setSessionTimeout(1);
         return context;
@@ -99,7 +105,7 @@ public final class Credentials implements AutoCloseable {
 
     /** Returns a JDK context for an HTTPS server whose clients present no certificate. */
     public SSLContext createHttpsContext() throws SSLException {
-        return buildJdkContext();
+        return buildJdkContext(Security.getProvider("SunJSSE"));
     }
 
     @Override
@@ -118,9 +124,9 @@ public final class Credentials implements AutoCloseable {
                 .build();
     }
 
-    private SSLContext buildJdkContext(TrustManager... trustManagers) throws SSLException {
+    private SSLContext buildJdkContext(Provider provider, TrustManager... trustManagers) throws SSLException {
         try {
-            SSLContext context = SSLContext.getInstance("TLS");
+            SSLContext context = SSLContext.getInstance("TLS", provider);
             context.init(new KeyManager[] {keyManager}, trustManagers, null);
             return context;
         } catch (GeneralSecurityException e) {
