@@ -7,12 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaStorageTest extends GroupFixture {
-    @Test
-    void restoresAGroupFromABackupOfARunningReplica() throws Exception {
+    /** With 5 values the backup has no snapshot. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 200})
+    void restoresAGroupFromABackupOfARunningReplica(int valueCount) throws Exception {
         group.startAll();
-        group.commitValues(200);
+        group.commitValues(valueCount);
         Path backup = directory.resolve("backup.zip");
         ReplicaStorage.backUp(group.awaitLeader().getDirectory(), backup);
         TestReplica.Term term = group.awaitTermAfter(0);

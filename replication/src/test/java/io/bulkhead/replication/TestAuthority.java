@@ -9,7 +9,8 @@ import org.conscrypt.Conscrypt;
 
 /** One certificate authority for all test groups, as in a deployment. */
 final class TestAuthority {
-    private static final Provider PROVIDER = Conscrypt.newProviderBuilder().provideTrustManager(true).build();
+    private static final Provider PROVIDER =
+            Conscrypt.newProviderBuilder().provideTrustManager(true).build();
 
     private final X509Bundle root;
 
@@ -26,10 +27,7 @@ final class TestAuthority {
         TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX", PROVIDER);
         trust.init(root.toKeyStore(new char[0]));
         SSLContext context = SSLContext.getInstance("TLS", PROVIDER);
-        context.init(
-                identity.toKeyManagerFactory().getKeyManagers(),
-                trust.getTrustManagers(),
-                null);
+        context.init(identity.toKeyManagerFactory().getKeyManagers(), trust.getTrustManagers(), null);
         return context;
     }
 }
