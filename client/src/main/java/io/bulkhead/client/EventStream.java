@@ -78,6 +78,15 @@ public final class EventStream implements AutoCloseable {
                 public void onEvent(EventSource source, @Nullable String id, @Nullable String type, String data) {
                     dispatchEvent(type, data);
                 }
+
+                /** A broken connection is resumed. A failure to parse or handle an event would only recur. */
+                @Override
+                public void onFailure(EventSource source, @Nullable Throwable cause, @Nullable Response failed) {
+                    if (cause instanceof RuntimeException && !closed) {
+                        closed = true;
+                        listener.onFailure(new IOException("cannot process the event stream: " + cause, cause));
+                    }
+                }
             });
         }
     }

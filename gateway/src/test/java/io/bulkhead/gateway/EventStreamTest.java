@@ -112,6 +112,25 @@ class EventStreamTest extends GatewayTestBase {
     }
 
     @Test
+    void reportsExceptionOfListenerInsteadOfSkippingTheEvent() throws Exception {
+        cluster.putFlows(1);
+
+        streams.add(cluster.createClient().openEventStream(0, new FlowEventListener() {
+            @Override
+            public void onEvent(FlowEvent event) {
+                throw new IllegalStateException("cannot store " + event.id());
+            }
+
+            @Override
+            public void onFailure(IOException cause) {
+                failure.complete(cause);
+            }
+        }));
+
+        assertThat(failure.get()).hasRootCauseMessage("cannot store f000000");
+    }
+
+    @Test
     void endsStreamOfRevokedToken() throws Exception {
         String successor = cluster.createToken("successor", "admin");
         cluster.putFlows(1);

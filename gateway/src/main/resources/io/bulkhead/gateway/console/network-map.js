@@ -1,6 +1,7 @@
 import cytoscape from "./cytoscape.js";
 
 const PADDING = 24;
+const MIN_DISTANCE = 28;
 const getColor = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 const getMean = (values) => values.reduce((sum, value) => sum + value, 0) / values.length;
 
@@ -116,6 +117,21 @@ export class NetworkMap {
     const scaleX = createScale("x", this.#graph.width() - 2 * PADDING);
     const scaleY = createScale("y", this.#graph.height());
     nodes.positions((node) => ({ x: scaleX(node.position("x")), y: scaleY(node.position("y")) }));
+    this.#separateDomains(nodes);
     this.#graph.zoom(1).center();
+  }
+
+  /** Carriers that span the same area have nearly the same center. */
+  #separateDomains(nodes) {
+    const placed = [];
+    const overlaps = (a, b) => Math.abs(a.x - b.x) < 2 * MIN_DISTANCE && Math.abs(a.y - b.y) < MIN_DISTANCE;
+    nodes.forEach((node) => {
+      const position = { ...node.position() };
+      while (placed.some((other) => overlaps(position, other))) {
+        position.x += MIN_DISTANCE / 4;
+      }
+      placed.push(position);
+      node.position(position);
+    });
   }
 }

@@ -1,0 +1,123 @@
+package io.bulkhead.cli;
+
+import static io.bulkhead.cli.TestDeployment.runCommand;
+import static io.bulkhead.cli.TestDeployment.tryCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.cli.TestDeployment.Result;
+import io.bulkhead.client.ApiJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's commands against a lab of real processes. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class ApiCommandsIT {
+    private static final String PUT_OPTIONS =
+            " --source pmu --destination pdc --protocol udp --bandwidth-kbps 64 --wait 60s";
+
+    private Path root;
+
+    @BeforeAll
+    void startLab(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        root = directory;
+        runCommand("lab", "up", "../examples/three-domains", "--directory", root.resolve("lab"));
+    }
+
+    @AfterAll
+    void stopLab() {
+        runCommand("lab", "down", "--directory", root.resolve("lab"));
+    }
+
+    @Test
+    void explainsRefusalAndKeepsHistory() {
+        assertThat(runApiCommand(3, "flow put f1 --port 1 --max-latency-us 1" + PUT_OPTIONS))
+                .contains("refused");
+        assertThat(runApiCommand(0, "flow list --state refused")).contains("f1").doesNotContain("phasors");
+        assertThat(runApiCommand(1, "flow put f2 --port 1 --max-latency-us 1" + PUT_OPTIONS))
+                .contains("flow f1 has the same");
+        assertThat(runApiCommand(1, "flow delete f1 --if-revision 999")).contains("412");
+
+        assertThat(runApiCommand(0, "flow put f1 --port 1 --max-latency-us 50000" + PUT_OPTIONS))
+                .contains("revision");
+        runApiCommand(0, "flow delete f1");
+
+        assertThat(runApiCommand(0, "flow history f1"))
+                .containsSubsequence("refused", "latency_bound", "installed", "west");
+        assertThat(runApiCommand(0, "audit --subject f1")).containsSubsequence("flow.delete", "flow.put", "flow.put");
+    }
+
+    @Test
+    void importsNothingFromInvalidSheetAndChangesNothingOnRerun() throws IOException {
+        String sheet = """
+                Planned flows
+                ID;Source;Destination;Protocol;Port;Bandwidth (kbps);Max latency (us);Owner
+                sheet-1;pmu;pdc;TCP;101;64;50000;Anna
+                sheet-2;pmu;pcd;TCP;102;64;50000;Bram
+                """;
+        Path file = Files.writeString(root.resolve("sheet.csv"), sheet);
+        assertThat(runApiCommand(1, "flow import", file)).contains("line 4: destination 'pcd'", "Owner", "0 imported");
+        Files.writeString(file, sheet.replace("pcd", "pdc"));
+        assertThat(runApiCommand(0, "flow import --dry-run", file)).contains("2 valid");
+        assertThat(runApiCommand(0, "flow list")).doesNotContain("sheet-");
+
+        assertThat(runApiCommand(0, "flow import --wait 60s", file)).contains("2 installed");
+        long revision = readJson("flow get sheet-2").path("revision").asLong();
+        Path exported = root.resolve("exported.jsonl.gz");
+        runApiCommand(0, "flow export --search sheet-", exported);
+
+        assertThat(runApiCommand(0, "flow import", exported)).contains("2 imported");
+        assertThat(readJson("flow get sheet-2").path("revision").asLong()).isEqualTo(revision);
+    }
+
+    @Test
+    void quarantineRaisesAlarmUntilRelease() throws IOException {
+        runApiCommand(0, "domain quarantine carrier --reason ticket-7");
+        assertThat(runApiCommand(0, "domain get carrier")).contains("quarantined", "ticket-7");
+        assertThat(runApiCommand(0, "status")).contains("1 quarantined");
+        JsonNode alarm = readJson("alarm list")
+                .path("alarms")
+                .valueStream()
+                .filter(candidate -> candidate.path("kind").asText().equals("domain_quarantined"))
+                .findAny()
+                .orElseThrow();
+        runApiCommand(0, "alarm acknowledge " + alarm.path("id"));
+
+        runApiCommand(0, "domain release carrier");
+
+        assertThat(runApiCommand(0, "domain list")).doesNotContain("quarantined");
+        assertThat(runApiCommand(0, "alarm list --all")).containsPattern("domain_quarantined +carrier +admin");
+    }
+
+    @Test
+    void createsAndRevokesToken() {
+        assertThat(runApiCommand(0, "token create dashboard --role viewer --lifetime 8h")
+                        .strip())
+                .hasSize(43);
+
+        runApiCommand(0, "token revoke dashboard");
+
+        assertThat(runApiCommand(0, "token list")).containsPattern("dashboard +viewer +revoked");
+    }
+
+    private JsonNode readJson(String command) throws IOException {
+        return ApiJson.MAPPER.readTree(runApiCommand(0, command + " --json"));
+    }
+
+    private String runApiCommand(int expectedExitCode, String command, Path... files) {
+        Object[] options = {"--client", root.resolve("lab/client.json"), "--retry-timeout", "60s"};
+        Result result = tryCommand(Stream.<Object[]>of(command.split(" "), files, options)
+                .flatMap(Stream::of)
+                .toArray());
+        assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
+        return result.output();
+    }
+}
