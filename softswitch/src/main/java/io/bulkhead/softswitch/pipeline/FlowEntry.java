@@ -35,11 +35,11 @@ public final class FlowEntry {
     long packetCount;
     long byteCount;
 
-    /** The next entry with the same hash in the subtable, in descending priority. */
+    /** The next entry in the same bucket, in descending priority. */
     @Nullable
     FlowEntry next;
 
-    Mask mask;
+    Tuple tuple;
     long createdNs;
 
     private final int tableId;
@@ -50,7 +50,7 @@ public final class FlowEntry {
     FlowEntry(OFFlowMod flowMod, byte[] encoded, FlowMatch match, SwitchTables tables, long nowNs)
             throws OpenFlowException {
         key = match.key;
-        mask = match.mask;
+        tuple = Tuple.of(match);
         priority = flowMod.getPriority();
         cookie = flowMod.getCookie().getValue();
         tableId = flowMod.getTableId().getValue();
@@ -108,17 +108,17 @@ public final class FlowEntry {
         return tableId;
     }
 
-    public Mask getMask() {
-        return mask;
+    public Tuple getTuple() {
+        return tuple;
     }
 
     /** Returns {@link Mask#computeHash} of the keys that this entry matches. */
     public long computeHash() {
-        return mask.computeHash(key);
+        return tuple.mask().computeHash(key);
     }
 
     public boolean isTableMiss() {
-        return priority == 0 && mask.equals(new Mask(0, 0, 0, 0, 0, 0));
+        return priority == 0 && tuple.mask().equals(new Mask(0, 0, 0, 0, 0, 0));
     }
 
     public boolean reportsRemoval() {

@@ -1,16 +1,25 @@
 package io.bulkhead.softswitch.pipeline;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One flow table. A lookup is a tuple space search: one hash probe per distinct mask, highest priority first. */
+/**
+ * One flow table. A lookup is a tuple space search: one hash probe for each {@link Tuple}. A host has thousands of
+ * small tables, so cache misses dominate; all tuples therefore share one array of buckets, chained through the entries.
+ */
 public final class FlowTable {
+    private static final int MIN_BUCKET_COUNT = 4;
+
     private final int id;
-    private Subtable[] subtables = {};
+    private Tuple[] tuples = {};
+
+    /** The number of entries of each tuple. */
+    private int[] tupleSizes = {};
+
+    /** Each chain is in descending priority. The length is a power of two. */
+    private @Nullable FlowEntry[] buckets = new FlowEntry[MIN_BUCKET_COUNT];
+
     private int entryCount;
     long lookupCount;
     long matchedCount;
@@ -38,13 +47,17 @@ public final class FlowTable {
     /** Returns the entry of highest priority, other than {@code ignored}, that matches {@code key}. */
     public @Nullable FlowEntry findBest(long[] key, @Nullable FlowEntry ignored) {
         FlowEntry best = null;
-        for (Subtable subtable : subtables) {
-            if (best != null && best.priority >= subtable.maxPriority) {
-                break;
+        for (Tuple tuple : tuples) {
+            if (!tuple.canMatch(key)) {
+                continue;
             }
-            FlowEntry entry = subtable.findBest(key, ignored);
-            if (entry != null && (best == null || entry.priority > best.priority)) {
-                best = entry;
+            FlowEntry entry = buckets[getBucketIndex(tuple.mask().computeHash(key))];
+            // The chain may hold entries of other tuples; one that matches is a valid result too.
+            for (; entry != null && (best == null || entry.priority > best.priority); entry = entry.next) {
+                if (entry != ignored && entry.tuple.mask().matches(entry.key, key)) {
+                    best = entry;
+                    break;
+                }
             }
         }
         return best;
@@ -52,62 +65,113 @@ public final class FlowTable {
 
     @Nullable
     FlowEntry findExact(FlowMatch match, int priority) {
-        Subtable subtable = findSubtable(match.mask);
-        return subtable == null ? null : subtable.findExact(match.key, priority);
+        FlowEntry entry = buckets[getBucketIndex(match.mask.computeHash(match.key))];
+        for (; entry != null; entry = entry.next) {
+            if (entry.priority == priority
+                    && Arrays.equals(entry.key, match.key)
+                    && entry.tuple.mask().equals(match.mask)) {
+                return entry;
+            }
+        }
+        return null;
     }
 
     /** Visits the entries that are at least as specific as {@code match}. */
     void forEachCovered(FlowMatch match, Consumer<FlowEntry> visitor) {
-        for (Subtable subtable : subtables) {
-            if (subtable.mask.intersect(match.mask).equals(match.mask)) {
-                subtable.forEachMatch(match.key, match.mask, visitor);
+        for (FlowEntry head : buckets) {
+            for (FlowEntry entry = head; entry != null; entry = entry.next) {
+                if (match.mask.matches(entry.key, match.key)
+                        && entry.tuple.mask().intersect(match.mask).equals(match.mask)) {
+                    visitor.accept(entry);
+                }
             }
         }
     }
 
     /** Returns whether some frame would match both {@code match} and an entry of that {@code priority}. */
     boolean hasOverlap(FlowMatch match, int priority) {
-        List<FlowEntry> overlapping = new ArrayList<>();
-        for (Subtable subtable : subtables) {
-            subtable.forEachMatch(match.key, subtable.mask.intersect(match.mask), overlapping::add);
+        for (FlowEntry head : buckets) {
+            for (FlowEntry entry = head; entry != null; entry = entry.next) {
+                if (entry.priority == priority
+                        && entry.tuple.mask().intersect(match.mask).matches(entry.key, match.key)) {
+                    return true;
+                }
+            }
         }
-        return overlapping.stream().anyMatch(entry -> entry.priority == priority);
+        return false;
     }
 
     void add(FlowEntry entry) {
-        Subtable subtable = findSubtable(entry.mask);
-        if (subtable == null) {
-            subtable = new Subtable(entry.mask);
-            subtables = Arrays.copyOf(subtables, subtables.length + 1);
-            subtables[subtables.length - 1] = subtable;
+        int index = Arrays.asList(tuples).indexOf(entry.tuple);
+        if (index < 0) {
+            index = tuples.length;
+            tuples = Arrays.copyOf(tuples, index + 1);
+            tupleSizes = Arrays.copyOf(tupleSizes, index + 1);
+            tuples[index] = entry.tuple.intern();
         }
-        boolean raisesPriority = entry.priority > subtable.maxPriority;
-        subtable.add(entry);
-        entryCount++;
-        if (raisesPriority) {
-            Arrays.sort(subtables, Comparator.comparingInt(other -> -other.maxPriority));
+        entry.tuple = tuples[index];
+        tupleSizes[index]++;
+        // At most half of the buckets are in use, so most probes that miss touch no entry.
+        if (++entryCount > buckets.length / 2) {
+            doubleBuckets();
         }
+        linkEntry(entry);
     }
 
     void remove(FlowEntry entry) {
-        Subtable subtable = findSubtable(entry.mask);
-        if (subtable == null) {
-            throw new IllegalArgumentException("table " + id + " has no entry with " + entry.mask);
-        }
-        subtable.remove(entry);
+        unlinkEntry(entry);
         entryCount--;
-        if (subtable.isEmpty()) {
-            subtables =
-                    Arrays.stream(subtables).filter(other -> other != subtable).toArray(Subtable[]::new);
+        int index = Arrays.asList(tuples).indexOf(entry.tuple);
+        if (--tupleSizes[index] == 0) {
+            int lastIndex = tuples.length - 1;
+            tuples[index] = tuples[lastIndex];
+            tupleSizes[index] = tupleSizes[lastIndex];
+            tuples = Arrays.copyOf(tuples, lastIndex);
         }
     }
 
-    private @Nullable Subtable findSubtable(Mask mask) {
-        for (Subtable subtable : subtables) {
-            if (subtable.mask.equals(mask)) {
-                return subtable;
+    private int getBucketIndex(long hash) {
+        return (int) hash & (buckets.length - 1);
+    }
+
+    private void doubleBuckets() {
+        @Nullable FlowEntry[] oldBuckets = buckets;
+        buckets = new FlowEntry[2 * oldBuckets.length];
+        for (FlowEntry head : oldBuckets) {
+            for (FlowEntry entry = head; entry != null; ) {
+                FlowEntry next = entry.next;
+                linkEntry(entry);
+                entry = next;
             }
         }
-        return null;
+    }
+
+    private void linkEntry(FlowEntry entry) {
+        int index = getBucketIndex(entry.computeHash());
+        FlowEntry previous = buckets[index];
+        if (previous == null || previous.priority <= entry.priority) {
+            entry.next = previous;
+            buckets[index] = entry;
+            return;
+        }
+        while (previous.next != null && previous.next.priority > entry.priority) {
+            previous = previous.next;
+        }
+        entry.next = previous.next;
+        previous.next = entry;
+    }
+
+    private void unlinkEntry(FlowEntry entry) {
+        int index = getBucketIndex(entry.computeHash());
+        if (buckets[index] == entry) {
+            buckets[index] = entry.next;
+            return;
+        }
+        for (FlowEntry previous = buckets[index]; previous != null; previous = previous.next) {
+            if (previous.next == entry) {
+                previous.next = entry.next;
+                return;
+            }
+        }
     }
 }

@@ -194,7 +194,7 @@ public final class SwitchTables {
     }
 
     private void putEntry(FlowEntry entry, @Nullable FlowEntry replaced, OFFlowMod cause) {
-        // Adding first keeps the subtable alive when its only entry is replaced.
+        // Adding first keeps the tuple alive when its only entry is replaced.
         flowTables[entry.getTableId()].add(entry);
         entryCount++;
         if (entry.meter != null) {

@@ -1,11 +1,11 @@
 package io.bulkhead.lab.dataplane.replay;
 
 import io.bulkhead.softswitch.pipeline.FlowEntry;
-import io.bulkhead.softswitch.pipeline.Mask;
 import io.bulkhead.softswitch.pipeline.SwitchTables;
+import io.bulkhead.softswitch.pipeline.Tuple;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,21 +13,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the walks that a table change may alter. A lookup depends on every entry that matches its key, present or
- * future, so it is indexed by the hash of its key under each mask that the table has had. A new mask invalidates all
- * walks through the switch. A hash collision only causes a redundant walk.
+ * future, so it is indexed by the hash of its key under each tuple that the table has had. A new tuple invalidates all
+ * walks through the switch. A hash collision only causes a redundant walk. Before the first walk, different
+ * threads may report the changes of different switches.
  */
 final class DependencyIndex {
     /** Indexed by {@link #getTableIndex}. */
-    private final Mask[][] masksByTable;
+    private final Tuple[][] tuplesByTable;
 
     private final IntArrayList[] walkIdsBySwitch;
-    private final Long2ObjectOpenHashMap<IntArrayList> walkIdsByHash = new Long2ObjectOpenHashMap<>();
+
+    /** Linked lists of walk IDs. A node is two ints of {@link #nodes}: the ID and the next node. Node 0 ends a list. */
+    private final Long2IntOpenHashMap firstNodeByHash = new Long2IntOpenHashMap();
+
+    private final IntArrayList nodes = IntArrayList.of(0, 0);
 
     /** Indexed by walk ID; a stale walk is null. */
     private final List<@Nullable Walk> walks = new ArrayList<>();
 
     DependencyIndex(int switchCount) {
-        masksByTable = new Mask[switchCount * SwitchTables.TABLE_COUNT][0];
+        tuplesByTable = new Tuple[switchCount * SwitchTables.TABLE_COUNT][0];
         walkIdsBySwitch = new IntArrayList[switchCount];
         Arrays.setAll(walkIdsBySwitch, index -> new IntArrayList());
     }
@@ -43,27 +48,32 @@ final class DependencyIndex {
             walkIdsBySwitch[switchIndex].add(walkId);
         }
         int tableIndex = getTableIndex(switchIndex, tableId);
-        Mask[] masks = masksByTable[tableIndex];
-        for (int maskIndex = 0; maskIndex < masks.length; maskIndex++) {
-            long hash = combineHash(tableIndex, maskIndex, masks[maskIndex].computeHash(key));
-            walkIdsByHash.computeIfAbsent(hash, unused -> new IntArrayList(2)).add(walkId);
+        Tuple[] tuples = tuplesByTable[tableIndex];
+        for (int tupleIndex = 0; tupleIndex < tuples.length; tupleIndex++) {
+            if (tuples[tupleIndex].canMatch(key)) {
+                long hash = combineHash(
+                        tableIndex, tupleIndex, tuples[tupleIndex].mask().computeHash(key));
+                int nextNode = firstNodeByHash.put(hash, nodes.size());
+                nodes.add(walkId);
+                nodes.add(nextNode);
+            }
         }
     }
 
     /** {@code entry} was added, replaced or removed. */
     void invalidateEntry(int switchIndex, FlowEntry entry) {
         int tableIndex = getTableIndex(switchIndex, entry.getTableId());
-        Mask[] masks = masksByTable[tableIndex];
-        int maskIndex = Arrays.asList(masks).indexOf(entry.getMask());
-        if (maskIndex < 0) {
-            masksByTable[tableIndex] = Arrays.copyOf(masks, masks.length + 1);
-            masksByTable[tableIndex][masks.length] = entry.getMask();
+        Tuple[] tuples = tuplesByTable[tableIndex];
+        int tupleIndex = Arrays.asList(tuples).indexOf(entry.getTuple());
+        if (tupleIndex < 0) {
+            tuplesByTable[tableIndex] = Arrays.copyOf(tuples, tuples.length + 1);
+            tuplesByTable[tableIndex][tuples.length] = entry.getTuple();
             invalidateSwitch(switchIndex);
             return;
         }
-        IntArrayList walkIds = walkIdsByHash.remove(combineHash(tableIndex, maskIndex, entry.computeHash()));
-        if (walkIds != null) {
-            walkIds.forEach(this::invalidateWalk);
+        int node = firstNodeByHash.remove(combineHash(tableIndex, tupleIndex, entry.computeHash()));
+        for (; node != 0; node = nodes.getInt(node + 1)) {
+            invalidateWalk(nodes.getInt(node));
         }
     }
 
@@ -84,7 +94,7 @@ final class DependencyIndex {
         return switchIndex * SwitchTables.TABLE_COUNT + tableId;
     }
 
-    private static long combineHash(int tableIndex, int maskIndex, long keyHash) {
-        return keyHash + HashCommon.murmurHash3((long) tableIndex << 32 | maskIndex);
+    private static long combineHash(int tableIndex, int tupleIndex, long keyHash) {
+        return keyHash + HashCommon.murmurHash3((long) tableIndex << 32 | tupleIndex);
     }
 }

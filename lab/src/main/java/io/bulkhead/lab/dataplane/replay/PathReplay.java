@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * flow's match changes, the paths are those of the most recently declared match that has an entry.
  */
 public final class PathReplay {
+    /** About 40 MiB of changes, and dozens for each switch of a large network. */
+    private static final int INITIAL_BATCH_SIZE = 250_000;
+
     /** A flow's ownership of the ingress entries for one match that were created in [fromNs, untilNs). */
     private static final class Claim {
         final Flow flow;
@@ -75,6 +78,7 @@ public final class PathReplay {
     private final Map<String, Flow> flows = new HashMap<>();
     private final Map<FlowHeaders, Claim> currentClaims = new HashMap<>();
     private final Queue<Flow> staleFlows = new ArrayDeque<>();
+    private final List<TableChange> initialChanges = new ArrayList<>();
     private boolean hasPassedTimeZero;
 
     /** {@code declarations} are in time order. */
@@ -89,13 +93,21 @@ public final class PathReplay {
     /** Changes come in time order, starting from empty tables. */
     public void applyChange(TableChange change) {
         advanceTime(change.timeNs());
-        tracer.applyChange(change);
-        reportStaleFlows(change.timeNs());
+        if (hasPassedTimeZero) {
+            tracer.applyChange(change);
+            reportStaleFlows(change.timeNs());
+            return;
+        }
+        initialChanges.add(change);
+        if (initialChanges.size() == INITIAL_BATCH_SIZE) {
+            applyInitialChanges();
+        }
     }
 
     /** Reports what happened up to {@code timeNs} without a table change. Call it after the last change. */
     public void advanceTime(long timeNs) {
         if (!hasPassedTimeZero && timeNs > timeZeroNs) {
+            applyInitialChanges();
             applyDeclarations(timeZeroNs);
             hasPassedTimeZero = true;
             reportStaleFlows(timeZeroNs);
@@ -106,6 +118,11 @@ public final class PathReplay {
     /** Returns the {@code path_id} of the packets that an ingress entry with {@code cookie} forwards. */
     public static String formatPathId(long cookie) {
         return Long.toUnsignedString(cookie);
+    }
+
+    private void applyInitialChanges() {
+        tracer.applyInitialChanges(initialChanges);
+        initialChanges.clear();
     }
 
     private void applyDeclarations(long timeNs) {

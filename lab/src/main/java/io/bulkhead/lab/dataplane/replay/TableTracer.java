@@ -15,6 +15,8 @@ import io.bulkhead.softswitch.pipeline.Pipeline;
 import io.bulkhead.softswitch.pipeline.SwitchTables;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFFlowRemovedReason;
 import org.projectfloodlight.openflow.protocol.OFMessage;
@@ -38,6 +40,12 @@ final class TableTracer {
         dependencies = new DependencyIndex(network.switches().size());
         switches = new TracedSwitch[network.switches().size()];
         Arrays.setAll(switches, TracedSwitch::new);
+    }
+
+    /** Applies changes that precede the first trace. Switches are independent until then, so they run in parallel. */
+    void applyInitialChanges(List<TableChange> changes) {
+        changes.stream().collect(Collectors.groupingBy(TableChange::switchIndex)).values().parallelStream()
+                .forEach(switchChanges -> switchChanges.forEach(this::applyChange));
     }
 
     /** Marks the walks that {@code change} may alter as stale. */
