@@ -9,7 +9,6 @@ import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
 import io.bulkhead.lab.cluster.LabDirectory;
-import io.bulkhead.lab.cluster.ReplicaLauncher;
 import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.dataplane.ovs.HostPrograms.Stream;
@@ -77,7 +76,7 @@ class OvsHostsIT {
         assumeTrue(OvsNetwork.isOnPath("socat"), "Skipped: socat is not installed");
         LabDirectory lab = new LabDirectory(directory.resolve("lab"));
         lab.createLocal(NETWORK, addResource(new PortAllocator()), Set.of());
-        cluster = addResource(new Cluster(lab, null, lab.getLogDirectory(), ReplicaLauncher.PRODUCTION));
+        cluster = addResource(new Cluster(lab, null, lab.getLogDirectory(), Set.of()));
         cluster.start(SwitchKind.OVS, progress);
         cluster.waitUntilReady(progress);
         switches = (OvsNetwork) cluster.getDataPlane();
