@@ -23,7 +23,7 @@ final class HostTraffic implements AutoCloseable {
     private static final long SAMPLED_PERIOD_NS = 50_000_000;
     private static final long PAUSE_NS = 500_000;
 
-    /** After a stall, missed packets are made up gradually: a port of Open vSwitch queues only about 270. */
+    /** After a stall, missed packets are made up gradually, so that they do not queue in the switches. */
     private static final int MAX_BURST_PACKET_COUNT = 64;
 
     private record Host(PacketSocket socket, int interfaceIndex) {}
@@ -91,7 +91,7 @@ final class HostTraffic implements AutoCloseable {
     @Override
     public void close() {
         task.stop();
-        hosts.forEach(host -> host.socket().close());
+        Closer.closeConcurrently(hosts, host -> host.socket().close());
     }
 
     private synchronized void sendDuePackets() {

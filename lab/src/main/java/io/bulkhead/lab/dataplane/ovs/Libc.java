@@ -54,5 +54,8 @@ final class Libc {
 
     static native int if_nametoindex(String name);
 
+    /** Older C libraries have no wrapper for {@code pidfd_open} or {@code pidfd_getfd}. */
+    static native int syscall(long number, long first, long second, long third);
+
     private static native String strerror(int errorNumber);
 }

@@ -27,6 +27,12 @@ final class OvsInstance implements AutoCloseable {
     /** As in Open vSwitch's own start-up script: a daemon that waits for a core drops packets and BFD sessions. */
     private static final String NICENESS = "-10";
 
+    /**
+     * A port's only queue is its socket's buffer, for which Open vSwitch has no setting. The kernel's default holds about
+     * 270 packets, and overflows while the daemon's one thread handles a reroute.
+     */
+    private static final int PORT_BUFFER_BYTES = 8 << 20;
+
     private final Path directory;
     private final NetworkNamespace namespace;
 
@@ -47,14 +53,15 @@ final class OvsInstance implements AutoCloseable {
     }
 
     /** Runs {@code ovs-vsctl} commands as one transaction, and waits until {@code ovs-vswitchd} has applied it. */
-    String configure(List<List<String>> commands) throws IOException {
+    void configure(List<List<String>> commands) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(
                 "ovs-vsctl", "--db=" + getDatabaseAddress(), "--retry", "--timeout=" + COMMAND_TIMEOUT_SECONDS));
         for (List<String> command : commands) {
             arguments.add("--");
             arguments.addAll(command);
         }
-        return Command.run(arguments);
+        Command.run(arguments);
+        PacketSocket.enlargeReceiveBuffers(switchDaemon, PORT_BUFFER_BYTES);
     }
 
     /** Returns the Unix socket on which a bridge accepts OpenFlow connections. */
@@ -66,6 +73,8 @@ final class OvsInstance implements AutoCloseable {
     void restartSwitchDaemon() throws IOException {
         killProcess(switchDaemon);
         switchDaemon = startDaemon("ovs-vswitchd", getDatabaseAddress());
+        // An unchanged database would not make ovs-vsctl wait for the new daemon.
+        configure(List.of(List.of("set", "Open_vSwitch", ".", "external_ids:pid=" + switchDaemon.pid())));
     }
 
     @Override

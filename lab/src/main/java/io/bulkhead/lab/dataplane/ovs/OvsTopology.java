@@ -155,7 +155,7 @@ final class OvsTopology implements AutoCloseable {
 
     @Override
     public void close() {
-        instances.forEach(OvsInstance::close);
+        Closer.closeConcurrently(instances, OvsInstance::close);
         domainNamespaces.forEach(NetworkNamespace::close);
         hostNamespaces.forEach(NetworkNamespace::close);
     }

@@ -5,6 +5,9 @@ import com.sun.jna.Pointer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** A Linux packet socket: sends raw frames from, or captures them on, the interfaces of one namespace. */
@@ -19,6 +22,9 @@ final class PacketSocket implements AutoCloseable {
     private static final int SO_RCVTIMEO = 20;
     private static final int SO_ATTACH_FILTER = 26;
     private static final int SO_RCVBUFFORCE = 33;
+    private static final int SO_DOMAIN = 39;
+    private static final int SYS_PIDFD_OPEN = 434;
+    private static final int SYS_PIDFD_GETFD = 438;
     private static final int SOL_PACKET = 263;
     private static final int PACKET_STATISTICS = 6;
     private static final int ADDRESS_LENGTH = 20;
@@ -67,6 +73,29 @@ final class PacketSocket implements AutoCloseable {
         socket.setOption(SO_RCVBUFFORCE, allocateStruct(4).putInt(RECEIVE_BUFFER_BYTES));
         socket.setOption(SO_RCVTIMEO, allocateStruct(16).putLong(8, RECEIVE_TIMEOUT_US));
         return socket;
+    }
+
+    /** Enlarges the receive buffer of each packet socket of a child process, which leaves the host's default alone. */
+    static void enlargeReceiveBuffers(Process child, int bufferBytes) throws IOException {
+        byte[] size = allocateStruct(4).putInt(bufferBytes).array();
+        int process = Libc.checkResult(Libc.syscall(SYS_PIDFD_OPEN, child.pid(), 0, 0), "open process " + child.pid());
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/" + child.pid() + "/fd"))) {
+            for (Path file : files) {
+                // The child may have closed the descriptor meanwhile.
+                int copy = Libc.syscall(
+                        SYS_PIDFD_GETFD, process, Long.parseLong(file.toFile().getName()), 0);
+                if (copy >= 0) {
+                    int[] family = new int[1];
+                    Libc.getsockopt(copy, SOL_SOCKET, SO_DOMAIN, family, new int[] {Integer.BYTES});
+                    if (family[0] == AF_PACKET) {
+                        Libc.setsockopt(copy, SOL_SOCKET, SO_RCVBUFFORCE, size, size.length);
+                    }
+                    Libc.close(copy);
+                }
+            }
+        } finally {
+            Libc.close(process);
+        }
     }
 
     /** A frame that the interface refuses, because it is down, is lost as on a real link. */
