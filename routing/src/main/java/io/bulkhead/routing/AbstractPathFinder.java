@@ -22,6 +22,9 @@ final class AbstractPathFinder {
     private final int destinationNode;
     private boolean capacityLimited;
 
+    /** What the constraints of the present search add to every entry of {@code remainingUs}. */
+    private int lastLegExcessUs;
+
     /** The source and destination domains must be available. {@code hasCapacity} tests a directed link. */
     AbstractPathFinder(Demand demand, TopologyView view, IntPredicate hasCapacity) {
         this.demand = demand;
@@ -52,6 +55,7 @@ final class AbstractPathFinder {
     @Nullable
     AbstractPath findPath(PathConstraints constraints, int limitUs, @Nullable BitSet penalizedLinks) {
         tree.clear();
+        lastLegExcessUs = computeLastLegExcessUs(constraints);
         int sourceDomain = demand.sourceDomain();
         int sourceIndex = demand.getEndpointIndex(sourceDomain);
         if (sourceDomain == demand.destinationDomain()) {
@@ -73,6 +77,25 @@ final class AbstractPathFinder {
             }
         }
         return null;
+    }
+
+    /** Without this bound, a search for a destination that a correction cut off would visit the whole graph. */
+    private int computeLastLegExcessUs(PathConstraints constraints) {
+        int domain = demand.destinationDomain();
+        int[] boundsUs = constraints.getLowerBoundsUs(domain);
+        if (boundsUs == null) {
+            return 0;
+        }
+        int excessUs = Latency.UNREACHABLE;
+        for (int entryIndex = 0; entryIndex < destinationLatenciesUs.length; entryIndex++) {
+            int entry = topology.exits[domain][entryIndex] ^ 1;
+            int advertisedUs = destinationLatenciesUs[entryIndex];
+            if (advertisedUs < Latency.UNREACHABLE && view.isUsable(entry) && !constraints.avoidsLink(entry)) {
+                int boundUs = boundsUs[demand.getCell(domain, entryIndex, demand.getEndpointIndex(domain))];
+                excessUs = Math.min(excessUs, Math.max(0, boundUs - advertisedUs));
+            }
+        }
+        return excessUs;
     }
 
     /** Latencies between endpoints are not advertised, but the triangle inequality bounds them. */
@@ -116,7 +139,7 @@ final class AbstractPathFinder {
         int[] boundsUs = constraints.getLowerBoundsUs(domain);
         int boundsOffset = demand.getCell(domain, entryIndex, 0);
         long entryCost = isSource ? 0 : tree.getCost(entry);
-        int slackUs = limitUs - SearchTree.getLatencyUs(entryCost);
+        int slackUs = limitUs - SearchTree.getLatencyUs(entryCost) - lastLegExcessUs;
         for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
             int exit = exits[exitIndex];
             int legUs = advertisedUs[advertisedOffset + exitIndex];
@@ -132,7 +155,7 @@ final class AbstractPathFinder {
                 cost += SearchTree.PENALTY;
             }
             if (cost < tree.getCost(exit) && canUse(exit, constraints)) {
-                tree.setLabel(exit, cost, remainingUs[exit], entry);
+                tree.setLabel(exit, cost, remainingUs[exit] + lastLegExcessUs, entry);
             }
         }
     }
