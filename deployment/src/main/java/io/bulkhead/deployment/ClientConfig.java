@@ -8,4 +8,4 @@ import java.util.List;
  * @param url the first of {@code urls}
  * @param urls one for each gateway
  */
-public record ClientConfig(String url, List<String> urls, String token, String caFile) {}
+record ClientConfig(String url, List<String> urls, String token, String caFile) {}

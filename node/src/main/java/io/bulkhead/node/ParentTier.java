@@ -19,6 +19,7 @@ import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
+import io.bulkhead.transport.MessageServer;
 import io.bulkhead.transport.PeerLimits;
 import io.bulkhead.transport.Role;
 import io.bulkhead.transport.Transport;
@@ -43,8 +44,10 @@ final class ParentTier implements Tier {
             new PeerRouter<>(message -> false, this::blockDomain);
     private final PeerRouter<GatewayMessage, LeaderMessage> gateways = new PeerRouter<>(message -> false, name -> {});
 
+    private final MessageServer childServer;
+
     ParentTier(ControllerConfig config, Transport transport, Executor loop) throws IOException {
-        transport.listen(
+        childServer = transport.listen(
                 config.getListenAddress(Service.CHILDREN),
                 new MessageProtocol<>(ChildMessage.parser(), this::isAllowedChild, PeerLimits.CHILD, loop, children));
         transport.listen(
@@ -87,6 +90,8 @@ final class ParentTier implements Tier {
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
         collector.accept("bulkhead_connections{peer=\"domain\"}", children.getConnectionCount());
         collector.accept("bulkhead_connections{peer=\"gateway\"}", gateways.getConnectionCount());
+        childServer.collectThrottledCounts((domain, count) ->
+                collector.accept("bulkhead_throttled_messages_total{domain=\"" + domain + "\"}", (double) count));
     }
 
     private boolean isAllowedChild(Identity peer) {

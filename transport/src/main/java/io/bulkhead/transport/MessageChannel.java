@@ -1,7 +1,10 @@
 package io.bulkhead.transport;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.bulkhead.protocol.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -13,12 +16,12 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.LengthFieldPrepender;
 import io.netty.handler.flow.FlowControlHandler;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,7 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One connection: length-prefixed protobuf messages over mutual TLS, with bounded queues in both directions. */
-final class MessageChannel<I extends MessageLite, O extends MessageLite> extends SimpleChannelInboundHandler<ByteBuf>
+@SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes the channel, which its listener learns.
+final class MessageChannel<I extends Message, O extends MessageLite> extends SimpleChannelInboundHandler<ByteBuf>
         implements Connection<O> {
     private static final Logger LOG = LoggerFactory.getLogger(MessageChannel.class);
     private static final int LENGTH_BYTES = 4;
@@ -47,6 +51,8 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
     private final BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission;
     private final DeliveryQueue deliveries;
     private final HeartbeatHandler heartbeats = new HeartbeatHandler();
+    private final Parser<I> parser;
+    private final Queue<byte[]> undecoded = new ArrayDeque<>();
     private final Queue<O> unencoded = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unencodedCount = new AtomicInteger();
     private volatile @Nullable Identity peer;
@@ -65,16 +71,17 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
         this.tls = tls;
         this.protocol = protocol;
         this.admission = admission;
+        // An unknown field takes far more memory than bytes on the wire.
+        this.parser = DiscardUnknownFieldsParser.wrap(protocol.parser());
         this.deliveries = new DeliveryQueue(protocol.executor(), () -> runOnIoThread(this::updateAutoRead));
     }
 
     /** @param admission runs after the handshake, and returns the allowance of the peer */
-    static <I extends MessageLite, O extends MessageLite> void install(
+    static <I extends Message, O extends MessageLite> void install(
             Channel channel,
-            SslContext context,
+            SslHandler tls,
             MessageProtocol<I, O> protocol,
             BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission) {
-        SslHandler tls = context.newHandler(channel.alloc());
         tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
         tls.setCloseNotifyFlushTimeoutMillis(100);
         channel.config().setWriteBufferWaterMark(WATER_MARK);
@@ -132,27 +139,20 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws InvalidProtocolBufferException {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
         if (isClosed || rateLimiter == null) {
             return;
         }
-        int byteCount = frame.readableBytes();
-        throttle(rateLimiter.charge(1, LENGTH_BYTES + byteCount));
-        if (byteCount > 0) {
-            hasReceived = true;
-            updateHeartbeatInterval();
-            I message = protocol.parser().parseFrom(ByteBufUtil.getBytes(frame));
-            deliveries.add(byteCount, () -> {
-                if (!isClosed) {
-                    protocol.listener().onMessage(this, message);
-                }
-            });
+        throttle(rateLimiter.charge(1, LENGTH_BYTES + frame.readableBytes()));
+        if (frame.isReadable()) {
+            undecoded.add(ByteBufUtil.getBytes(frame));
         }
-        updateAutoRead();
+        decodeMessages();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        undecoded.clear();
         if (peer != null) {
             deliveries.add(0, () -> {
                 isClosed = true;
@@ -174,7 +174,9 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
 
     private void writeMessages() {
         do {
-            channel.write(Unpooled.wrappedBuffer(unencoded.remove().toByteArray()), channel.voidPromise());
+            byte[] bytes = unencoded.remove().toByteArray();
+            Objects.requireNonNull(rateLimiter).creditAnswer(LENGTH_BYTES + bytes.length);
+            channel.write(Unpooled.wrappedBuffer(bytes), channel.voidPromise());
         } while (unencodedCount.decrementAndGet() > 0);
         channel.flush();
         hasSent = true;
@@ -194,13 +196,32 @@ final class MessageChannel<I extends MessageLite, O extends MessageLite> extends
     private void throttle(long delayNs) {
         if (delayNs > 0 && !isThrottled) {
             isThrottled = true;
-            Future<?> unused = channel.eventLoop().schedule(this::endThrottling, delayNs, TimeUnit.NANOSECONDS);
+            channel.eventLoop().schedule(this::endThrottling, delayNs, TimeUnit.NANOSECONDS);
         }
     }
 
     private void endThrottling() {
         isThrottled = false;
-        updateAutoRead();
+        decodeMessages();
+    }
+
+    private void decodeMessages() {
+        try {
+            while (!isThrottled && !undecoded.isEmpty()) {
+                byte[] bytes = undecoded.remove();
+                I message = parser.parseFrom(bytes);
+                hasReceived = true;
+                updateHeartbeatInterval();
+                deliveries.add(bytes.length, () -> {
+                    if (!isClosed) {
+                        protocol.listener().onMessage(this, message);
+                    }
+                });
+            }
+            updateAutoRead();
+        } catch (InvalidProtocolBufferException e) {
+            close("malformed message: " + e.getMessage());
+        }
     }
 
     private void updateAutoRead() {

@@ -1,5 +1,6 @@
 package io.bulkhead.transport;
 
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -28,7 +29,7 @@ public final class MessageClient implements AutoCloseable {
     private volatile boolean isClosed;
     private long retryDelayMs = MIN_RETRY_DELAY_MS;
 
-    <I extends MessageLite, O extends MessageLite> MessageClient(
+    <I extends Message, O extends MessageLite> MessageClient(
             EventLoop eventLoop, SslContext context, Address address, MessageProtocol<I, O> protocol) {
         this.eventLoop = eventLoop;
         this.channels = new DefaultChannelGroup(eventLoop, true);
@@ -42,7 +43,11 @@ public final class MessageClient implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         channels.add(channel);
-                        MessageChannel.install(channel, context, protocol, (peer, connection) -> rateLimiter);
+                        MessageChannel.install(
+                                channel,
+                                context.newHandler(channel.alloc()),
+                                protocol,
+                                (peer, connection) -> rateLimiter);
                     }
                 });
         eventLoop.execute(this::connect);

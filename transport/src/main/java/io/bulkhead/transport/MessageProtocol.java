@@ -1,5 +1,6 @@
 package io.bulkhead.transport;
 
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.concurrent.Executor;
@@ -13,7 +14,7 @@ import java.util.function.Predicate;
  * @param executor runs {@code listener}. Each connection has at most one task in it, so a FIFO executor serves the
  *     peers in turn. {@code Runnable::run} delivers on the I/O threads.
  */
-public record MessageProtocol<I extends MessageLite, O extends MessageLite>(
+public record MessageProtocol<I extends Message, O extends MessageLite>(
         Parser<I> parser,
         Predicate<Identity> isAllowed,
         PeerLimits limits,

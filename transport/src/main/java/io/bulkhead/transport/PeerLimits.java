@@ -2,14 +2,16 @@ package io.bulkhead.transport;
 
 /**
  * What one peer may send. The replicas of a group share one allowance, which outlives their connections. A peer that
- * exceeds a rate is read more slowly; one that exceeds the size is disconnected.
+ * exceeds a rate is read more slowly; one that exceeds the size is disconnected. Messages sent to the peer add to its allowance, so that it can always answer them.
  */
 public record PeerLimits(
         int maxMessageBytes, long bytesPerSecond, long burstBytes, long messagesPerSecond, long burstMessages) {
     private static final int MIB = 1 << 20;
 
-    /** For a child, which may be hostile. The bursts cover a Hello and the reports of a reroute storm. */
-    public static final PeerLimits CHILD = new PeerLimits(16 * MIB, 2 * MIB, 32 * MIB, 2_000, 20_000);
+    /**
+     * For a child, which may be hostile. The burst covers a Hello of about 200,000 flows. A crafted message can grow 30-fold when it is decoded, so the burst must also stay far below the heap.
+     */
+    public static final PeerLimits CHILD = new PeerLimits(8 * MIB, MIB, 12 * MIB, 1_000, 10_000);
 
     /** For a parent, a gateway or an administrator. */
     public static final PeerLimits TRUSTED = new PeerLimits(128 * MIB, 512 * MIB, 512 * MIB, 1_000_000, 1_000_000);

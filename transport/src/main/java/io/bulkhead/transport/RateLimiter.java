@@ -2,9 +2,14 @@ package io.bulkhead.transport;
 
 import io.github.bucket4j.Bucket;
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The remaining allowance of one peer. Thread-safe. */
 final class RateLimiter {
+    /** How many messages and bytes a peer may answer to each that it is sent. */
+    private static final int ANSWER_RATIO = 4;
+
+    private final LongAdder throttledCount = new LongAdder();
     private final Bucket bytes;
     private final Bucket messages;
 
@@ -15,7 +20,22 @@ final class RateLimiter {
 
     /** Charges the peer, into debt if need be, and returns the time in nanoseconds until that debt is repaid. */
     long charge(int messageCount, int byteCount) {
-        return Math.max(messages.consumeIgnoringRateLimits(messageCount), bytes.consumeIgnoringRateLimits(byteCount));
+        long delayNs =
+                Math.max(messages.consumeIgnoringRateLimits(messageCount), bytes.consumeIgnoringRateLimits(byteCount));
+        if (delayNs > 0) {
+            throttledCount.increment();
+        }
+        return delayNs;
+    }
+
+    /** Allows for the answer to a message that is sent to the peer. */
+    void creditAnswer(int sentByteCount) {
+        messages.addTokens(ANSWER_RATIO);
+        bytes.addTokens((long) ANSWER_RATIO * sentByteCount);
+    }
+
+    long getThrottledCount() {
+        return throttledCount.sum();
     }
 
     private static Bucket createBucket(long capacity, long tokensPerSecond) {

@@ -1,17 +1,24 @@
 package io.bulkhead.transport;
 
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /** The I/O threads of a process, and the message servers and clients that run on them. */
 public final class Transport implements AutoCloseable {
     private final Credentials credentials;
     private final EventLoopGroup group;
+    /** Does the servers' public-key operations, so that a flood of handshakes delays no open connection. */
+    private final ExecutorService handshakeExecutor =
+            Executors.newFixedThreadPool(2, new DefaultThreadFactory("handshake", true));
 
     public Transport(Credentials credentials, int ioThreadCount) {
         this.credentials = credentials;
@@ -24,13 +31,15 @@ public final class Transport implements AutoCloseable {
         return group;
     }
 
-    public <I extends MessageLite, O extends MessageLite> MessageServer listen(
+    public <I extends Message, O extends MessageLite> MessageServer listen(
             Address address, MessageProtocol<I, O> protocol) throws IOException {
-        return new MessageServer(group, credentials.createServerContext(protocol.isAllowed()), address, protocol);
+        SslContext context = credentials.createServerContext(protocol.isAllowed());
+        return new MessageServer(
+                group, channel -> context.newHandler(channel.alloc(), handshakeExecutor), address, protocol);
     }
 
     /** Returns at once, and connects again whenever the connection fails. */
-    public <I extends MessageLite, O extends MessageLite> MessageClient connect(
+    public <I extends Message, O extends MessageLite> MessageClient connect(
             Address address, MessageProtocol<I, O> protocol) throws IOException {
         return new MessageClient(
                 group.next(), credentials.createClientContext(protocol.isAllowed()), address, protocol);
@@ -40,5 +49,6 @@ public final class Transport implements AutoCloseable {
     @Override
     public void close() {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        handshakeExecutor.shutdownNow();
     }
 }

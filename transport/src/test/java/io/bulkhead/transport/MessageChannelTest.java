@@ -8,8 +8,11 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.StringValue;
 import io.bulkhead.protocol.Connection;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -75,6 +78,37 @@ final class MessageChannelTest {
         int deliveredCount = network.server.messages.size();
         assertThat(deliveredCount).isLessThan(310 + (int) (100 * (System.nanoTime() - startNs) / 1e9));
         assertThat(network.server.peers).hasSize(2);
+    }
+
+    @Test
+    void doesNotSlowAPeerThatOnlyAnswers() throws IOException {
+        network.startServer(new PeerLimits(1_000, 1, 1_000, 1, 210), Runnable::run);
+        Connection<StringValue> child = network.connect(CHILD).awaitConnection();
+        Connection<StringValue> parent = network.server.awaitConnection();
+
+        for (int round = 1; round <= 100; round++) {
+            int expectedCount = round;
+            parent.send(StringValue.of("command"));
+            child.send(StringValue.of("a longer answer"));
+            await().pollInterval(Duration.ofMillis(1)).until(() -> network.server.messages.size() == expectedCount);
+        }
+    }
+
+    @Test
+    void limitsUnfinishedHandshakesAndRecovers() throws IOException {
+        network.startServer(PeerLimits.CHILD, Runnable::run);
+        List<Socket> sockets = new ArrayList<>();
+        for (int index = 0; index <= 256; index++) {
+            sockets.add(new Socket(InetAddress.getLoopbackAddress(), network.serverPort));
+        }
+
+        sockets.get(256).setSoTimeout(10_000);
+        assertThat(sockets.get(256).getInputStream().readAllBytes()).isEmpty();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        network.connect(CHILD);
+        await().until(() -> network.server.peers.contains(CHILD));
     }
 
     @Test

@@ -16,7 +16,7 @@ final class TestNetwork implements AutoCloseable {
     final RecordingListener server = new RecordingListener();
     private final Path root;
     private final List<Runnable> closeActions = new ArrayList<>();
-    private int serverPort;
+    int serverPort;
 
     TestNetwork(Path root) throws IOException {
         this.root = root;

@@ -101,7 +101,7 @@ public final class NetworkUpdate implements AutoCloseable {
         }
     }
 
-    /** @param hosts places the processes of new domains */
+    /** Makes the planned changes. {@code hosts} places the processes of new domains. */
     public void apply(HostList hosts) throws IOException {
         if (!newDomains.isEmpty()) {
             deployment.addDomains(newDomains, hosts);
