@@ -69,6 +69,8 @@ public final class InventoryNumbers {
     }
 
     /**
+     * Renumbers one domain's inventory.
+     *
      * @param previous the domain's present inventory, or {@code split} itself for a new domain
      * @param boundary numbers the ports and endpoints, and decides which SRLGs are shared
      */
