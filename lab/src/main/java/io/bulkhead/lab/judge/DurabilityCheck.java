@@ -27,9 +27,16 @@ final class DurabilityCheck {
     private final Findings violations;
     private final Map<String, List<Change>> expectedRequests;
 
+    /** When the final listing ended, which may be well before the evidence was collected. */
+    private final long listingUs;
+
     DurabilityCheck(Run run, Workload workload, Scenario scenario) {
         this.run = run;
         violations = run.violations();
+        listingUs = run.flows().stream()
+                .flatMap(flow -> flow.getStates().stream())
+                .mapToLong(StateRecord::timeUs)
+                .reduce(1000 * scenario.durationMs(), Math::max);
         expectedRequests = Stream.concat(
                         workload.flows().stream().map(flow -> Change.put(INITIAL_MS, flow)),
                         scenario.changes().stream())
@@ -52,10 +59,9 @@ final class DurabilityCheck {
                     requests.get(expected.size()).sentUs(),
                     "an extra request");
         }
-        long previousAckUs = 0;
+
         for (int i = 0; i < expected.size(); i++) {
-            // A request waits for the acknowledgement of the one before it.
-            long dueUs = Math.max(1000 * expected.get(i).atMs(), previousAckUs);
+            long dueUs = 1000 * expected.get(i).atMs();
             if (i >= requests.size()) {
                 if (dueUs <= run.getSettledUs() || expected.get(i).atMs() == INITIAL_MS) {
                     violations.add(Violation.REQUEST_NOT_SENT, flow, dueUs, "request " + (i + 1) + " is missing");
@@ -73,7 +79,6 @@ final class DurabilityCheck {
                     && flow.findStateUs(DurabilityCheck::isResolved) > CLOCK_SLACK_US) {
                 violations.add(Violation.UNRESOLVED_AT_TIME_0, flow, 0, "neither installed nor refused");
             }
-            previousAckUs = Objects.requireNonNullElse(request.ackedUs(), NEVER);
         }
     }
 
@@ -114,7 +119,7 @@ final class DurabilityCheck {
     private void checkFinalState(FlowHistory flow) {
         RequestRecord lastAcknowledged = null;
         for (RequestRecord request : flow.getRequests()) {
-            if (Objects.requireNonNullElse(request.ackedUs(), NEVER) <= run.getSettledUs()) {
+            if (request.ackedUs() != null && request.sentUs() <= run.getSettledUs()) {
                 lastAcknowledged = request;
             }
         }
@@ -126,7 +131,7 @@ final class DurabilityCheck {
         boolean isSettled = !run.isUnsettled(flow);
         Findings unfinished = run.getFindingsAtEnd(flow);
         // The final listing renews the state of every flow that still exists.
-        if (state == null || (state.timeUs() < run.getSettledUs() && state.state() != FlowState.DELETED)) {
+        if (state == null || (state.timeUs() < listingUs - GRACE_US && state.state() != FlowState.DELETED)) {
             if (isSettled && lastAcknowledged.flow() != null) {
                 unfinished.add(Violation.FLOW_MISSING, flow, run.endUs(), "revision " + revision + " is not listed");
             }

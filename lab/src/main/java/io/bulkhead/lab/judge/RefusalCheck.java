@@ -14,7 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A flow ends refused only if a search of the whole network finds no compliant paths in the capacity that is left. */
+/** A flow stays refused only if a search of the whole network finds no compliant paths in the capacity that is left. */
 final class RefusalCheck {
     /** Bounds the judge's time when a broken system refuses very many flows. */
     private static final int TOTAL_SEARCH_BUDGET = 2_000_000;
@@ -34,20 +34,24 @@ final class RefusalCheck {
         network = run.network();
     }
 
-    /** Reports the false refusals at the end, and returns their flows. */
+    /** Reports the false refusals at time 0 and at the end, and returns the flows of the latter. */
     Set<FlowHistory> check() {
-        List<FlowHistory> flows =
+        report(searchWitnesses(run.flows(), 0, 0, 0), 0);
+        List<FlowHistory> settled =
                 run.flows().stream().filter(flow -> !run.isUnsettled(flow)).toList();
+        return report(searchWitnesses(settled, NEVER, run.getSettledUs(), run.endUs()), run.endUs());
+    }
+
+    private Set<FlowHistory> report(List<Verdict> verdicts, long timeUs) {
         Set<FlowHistory> falselyRefused = new HashSet<>();
-        for (Verdict verdict : searchWitnesses(flows, NEVER, run.getSettledUs(), run.endUs())) {
+        for (Verdict verdict : verdicts) {
             List<int[]> paths = verdict.witness().paths();
             if (!paths.isEmpty()) {
                 falselyRefused.add(verdict.history());
                 String links = paths.stream().map(network::getLinkIds).toList().toString();
-                run.violations().add(Violation.FALSE_REFUSAL, verdict.history(), run.endUs(), "it fits on " + links);
+                run.violations().add(Violation.FALSE_REFUSAL, verdict.history(), timeUs, "it fits on " + links);
             } else if (!verdict.witness().isConclusive()) {
-                run.undetermined()
-                        .add(Violation.FALSE_REFUSAL, verdict.history(), run.endUs(), "the search budget ran out");
+                run.undetermined().add(Violation.FALSE_REFUSAL, verdict.history(), timeUs, "the search budget ran out");
             }
         }
         return falselyRefused;

@@ -54,7 +54,7 @@ final class TableCheck {
             violations.add(Violation.PATH_NOT_CONTIGUOUS, flow, timeUs, "path " + path.id() + " is " + path.links());
         } else if (path.streamSwitches(run.network()).distinct().count() <= path.arcs().length) {
             violations.add(Violation.PATH_LOOP, flow, timeUs, "path " + path.id() + " is " + path.links());
-        } else if (!path.isComplete() && !run.isDamaged(flow, path.id(), timeUs)) {
+        } else if (!path.isComplete() && !run.isDamaged(flow, path.id(), timeUs) && !flow.isMatchWithdrawn(timeUs)) {
             violations.add(Violation.PATH_INCOMPLETE, flow, timeUs, "path " + path.id() + " is " + path.links());
         }
     }
