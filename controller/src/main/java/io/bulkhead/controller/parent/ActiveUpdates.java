@@ -31,7 +31,12 @@ final class ActiveUpdates {
         return updates.stream().filter(predicate).toList();
     }
 
-    Update begin(Flow flow) {
+    void recordPhase(Update update, RerouteTimeline.Phase phase, long nowNs) {
+        flows.timeline.recordPhase(update.flow, phase, nowNs);
+    }
+
+    Update begin(Flow flow, long nowNs) {
+        flows.timeline.recordPhase(flow, RerouteTimeline.Phase.STARTED, nowNs);
         Update update = new Update(flow, retries.getVersions());
         flow.update = update;
         updates.add(update);

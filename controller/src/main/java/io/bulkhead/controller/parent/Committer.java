@@ -45,6 +45,7 @@ final class Committer {
 
     void offerPaths(Update update) {
         Flow flow = update.flow;
+        flows.timeline.recordPhase(flow, RerouteTimeline.Phase.VERIFIED, environment.getTimeNs());
         flow.offeredPaths = update.newPaths;
         Ingress.Builder ingress = beginEpoch(flow);
         if (update.survivor != null) {
@@ -90,6 +91,7 @@ final class Committer {
         batch.runAfterCommit(() -> {
             if (session != null && session == source.session && !flow.isDeleteRequested) {
                 session.getOutbox().addIngresses(ingress);
+                flows.timeline.recordPhase(flow, RerouteTimeline.Phase.LOGGED, environment.getTimeNs());
             }
         });
     }

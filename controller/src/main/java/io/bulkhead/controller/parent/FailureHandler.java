@@ -121,6 +121,7 @@ final class FailureHandler {
     }
 
     void onPathLost(Flow flow, long nowNs) {
+        flows.timeline.recordFailure(flow, nowNs);
         // At most one pause in each interval, so that a stream of failures cannot stop the planner.
         if (nowNs > coalesceUntilNs + 20 * Timing.COALESCE_NS) {
             coalesceUntilNs = nowNs + Timing.COALESCE_NS;

@@ -64,6 +64,10 @@ final class Flow {
     @Nullable
     Strikes strikes;
 
+    // For RerouteTimeline.
+    int timelineNumber;
+    int passedPhases;
+
     // Membership of the work lists of FlowTable and PlanningQueue.
     boolean isScheduled;
     boolean isDirty;

@@ -38,6 +38,8 @@ final class FlowTable {
         }
     }
 
+    final RerouteTimeline timeline;
+
     private final Environment environment;
     private final Counters counters;
     private final Children children;
@@ -51,6 +53,7 @@ final class FlowTable {
 
     FlowTable(Environment environment, Counters counters, Children children) {
         this.environment = environment;
+        timeline = new RerouteTimeline(environment);
         this.counters = counters;
         this.children = children;
     }

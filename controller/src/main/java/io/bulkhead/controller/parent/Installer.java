@@ -101,6 +101,7 @@ final class Installer {
 
     private void verify(Update update, long nowNs) {
         update.enterPhase(Update.Phase.VERIFYING, nowNs);
+        updates.recordPhase(update, RerouteTimeline.Phase.PREPARED, nowNs);
         for (Path path : update.newPaths) {
             Route route = path.route;
             if (route != null && !route.isVerified && !route.isFailed) {

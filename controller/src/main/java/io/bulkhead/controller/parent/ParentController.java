@@ -39,6 +39,9 @@ public final class ParentController implements Controller {
     /** With more updates than this, background work waits. */
     private static final int BUSY_UPDATE_COUNT = 2_000;
 
+    /** A message costs its peer far more than an item in it does, so a busy parent sends fewer and larger ones. */
+    private static final long BUSY_STEP_INTERVAL_NS = 8 * Timing.MS;
+
     private final Environment environment;
     private final BoundaryTopology topology;
     private final LogBatch batch;
@@ -66,6 +69,7 @@ public final class ParentController implements Controller {
     private final OverviewBuilder overviews;
     private final GatewaySessions gatewaySessions;
     private long timeoutsCheckedNs;
+    private long steppedNs;
 
     public ParentController(ParentInventory inventory, StoreContents store, Environment environment) {
         long nowNs = environment.getTimeNs();
@@ -155,12 +159,16 @@ public final class ParentController implements Controller {
     @Override
     public boolean step() {
         long nowNs = environment.getTimeNs();
+        boolean isBusy = queue.getSize() + updates.getCount() > BUSY_UPDATE_COUNT;
+        if (isBusy && nowNs - steppedNs < BUSY_STEP_INTERVAL_NS) {
+            return false;
+        }
+        steppedNs = nowNs;
         if (nowNs - timeoutsCheckedNs >= TIMEOUT_CHECK_INTERVAL_NS) {
             timeoutsCheckedNs = nowNs;
             checkTimeouts(nowNs);
         }
         network.applyClaims(nowNs);
-        boolean isBusy = queue.getSize() + updates.getCount() > BUSY_UPDATE_COUNT;
         monitor.advanceRound(isBusy, nowNs);
         committer.releaseDrainedPaths(nowNs);
         retries.scheduleDue(nowNs);
@@ -210,6 +218,7 @@ public final class ParentController implements Controller {
 
     @Override
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
+        flows.timeline.collectMetrics(collector);
         collector.accept("bulkhead_flows_pending", flows.countFlows(FlowState.PENDING));
         collector.accept("bulkhead_flows_installed", flows.countFlows(FlowState.INSTALLED));
         collector.accept("bulkhead_flows_refused", flows.countFlows(FlowState.REFUSED));

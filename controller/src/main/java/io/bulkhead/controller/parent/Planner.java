@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** Step 1 of an update: negotiates a flow's paths with the domains, and holds their capacity. */
 final class Planner {
     /** Bounds the holds, and the work queued at each child. */
-    private static final int MAX_ACTIVE_UPDATE_COUNT = 16_384;
+    private static final int MAX_ACTIVE_UPDATE_COUNT = 65_536;
 
     /** Keeps steps short, so that the first flows of a storm are being installed while the last still wait. */
-    private static final int MAX_STARTS_PER_STEP = 1_024;
+    private static final int MAX_STARTS_PER_STEP = 4_096;
 
     private static final int SEARCHES_PER_TASK = 48;
     private static final BitSet NONE = new BitSet();
@@ -85,7 +85,7 @@ final class Planner {
                 return false;
             }
             if (refusals.admitEndpoints(flow, nowNs)) {
-                beginNegotiation(updates.begin(flow), nowNs);
+                beginNegotiation(updates.begin(flow, nowNs), nowNs);
             }
         }
         return true;
@@ -188,8 +188,10 @@ final class Planner {
         if (step instanceof Step.Ask ask) {
             sendRequests(update, ask, nowNs);
         } else if (step instanceof Step.Agreed agreed) {
+            updates.recordPhase(update, RerouteTimeline.Phase.RESERVED, nowNs);
             installer.prepare(update, agreed, nowNs);
         } else if (step instanceof Step.Refused refused) {
+            updates.recordPhase(update, RerouteTimeline.Phase.REFUSED, nowNs);
             widenOrRefuse(update, refused, nowNs);
         } else if (step instanceof Step.Invalid invalid) {
             trust.quarantine(invalid.domain(), invalid.kind(), invalid.detail());

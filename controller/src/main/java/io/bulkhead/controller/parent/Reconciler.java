@@ -50,6 +50,7 @@ final class Reconciler {
         } else if (flow.isCompliant()) {
             queue.remove(flow);
             flow.compliantSinceNs = nowNs;
+            flows.timeline.recordPhase(flow, RerouteTimeline.Phase.COMMITTED, nowNs);
             flows.publishState(flow, FlowState.INSTALLED, null);
         } else if (flow.isAwaitingIngress || (flow.isLocal() && !isRefusedByDomain(flow))) {
             queue.remove(flow);
