@@ -22,7 +22,14 @@ public enum JvmOptions {
             "-XX:ActiveProcessorCount=2",
             "-XX:TieredStopAtLevel=1"),
     GATEWAY("-Xms128m", "-Xmx1g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:ActiveProcessorCount=4"),
-    SWITCH_HOST("-Xms256m", "-Xmx4g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+    /** Frames die young and table entries live long, so survivors are promoted at once. Lookups miss the TLB. */
+    SWITCH_HOST(
+            "-Xmx4g",
+            "-XX:+UseParallelGC",
+            "-XX:InitialTenuringThreshold=1",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:+UseTransparentHugePages",
+            "-Dio.netty.buffer.checkAccessible=false");
 
     private static final List<String> COMMON = List.of(
             "-XX:+ExitOnOutOfMemoryError",

@@ -17,8 +17,11 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Sizes and launches the switch hosts of a lab on this machine. */
 final class HostStarter {
-    /** With three controller connections each, a host stays well below a limit of 20,000 file descriptors. */
-    private static final int MAX_SWITCHES_PER_HOST = 3000;
+    /** With three controller connections each, a host stays below a limit of 20,000 file descriptors. */
+    private static final int MAX_SWITCHES_PER_HOST = 6000;
+
+    private static final int BASE_HEAP_MIB = 192;
+    private static final int HEAP_KIB_PER_SWITCH = 512;
 
     private static final int SWITCHES_PER_THREAD = 375;
     private static final long START_TIMEOUT_NS = 120_000_000_000L;
@@ -57,7 +60,10 @@ final class HostStarter {
         for (int index = 0; index < layout.addresses().size(); index++) {
             List<String> arguments = List.of(directory.path().toAbsolutePath().toString(), Integer.toString(index));
             processes.add(launcher.launch(
-                    getName(index), JvmOptions.SWITCH_HOST.getOptions(), LabSwitchHost.class, arguments));
+                    getName(index),
+                    getJvmOptions(network.switches().size() / layout.addresses().size()),
+                    LabSwitchHost.class,
+                    arguments));
         }
         long deadlineNs = System.nanoTime() + START_TIMEOUT_NS;
         for (int index = 0; index < processes.size(); index++) {
@@ -82,6 +88,14 @@ final class HostStarter {
         } finally {
             sockets.forEach(DatagramSocket::close);
         }
+    }
+
+    /** Commits the expected heap at the start, so that a burst of table changes causes no page faults or resizing. */
+    private static List<String> getJvmOptions(int switchCount) {
+        int heapMib = BASE_HEAP_MIB + switchCount * HEAP_KIB_PER_SWITCH / 1024;
+        List<String> options = new ArrayList<>(JvmOptions.SWITCH_HOST.getOptions());
+        options.addAll(List.of("-Xms" + heapMib + "m", "-Xmn" + heapMib / 4 + "m", "-XX:+AlwaysPreTouch"));
+        return options;
     }
 
     private static String getName(int hostIndex) {

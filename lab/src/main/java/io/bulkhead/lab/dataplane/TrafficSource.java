@@ -11,11 +11,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Sends the packets of the flows whose source is in one partition. Each flow has its own phase within its period. */
+/**
+ * Sends the packets of the flows whose source is in one partition, in slots. Flows with the same source switch and
+ * destination domain share a slot: they use the same table entries, so forwarding them together avoids cache misses.
+ */
 final class TrafficSource {
-    private static final long SLOT_NS = 1_000_000;
-    private static final int PERIOD_MS = 1000;
-    private static final int SAMPLED_PERIOD_MS = 50;
+    private static final long SLOT_NS = 25_000_000;
+
+    /** One packet a second. */
+    private static final int SLOT_COUNT = 40;
+
+    /** Twenty packets a second. */
+    private static final int SAMPLED_SLOT_COUNT = 2;
 
     private static final class Sender {
         final int flowIndex;
@@ -38,8 +45,8 @@ final class TrafficSource {
     private final Wiring wiring;
     private final Fabric fabric;
     private final Int2ObjectOpenHashMap<Sender> sendersByFlow = new Int2ObjectOpenHashMap<>();
-    private final List<List<Sender>> slots = createSlots(PERIOD_MS);
-    private final List<List<Sender>> sampledSlots = createSlots(SAMPLED_PERIOD_MS);
+    private final List<List<Sender>> slots = createSlots(SLOT_COUNT);
+    private final List<List<Sender>> sampledSlots = createSlots(SAMPLED_SLOT_COUNT);
     private boolean isTicking;
     private long sentPacketCount;
 
@@ -63,13 +70,17 @@ final class TrafficSource {
             return;
         }
         List<List<Sender>> period = traffic.isSampled() ? sampledSlots : slots;
-        List<Sender> slot = period.get(Math.floorMod(HashCommon.mix(traffic.flowIndex()), period.size()));
+        long sourceSwitch = wiring.getSwitchOfEndpoint(headers.source());
+        int destinationDomain = wiring.getDomainOfSwitch(wiring.getSwitchOfEndpoint(headers.destination()));
+        List<Sender> slot =
+                period.get(Math.floorMod(HashCommon.mix(sourceSwitch << 32 | destinationDomain), period.size()));
         Sender sender = new Sender(traffic.flowIndex(), headers, headers.createFrame(wiring.getNetwork()), slot);
         slot.add(sender);
         sendersByFlow.put(sender.flowIndex, sender);
         if (!isTicking) {
             isTicking = true;
-            scheduleSlot(Math.floorDiv(LabClock.getTimeNs(), SLOT_NS) + 1);
+            scheduleSampledSlot(getNextSlotNumber());
+            scheduleSlot(0);
         }
     }
 
@@ -79,15 +90,24 @@ final class TrafficSource {
         sampledSlots.forEach(List::clear);
     }
 
-    private void scheduleSlot(long timeMs) {
-        fabric.schedule(timeMs * SLOT_NS, () -> {
-            slots.get(Math.floorMod(timeMs, PERIOD_MS)).forEach(this::sendPacket);
-            sampledSlots.get(Math.floorMod(timeMs, SAMPLED_PERIOD_MS)).forEach(this::sendPacket);
-            isTicking = !sendersByFlow.isEmpty();
-            if (isTicking) {
-                scheduleSlot(timeMs + 1);
-            }
+    /** The sample keeps its rate: after a pause of the thread, the missed slots are sent at their own times. */
+    private void scheduleSampledSlot(long slotNumber) {
+        fabric.schedule(slotNumber * SLOT_NS, () -> {
+            sampledSlots.get(Math.floorMod(slotNumber, SAMPLED_SLOT_COUNT)).forEach(this::sendPacket);
+            scheduleSampledSlot(slotNumber + 1);
         });
+    }
+
+    /** The other flows slow down if the thread falls behind, since a backlog would delay the controllers' messages. */
+    private void scheduleSlot(int slotIndex) {
+        fabric.schedule(getNextSlotNumber() * SLOT_NS, () -> {
+            slots.get(slotIndex).forEach(this::sendPacket);
+            scheduleSlot((slotIndex + 1) % SLOT_COUNT);
+        });
+    }
+
+    private static long getNextSlotNumber() {
+        return Math.floorDiv(LabClock.getTimeNs(), SLOT_NS) + 1;
     }
 
     private void sendPacket(Sender sender) {

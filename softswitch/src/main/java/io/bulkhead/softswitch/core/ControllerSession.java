@@ -1,7 +1,6 @@
 package io.bulkhead.softswitch.core;
 
 import io.bulkhead.softswitch.pipeline.Messages;
-import java.util.function.Consumer;
 import org.projectfloodlight.openflow.protocol.OFAsyncSet;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFMessage;
@@ -18,13 +17,13 @@ public final class ControllerSession {
             .setFlowRemovedMaskEqualMaster(0b1111)
             .build();
 
-    private final Consumer<OFMessage> sender;
+    private final MessageSender sender;
     OFControllerRole role = OFControllerRole.ROLE_EQUAL;
     OFAsyncSet asyncConfig = DEFAULT_ASYNC_CONFIG;
     boolean hasReceivedHello;
     boolean isOpen = true;
 
-    ControllerSession(Consumer<OFMessage> sender) {
+    ControllerSession(MessageSender sender) {
         this.sender = sender;
     }
 
@@ -33,7 +32,11 @@ public final class ControllerSession {
     }
 
     void send(OFMessage message) {
-        sender.accept(message);
+        sender.send(message);
+    }
+
+    void sendEncoded(byte[] message) {
+        sender.sendEncoded(message);
     }
 
     /** Sends a packet-in, port status or flow-removed message if the controller subscribes to {@code reason}. */

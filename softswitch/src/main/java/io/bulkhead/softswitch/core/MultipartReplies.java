@@ -11,6 +11,7 @@ import io.bulkhead.softswitch.pipeline.OpenFlowException;
 import io.bulkhead.softswitch.pipeline.SwitchTables;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +33,11 @@ import org.projectfloodlight.openflow.protocol.OFStatsReply;
 import org.projectfloodlight.openflow.protocol.OFStatsReplyFlags;
 import org.projectfloodlight.openflow.protocol.OFStatsRequest;
 import org.projectfloodlight.openflow.protocol.OFTableStatsEntry;
+import org.projectfloodlight.openflow.protocol.OFVersion;
 import org.projectfloodlight.openflow.protocol.Writeable;
+import org.projectfloodlight.openflow.protocol.ver13.OFStatsReplyFlagsSerializerVer13;
+import org.projectfloodlight.openflow.protocol.ver13.OFStatsTypeSerializerVer13;
+import org.projectfloodlight.openflow.protocol.ver13.OFTypeSerializerVer13;
 import org.projectfloodlight.openflow.types.OFGroup;
 import org.projectfloodlight.openflow.types.OFPort;
 import org.projectfloodlight.openflow.types.TableId;
@@ -40,22 +45,44 @@ import org.projectfloodlight.openflow.types.U64;
 
 /** Answers one multipart request from a switch's state at {@code nowNs}. */
 record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, long nowNs) {
-    /** A message has a 16-bit length, and a multipart reply has a 16-byte header. */
-    private static final int MAX_BODY_LENGTH = 0xFFFF - 16;
+    private static final int HEADER_LENGTH = 16;
 
-    /** With one band. Controllers poll meters, so their length is not measured by encoding them. */
-    private static final int METER_STATISTICS_LENGTH = 56;
+    /** A message has a 16-bit length. */
+    private static final int MAX_BODY_LENGTH = 0xFFFF - HEADER_LENGTH;
 
     private static final long DROP_BAND_TYPE = 1 << 1;
     private static final long ALL_METER_FLAGS = 0b1111;
 
     void sendReplies(OFStatsRequest<?> request, ControllerSession session) throws OpenFlowException {
+        if (request instanceof OFMeterStatsRequest meterRequest) {
+            sendMeterStatistics(meterRequest, session);
+            return;
+        }
         List<OFStatsReply.Builder> parts = buildParts(request);
         for (int index = 0; index < parts.size(); index++) {
             Set<OFStatsReplyFlags> flags = index < parts.size() - 1 ? Set.of(OFStatsReplyFlags.REPLY_MORE) : Set.of();
             session.send(
                     parts.get(index).setXid(request.getXid()).setFlags(flags).build());
         }
+    }
+
+    /** Controllers poll meters several times a second, so this reply is encoded without openflowj's objects. */
+    private void sendMeterStatistics(OFMeterStatsRequest request, ControllerSession session) {
+        List<Meter> meters = tables.getMeters().selectMeters(request.getMeterId());
+        int index = 0;
+        do {
+            int count = Math.min(meters.size() - index, MAX_BODY_LENGTH / Meter.STATISTICS_LENGTH);
+            ByteBuffer part = ByteBuffer.allocate(HEADER_LENGTH + count * Meter.STATISTICS_LENGTH);
+            part.put((byte) OFVersion.OF_13.getWireVersion()).put(OFTypeSerializerVer13.STATS_REPLY_VAL);
+            part.putShort((short) part.capacity()).putInt((int) request.getXid());
+            part.putShort(OFStatsTypeSerializerVer13.METER_VAL);
+            part.putShort(index + count < meters.size() ? OFStatsReplyFlagsSerializerVer13.REPLY_MORE_VAL : 0);
+            part.position(HEADER_LENGTH);
+            while (part.hasRemaining()) {
+                meters.get(index++).writeStatistics(part, nowNs);
+            }
+            session.sendEncoded(part.array());
+        } while (index < meters.size());
     }
 
     private List<OFStatsReply.Builder> buildParts(OFStatsRequest<?> request) throws OpenFlowException {
@@ -78,13 +105,6 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
                 split(
                         tables.getGroups().selectGroups(OFGroup.ALL).stream().map(Group::getDescription),
                         part -> FACTORY.buildGroupDescStatsReply().setEntries(part));
-            case METER ->
-                split(
-                        selectMeters(((OFMeterStatsRequest) request).getMeterId())
-                                .map(meter -> meter.getStatistics(nowNs))
-                                .toList(),
-                        entry -> METER_STATISTICS_LENGTH,
-                        part -> FACTORY.buildMeterStatsReply().setEntries(part));
             case METER_CONFIG ->
                 split(
                         selectMeters(((OFMeterConfigStatsRequest) request).getMeterId())

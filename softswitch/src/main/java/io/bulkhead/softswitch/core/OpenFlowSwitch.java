@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFAsyncSet;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
@@ -108,8 +107,8 @@ public final class OpenFlowSwitch {
         pipeline.forwardFrame(frame, port.getNumber(), nowNs);
     }
 
-    /** Opens a session in the equal role, and sends HELLO. {@code sender} must not call back into the switch. */
-    public ControllerSession connect(Consumer<OFMessage> sender) {
+    /** Opens a session in the equal role, and sends HELLO.  */
+    public ControllerSession connect(MessageSender sender) {
         ControllerSession session = new ControllerSession(sender);
         controllers.addSession(session);
         session.send(FACTORY.buildHello().setXid(0).build());

@@ -1,6 +1,7 @@
 package io.bulkhead.softswitch.host;
 
 import io.bulkhead.softswitch.core.ControllerSession;
+import io.bulkhead.softswitch.core.MessageSender;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.link.Condition;
 import io.netty.buffer.ByteBuf;
@@ -55,7 +56,7 @@ final class ControllerConnection {
             return;
         }
         channel = connected;
-        ControllerSession session = openFlowSwitch.connect(message -> writeMessage(connected, message));
+        ControllerSession session = openFlowSwitch.connect(new MessageEncoder(connected));
         String tlsName = Objects.requireNonNull(connected.pipeline().context(SslHandler.class))
                 .name();
         connected.pipeline().addAfter(tlsName, "openflow", new MessageDecoder(session));
@@ -89,18 +90,6 @@ final class ControllerConnection {
         }
     }
 
-    private void writeMessage(Channel target, OFMessage message) {
-        // Packet-ins are the only unbounded output that does not stop when reading does.
-        if (message.getType() == OFType.PACKET_IN && !target.isWritable()) {
-            return;
-        }
-        if (output == null) {
-            output = target.alloc().directBuffer();
-            partition.addUnflushedConnection(this);
-        }
-        message.writeTo(output);
-    }
-
     private void updateBackpressure(Channel target) {
         boolean canRead = target.isWritable() && openFlowSwitch.getDelayedMessageCount() < MAX_DELAYED_MESSAGE_COUNT;
         if (canRead != target.config().isAutoRead()) {
@@ -118,6 +107,36 @@ final class ControllerConnection {
                 awaitCapacity(target);
             }
         });
+    }
+
+    /** Collects messages until {@link #flushOutput}, which makes them one TLS write. */
+    private final class MessageEncoder implements MessageSender {
+        private final Channel target;
+
+        MessageEncoder(Channel target) {
+            this.target = target;
+        }
+
+        @Override
+        public void send(OFMessage message) {
+            // Packet-ins are the only unbounded output that does not stop when reading does.
+            if (message.getType() != OFType.PACKET_IN || target.isWritable()) {
+                message.writeTo(getOutput());
+            }
+        }
+
+        @Override
+        public void sendEncoded(byte[] message) {
+            getOutput().writeBytes(message);
+        }
+
+        private ByteBuf getOutput() {
+            if (output == null) {
+                output = target.alloc().directBuffer();
+                partition.addUnflushedConnection(ControllerConnection.this);
+            }
+            return output;
+        }
     }
 
     private final class MessageDecoder extends ByteToMessageDecoder {

@@ -17,9 +17,13 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One thread of a host: it runs a {@link Fabric} against the clock, and owns its switches' controller connections. */
 public final class Partition {
+    private static final Logger LOG = LoggerFactory.getLogger(Partition.class);
+
     /** The thread wakes for the fabric at most this often, so that one wake-up serves many frames. */
     private static final long TICK_NS = 1_000_000;
 
@@ -164,7 +168,12 @@ public final class Partition {
 
     private void onTimer() {
         timer = null;
-        // Netty would keep an exception of a scheduled task in its future; that of a plain task is logged.
-        eventLoop.execute(this::runTick);
+        try {
+            runTick();
+        } catch (RuntimeException e) {
+            // Netty would only store it in the timer's future.
+            LOG.error("Partition {} failed to execute an event", index, e);
+            flushOutput();
+        }
     }
 }

@@ -80,7 +80,9 @@ final class LinkEnd {
     void receiveHello() {
         if (isOperating() && peerSwitchCondition != Condition.DOWN) {
             hasReceivedHello = true;
-            node.openFlowSwitch.setPortUp(port, true);
+            if (!port.isUp()) {
+                node.openFlowSwitch.setPortUp(port, true);
+            }
         }
     }
 

@@ -1,20 +1,21 @@
 package io.bulkhead.softswitch.pipeline;
 
+import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import org.projectfloodlight.openflow.protocol.OFMeterBandStats;
 import org.projectfloodlight.openflow.protocol.OFMeterConfig;
 import org.projectfloodlight.openflow.protocol.OFMeterFlags;
 import org.projectfloodlight.openflow.protocol.OFMeterMod;
 import org.projectfloodlight.openflow.protocol.OFMeterModFailedCode;
-import org.projectfloodlight.openflow.protocol.OFMeterStats;
 import org.projectfloodlight.openflow.protocol.meterband.OFMeterBand;
 import org.projectfloodlight.openflow.protocol.meterband.OFMeterBandDrop;
-import org.projectfloodlight.openflow.types.U64;
 
 /** A token bucket with one drop band. Tokens are kilobits or packets; without the BURST flag it holds one second. */
 public final class Meter {
+    public static final int STATISTICS_LENGTH = 56;
+
+    private static final int STATISTICS_PADDING_LENGTH = 6;
     private static final double NS_PER_SECOND = 1e9;
     private static final double KILOBITS_PER_BYTE = 8 / 1000.0;
 
@@ -108,18 +109,13 @@ public final class Meter {
                 .build();
     }
 
-    public OFMeterStats getStatistics(long nowNs) {
-        OFMeterBandStats band = Messages.FACTORY.meterBandStats(U64.of(droppedPacketCount), U64.of(droppedByteCount));
-        return Messages.FACTORY
-                .buildMeterStats()
-                .setMeterId(id)
-                .setFlowCount(entryCount)
-                .setPacketInCount(U64.of(packetCount))
-                .setByteInCount(U64.of(byteCount))
-                .setDurationSec((nowNs - createdNs) / 1_000_000_000)
-                .setDurationNsec((nowNs - createdNs) % 1_000_000_000)
-                .setBandStats(List.of(band))
-                .build();
+    /** Writes an ofp_meter_stats with one ofp_meter_band_stats. */
+    public void writeStatistics(ByteBuffer output, long nowNs) {
+        output.putInt((int) id).putShort((short) STATISTICS_LENGTH);
+        output.position(output.position() + STATISTICS_PADDING_LENGTH);
+        output.putInt(entryCount).putLong(packetCount).putLong(byteCount);
+        output.putInt((int) ((nowNs - createdNs) / 1_000_000_000)).putInt((int) ((nowNs - createdNs) % 1_000_000_000));
+        output.putLong(droppedPacketCount).putLong(droppedByteCount);
     }
 
     long getId() {

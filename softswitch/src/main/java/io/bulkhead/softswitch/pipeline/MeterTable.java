@@ -1,6 +1,7 @@
 package io.bulkhead.softswitch.pipeline;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import org.projectfloodlight.openflow.protocol.OFMeterMod;
 import org.projectfloodlight.openflow.protocol.OFMeterModFailedCode;
@@ -21,7 +22,7 @@ public final class MeterTable {
     /** Returns the meter {@code meterId} if it exists, or every meter for OFPM_ALL. */
     public List<Meter> selectMeters(long meterId) {
         if (meterId == ALL_METERS) {
-            return List.copyOf(meters.values());
+            return new ArrayList<>(meters.values());
         }
         Meter meter = meters.get(meterId);
         return meter == null ? List.of() : List.of(meter);
