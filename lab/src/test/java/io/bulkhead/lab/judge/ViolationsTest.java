@@ -127,7 +127,8 @@ class ViolationsTest {
             case FLOW_MISSING -> run.removeState("f", END_MS);
             case FLOW_PENDING -> run.setState("f", END_MS, 1, PENDING);
             case REVISION_LOST -> run.change("f", 5000, 2, createFlow("f"));
-            case REVISION_NOT_INCREASING -> run.change("f", 5000, 1, createFlow("f"));
+            case REVISION_NOT_INCREASING ->
+                run.change("f", 5000, 1, createFlow("f").setPriority(1));
             case REVISION_NOT_REQUESTED -> run.setState("f", END_MS, 7, INSTALLED);
             case STATE_CONTRADICTS_REQUEST -> run.setState("f", END_MS, 1, DELETED);
             case REFUSED_WITHOUT_REASON -> apply(() -> run.states.add(new StateRecord(1, "f", 1, REFUSED, null)));
@@ -152,7 +153,8 @@ class ViolationsTest {
             case PATH_NOT_CONTIGUOUS -> run.setPaths("f", 5000, createPath("2", "sa", "bt"), null);
             case PATH_INCOMPLETE -> run.setPaths("f", 5000, HALF_OF_VIA_A, null).setPaths("f", 5001, VIA_A, null);
             case HEALTHY_PATH_REMOVED -> run.setPaths("f", 5000, null, null).setPaths("f", 5001, VIA_A, null);
-            case INSTALLED_BEFORE_PATH -> run.setState("f", -800, 1, INSTALLED);
+            case INSTALLED_BEFORE_PATH ->
+                run.change("g", 5000, 1, createFlow("g").setPort(99)).setState("g", 5100, 1, INSTALLED);
             case PACKET_LINKS_MISMATCH -> run.addPacket("f", 5000, "1", DELIVERED, "sa", "ab", "bt");
             case PACKET_PATH_NOT_ACTIVE -> run.addPacket("f", 5000, "2", DELIVERED, "sb", "bt");
             case PACKET_CROSSED_FAILED_LINK -> run.cut(5000, "sa").addPacket("f", 6000, "1", DELIVERED, "sa", "at");
