@@ -3,7 +3,7 @@ package io.bulkhead.controller.domain;
 /** Delays the return of one link or port after a failure, for longer each time that it fails again soon. */
 final class Damper {
     static final long INITIAL_DELAY_NS = 200_000_000L;
-    private static final long MAX_DELAY_NS = 30_000_000_000L;
+    private static final long MAX_DELAY_NS = 32 * INITIAL_DELAY_NS;
 
     /** An element that stayed up for this many times its last delay starts again at the initial delay. */
     private static final int STABLE_DELAY_MULTIPLE = 10;
