@@ -42,10 +42,11 @@ final class CutMeasurement {
         List<FlowHistory> affected = run.flows().parallelStream()
                 .filter(flow -> flow.getTableAt(cutUs).getPaths().stream().anyMatch(this::isHit))
                 .toList();
-        List<FlowHistory> installedLater = affected.stream()
-                .filter(flow -> !flow.hasStateAt(NEVER, FlowState.REFUSED))
+        // A refusal that rightly lasts until the end needs no second search.
+        List<FlowHistory> unproven = affected.stream()
+                .filter(flow -> !flow.hasStateAt(NEVER, FlowState.REFUSED) || falselyRefused.contains(flow))
                 .toList();
-        Set<FlowHistory> justified = new RefusalCheck(run).findJustifiedRefusals(installedLater, cutUs + GRACE_US);
+        Set<FlowHistory> justified = new RefusalCheck(run).findJustifiedRefusals(unproven, cutUs + GRACE_US);
         List<Recovery> recoveries = affected.parallelStream()
                 .map(flow -> measureFlow(flow, justified.contains(flow)))
                 .toList();

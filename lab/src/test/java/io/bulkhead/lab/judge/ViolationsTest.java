@@ -87,6 +87,13 @@ class ViolationsTest {
     }
 
     @Test
+    void catchesAFalseRefusalAtTime0ThatIsLaterInstalled() {
+        run.refuse(createFlow("g")).setPaths("g", 9000, VIA_B, null).setState("g", END_MS, 1, INSTALLED);
+
+        assertThat(run.judge().getViolationCounts()).containsOnlyKeys(Violation.FALSE_REFUSAL);
+    }
+
+    @Test
     void acceptsARequestThatTheEndOfTheRunInterrupts() {
         run.change("g", END_MS - 1000, 1, createFlow("g")).setState("g", END_MS, 1, PENDING);
 
