@@ -19,6 +19,10 @@ final class DelayQueue<T> {
         dueTimesNs.enqueue(nowNs + delayNs);
     }
 
+    int getSize() {
+        return items.size();
+    }
+
     void drainDue(long nowNs, Consumer<T> consumer) {
         while (!items.isEmpty() && dueTimesNs.firstLong() <= nowNs) {
             dueTimesNs.dequeueLong();

@@ -178,7 +178,7 @@ public final class ParentController implements Controller {
         planner.advanceUpdates(nowNs);
         planner.dispatchSearches();
 
-        routes.sendChanges();
+        routes.sendChanges(nowNs);
         childSessions.sendMessages(nowNs);
         flows.writeChanges(batch, feed, gatewaySessions.getAccess());
         gatewaySessions.getAccess().step(isBusy);

@@ -29,6 +29,7 @@ final class RouteTable {
     private final BoundaryLedger ledger;
     private final Counters counters;
     private final Children children;
+    private final LingeringHops lingeringHops;
     private final Map<Route.Key, Route> routesByKey = new HashMap<>();
     private final Int2ObjectMap<Route> routesByLabel = new Int2ObjectOpenHashMap<>();
     private final List<Set<Route>> routesByDirectedLink = new ArrayList<>();
@@ -39,6 +40,7 @@ final class RouteTable {
         this.ledger = ledger;
         this.counters = counters;
         this.children = children;
+        lingeringHops = new LingeringHops(children);
         for (int link = 0; link < topology.getDirectedLinkCount(); link++) {
             routesByDirectedLink.add(new ObjectLinkedOpenHashSet<>());
         }
@@ -105,17 +107,30 @@ final class RouteTable {
     }
 
     /** Queues a Hop for each change since the last call. A child without a session catches up at its Hello. */
-    void sendChanges() {
+    void sendChanges(long nowNs) {
+        lingeringHops.removeDue(nowNs);
         for (Route route : dirtyRoutes) {
             route.isDirty = false;
             for (int index = 0; index < route.links.length; index++) {
                 Session session = children.findSession(route.domains[index + 1]);
-                if (session != null) {
+                if (session != null && !route.isInUse() && route.isVerified && !route.isFailed) {
+                    lingeringHops.add(route.domains[index + 1], session, route.buildHop(index), nowNs);
+                } else if (session != null) {
                     session.getOutbox().addHops(route.buildHop(index));
                 }
             }
         }
         dirtyRoutes.clear();
+    }
+
+    /** Removes a hop that a child has and this leader does not know. An earlier leader may have been draining it. */
+    void removeUnknownHop(Child child, Session session, Hop hop, long nowNs) {
+        if (routesByLabel.containsKey(hop.getRouteLabel())) {
+            // Its label was never logged and has been issued again, so it never carried traffic.
+            session.getOutbox().addHops(hop.toBuilder().setRateKbps(0));
+        } else {
+            lingeringHops.add(child.number, session, hop, nowNs);
+        }
     }
 
     private Path attachPath(Flow flow, PathRecord record, Route route) {
@@ -128,7 +143,7 @@ final class RouteTable {
 
     private int findFreeLabel() {
         int label = counters.issueRouteLabel();
-        while (routesByLabel.containsKey(label)) {
+        while (routesByLabel.containsKey(label) || lingeringHops.hasLabel(label)) {
             label = counters.issueRouteLabel();
         }
         return label;

@@ -59,9 +59,7 @@ final class Synchronizer {
                 }
             }
         }
-        actualHops
-                .values()
-                .forEach(hop -> session.getOutbox().addHops(hop.toBuilder().setRateKbps(0)));
+        actualHops.values().forEach(hop -> routes.removeUnknownHop(child, session, hop, nowNs));
     }
 
     private static long getHopKey(Hop hop) {
