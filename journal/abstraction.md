@@ -56,6 +56,14 @@ to send the second path the long way around a ring, where other ports would have
 The last is a rule about latency, not about this workload's capacities. Applying it to transit domains too gained nothing
 before the cut. The savings below cost another 48 flows after it.
 
+In the real cluster a round in the storm turned out to be expensive, so partners now have a wider tolerance:
+
+| Tolerance for partners | After the cut | Flows with 2 or more rounds | Requests |
+| --- | ---: | ---: | ---: |
+| 5% | 117,883 | 13,591 | 245,826 |
+| 10% | 117,815 | 12,194 | 241,945 |
+| **20%** | 117,786 | 10,799 | 236,881 |
+
 ## CPU time
 
 | Change | Effect |
@@ -65,22 +73,27 @@ before the cut. The savings below cost another 48 flows after it.
 | No full matrix with a domain's second correction | Busiest domain in the cut: 243 to 123 ms; 42 more flows above two rounds |
 | Stop tightening a correction after 3 branches, not 6 (now 4) | A correction during the load: 72 to 61 µs |
 | Add the last leg's correction to the A* estimate | Parent, to refuse a flow again: 177 to 96 µs, in separate runs |
+| Cache the A* estimate by view and access row; own binary heap; no streams in corrections (C1 only, measured together) | Parent: 110 to 87 µs in the load, 64 to 52 µs in the cut. A correction in the load: 104 to 89 µs |
 
 The full matrix was meant to make each domain reject only once. A row and a column are nearly always enough, so it is now
 sent only after three failures, to keep an honest domain with many ports from being dropped.
+
+Computing the A* estimate for every round looked free, because C2 vectorizes the loop. In the cluster's profile it was
+over a third of the parent's search time during the storm, which suggests that the loop was not running as C2 code. Reusing
+the estimates of an older view was considered and left out: the Dijkstra searches behind them were 5% of that profile.
 
 ## Result
 
 | | `wolders` | `small` | `regions` (as two tiers) |
 | --- | ---: | ---: | ---: |
 | Installed before the cut (flat solver) | 119,808 (119,878) | 1,499 (1,499) | 4,996 (4,996) |
-| Installed after the cut (flat solver) | 117,883 (118,156) | 1,489 (1,482) | 4,969 (4,966) |
+| Installed after the cut (flat solver) | 117,786 (118,156) | 1,486 (1,482) | 4,968 (4,966) |
 | False refusals | 0 | 0 | 0 |
 
-Of the 42,879 flows that the cut of `wolders` affects, 8.4% need no round, 59.9% one, 27.7% two, 3.1% three, and 99.98% at
-most eight; the worst needs 15. The parent spends 37 µs on a flow, and a domain 6.7 µs on a request, of which there are
-246,000. The busiest domain spends 129 ms. A cut of about 139 random links, which leaves 11,000 flows without a pair, also
-gave no false refusal.
+Of the 42,879 flows that the cut of `wolders` affects, 8.2% need no round, 66.7% one, 21.0% two, 3.1% three, and 99.98% at
+most eight; the worst needs 15. With C2, and before the last row of the table above, the parent spent 37 µs on a flow, a
+domain 6.7 µs on a request, and the busiest domain 129 ms. A cut of about 139 random links, which left 11,000 flows
+without a pair, also gave no false refusal.
 
 The latency of every link in these workloads is at least 1.7 times that of light in a vacuum, so the physical check has
 a wide margin.

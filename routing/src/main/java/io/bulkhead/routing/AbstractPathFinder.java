@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A* for one flow over one view. The nodes are directed boundary links, so that a path can enter a domain more than
- * once. All finders of a thread share their arrays: only the newest may be used.
+ * once.
  */
 final class AbstractPathFinder {
-    private static final ThreadLocal<Workspace> WORKSPACE = ThreadLocal.withInitial(() -> new Workspace(0));
+    private static final ThreadLocal<SearchTree> TREE = ThreadLocal.withInitial(() -> new SearchTree(0));
 
     private final Demand demand;
     private final BoundaryTopology topology;
@@ -32,15 +32,13 @@ final class AbstractPathFinder {
         this.hasCapacity = hasCapacity;
         topology = demand.topology();
         destinationNode = topology.getDirectedLinkCount();
-        if (WORKSPACE.get().tree.getNodeCount() <= destinationNode) {
-            WORKSPACE.set(new Workspace(destinationNode + 1));
+        if (TREE.get().getNodeCount() <= destinationNode) {
+            TREE.set(new SearchTree(destinationNode + 1));
         }
-        Workspace workspace = WORKSPACE.get();
-        tree = workspace.tree;
-        remainingUs = workspace.remainingUs;
+        tree = TREE.get();
         sourceLatenciesUs = view.getAccessLatenciesUs(demand.sourceDomain(), demand.sourceEndpoint());
         destinationLatenciesUs = view.getAccessLatenciesUs(demand.destinationDomain(), demand.destinationEndpoint());
-        view.computeRemainingUs(demand.destinationDomain(), demand.destinationEndpoint(), remainingUs);
+        remainingUs = view.getRemainingUs(demand.destinationDomain(), demand.destinationEndpoint());
     }
 
     /** Returns whether a search skipped a useful link for its residual capacity. */
@@ -189,15 +187,5 @@ final class AbstractPathFinder {
         }
         legLatenciesUs[0] = legEndUs;
         return new AbstractPath(demand, links, legLatenciesUs, tree.getDistanceUs(destinationNode));
-    }
-
-    private static final class Workspace {
-        final SearchTree tree;
-        final int[] remainingUs;
-
-        Workspace(int nodeCount) {
-            tree = new SearchTree(nodeCount);
-            remainingUs = new int[nodeCount];
-        }
     }
 }

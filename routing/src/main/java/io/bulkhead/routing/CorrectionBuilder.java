@@ -6,13 +6,8 @@ import io.bulkhead.protocol.CostRow;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.SideRequest;
 import io.bulkhead.protocol.SrlgList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Turns the leaves of a {@link LegSearch} into costs between terminals, which name no interior element. */
 final class CorrectionBuilder {
@@ -25,55 +20,77 @@ final class CorrectionBuilder {
     private final List<List<RiskList>> leaves;
     private final int[] terminals;
     private final int[] terminalSwitches;
-    private final List<SideRows> sides = new ArrayList<>();
+    private final SideRows[] sides;
 
     CorrectionBuilder(InteriorGraph graph, InteriorPathFinder finder, LegRequest request, List<List<RiskList>> leaves) {
         this.graph = graph;
-        this.leaves = leaves;
         this.finder = finder;
         this.request = request;
-        IntArrayList columns = new IntArrayList();
-        for (int port : graph.ports) {
-            columns.add(Terminal.ofPort(port));
-        }
+        this.leaves = leaves;
         SideRequest firstSide = request.getSides(0);
         int lastExit = firstSide.getTerminals(firstSide.getTerminalsCount() - 1);
-        if (Terminal.isEndpoint(lastExit)) {
-            columns.add(lastExit);
+        // Only a flow with both endpoints here can have a leg from its source to its destination.
+        boolean isLocal = Terminal.isEndpoint(lastExit) && Terminal.isEndpoint(firstSide.getTerminals(0));
+        terminals = new int[graph.ports.length + (isLocal ? 1 : 0)];
+        terminalSwitches = new int[terminals.length];
+        for (int column = 0; column < terminals.length; column++) {
+            terminals[column] = column < graph.ports.length ? Terminal.ofPort(graph.ports[column]) : lastExit;
+            terminalSwitches[column] = graph.findTerminalSwitch(terminals[column]);
         }
-        terminals = columns.toIntArray();
-        terminalSwitches =
-                Arrays.stream(terminals).map(graph::findTerminalSwitch).toArray();
-        request.getSidesList().forEach(side -> sides.add(new SideRows(side)));
+        sides = new SideRows[request.getSidesCount()];
+        for (int side = 0; side < sides.length; side++) {
+            sides[side] = new SideRows(request.getSides(side));
+        }
     }
 
     CostCorrection buildCorrection() {
-        List<int[][][]> alternatives = new ArrayList<>();
-        for (List<RiskList> leaf : leaves) {
-            int[][][] alternative = new int[sides.size()][][];
-            Arrays.setAll(alternative, side -> sides.get(side).getRows(leaf.get(side)));
-            if (alternatives.stream().noneMatch(other -> isAtMost(other, alternative))) {
-                alternatives.removeIf(other -> isAtMost(alternative, other));
-                alternatives.add(alternative);
-            }
-        }
         CostCorrection.Builder correction = CostCorrection.newBuilder();
-        Arrays.stream(terminals).forEach(correction::addTerminals);
-        for (int[][][] alternative : alternatives) {
+        for (int terminal : terminals) {
+            correction.addTerminals(terminal);
+        }
+        for (int[][][] alternative : computeAlternatives()) {
             CostAlternative.Builder message = CostAlternative.newBuilder();
-            for (int side = 0; side < alternative.length; side++) {
-                sides.get(side).addRows(message, side, alternative[side]);
+            for (int side = 0; side < sides.length; side++) {
+                sides[side].addRows(message, side, alternative[side]);
             }
             correction.addAlternatives(message);
         }
-        for (SideRequest side : request.getSidesList()) {
-            SrlgList.Builder assumed = SrlgList.newBuilder();
-            side.getAvoidedSrlgsList().stream()
-                    .filter(srlg -> graph.findSrlgIndex(srlg) >= 0)
-                    .forEach(assumed::addSrlgs);
-            correction.addAssumedSrlgs(assumed);
+        for (int side = 0; side < sides.length; side++) {
+            correction.addAssumedSrlgs(getAssumedSrlgs(request.getSides(side)));
         }
         return correction.setCapacityLimited(finder.isCapacityLimited()).build();
+    }
+
+    /** Returns the rows of each side for each leaf, without the leaves that are special cases of others. */
+    private List<int[][][]> computeAlternatives() {
+        List<int[][][]> alternatives = new ArrayList<>(leaves.size());
+        for (List<RiskList> leaf : leaves) {
+            int[][][] alternative = new int[sides.length][][];
+            for (int side = 0; side < sides.length; side++) {
+                alternative[side] = sides[side].getRows(leaf.get(side));
+            }
+            boolean isCovered = false;
+            for (int index = alternatives.size() - 1; index >= 0 && !isCovered; index--) {
+                isCovered = isAtMost(alternatives.get(index), alternative);
+                if (!isCovered && isAtMost(alternative, alternatives.get(index))) {
+                    alternatives.remove(index);
+                }
+            }
+            if (!isCovered) {
+                alternatives.add(alternative);
+            }
+        }
+        return alternatives;
+    }
+
+    private SrlgList getAssumedSrlgs(SideRequest side) {
+        SrlgList.Builder assumed = SrlgList.newBuilder();
+        for (int index = 0; index < side.getAvoidedSrlgsCount(); index++) {
+            if (graph.findSrlgIndex(side.getAvoidedSrlgs(index)) >= 0) {
+                assumed.addSrlgs(side.getAvoidedSrlgs(index));
+            }
+        }
+        return assumed.build();
     }
 
     /** Returns whether whatever satisfies {@code second} also satisfies {@code first}. */
@@ -90,49 +107,52 @@ final class CorrectionBuilder {
         return true;
     }
 
-    /** The rows of one side: from the entries of its legs, and to their exits. */
+    /** The rows of one side: from the entries of its legs, and then to their exits. */
     private final class SideRows {
-        private final int[] rowTerminals;
-        private final int outboundCount;
-        private final Map<RiskList, int[][]> rowsByRisks = new HashMap<>();
+        private final int[] entries;
+        private final int[] exits;
+
+        /** Sibling leaves share the risks of one side. */
+        private final List<RiskList> cachedRisks = new ArrayList<>();
+
+        private final List<int[][]> cachedRows = new ArrayList<>();
 
         SideRows(SideRequest side) {
-            IntLinkedOpenHashSet entries = new IntLinkedOpenHashSet();
-            IntLinkedOpenHashSet exits = new IntLinkedOpenHashSet();
+            boolean hasAllRows = request.getNeedsAllRows() && leaves.size() <= MAX_LEAF_COUNT_FOR_ALL_ROWS;
+            int[] entrySet = IntSets.EMPTY;
+            int[] exitSet = IntSets.EMPTY;
             for (int index = 0; index < side.getTerminalsCount(); index += 2) {
                 int entry = side.getTerminals(index);
                 int exit = side.getTerminals(index + 1);
+                boolean isTransit = !Terminal.isEndpoint(entry) && !Terminal.isEndpoint(exit);
                 // An endpoint is the same on every path, so its row alone covers all alternatives to the leg.
-                if (Terminal.isEndpoint(entry) || !Terminal.isEndpoint(exit)) {
-                    entries.add(entry);
+                if (isTransit || Terminal.isEndpoint(entry)) {
+                    entrySet = IntSets.add(entrySet, entry);
                 }
-                if (Terminal.isEndpoint(exit) || !Terminal.isEndpoint(entry)) {
-                    exits.add(exit);
+                if (isTransit || Terminal.isEndpoint(exit)) {
+                    exitSet = IntSets.add(exitSet, exit);
                 }
-                if (request.getNeedsAllRows()
-                        && leaves.size() <= MAX_LEAF_COUNT_FOR_ALL_ROWS
-                        && !Terminal.isEndpoint(entry)
-                        && !Terminal.isEndpoint(exit)) {
-                    Arrays.stream(graph.ports).map(Terminal::ofPort).forEach(entries::add);
+                for (int column = 0; isTransit && hasAllRows && column < graph.ports.length; column++) {
+                    entrySet = IntSets.add(entrySet, terminals[column]);
                 }
             }
-            outboundCount = entries.size();
-            IntArrayList allTerminals = new IntArrayList(entries);
-            allTerminals.addAll(exits);
-            rowTerminals = allTerminals.toIntArray();
+            entries = entrySet;
+            exits = exitSet;
         }
 
         int[][] getRows(RiskList avoidedRisks) {
-            return rowsByRisks.computeIfAbsent(avoidedRisks, this::computeRows);
-        }
-
-        private int[][] computeRows(RiskList avoidedRisks) {
-            finder.setAvoidedRisks(avoidedRisks);
-            int[][] rows = new int[rowTerminals.length][];
-            for (int row = 0; row < rows.length; row++) {
-                int origin = graph.findTerminalSwitch(rowTerminals[row]);
-                rows[row] = finder.computeDistancesUs(origin, row >= outboundCount, terminalSwitches);
+            int index = cachedRisks.indexOf(avoidedRisks);
+            if (index >= 0) {
+                return cachedRows.get(index);
             }
+            finder.setAvoidedRisks(avoidedRisks);
+            int[][] rows = new int[entries.length + exits.length][];
+            for (int row = 0; row < rows.length; row++) {
+                int origin = graph.findTerminalSwitch(getTerminal(row));
+                rows[row] = finder.computeDistancesUs(origin, row >= entries.length, terminalSwitches);
+            }
+            cachedRisks.add(avoidedRisks);
+            cachedRows.add(rows);
             return rows;
         }
 
@@ -140,13 +160,17 @@ final class CorrectionBuilder {
             for (int row = 0; row < rows.length; row++) {
                 CostRow.Builder message = CostRow.newBuilder()
                         .setSide(side)
-                        .setTerminal(rowTerminals[row])
-                        .setInbound(row >= outboundCount);
+                        .setTerminal(getTerminal(row))
+                        .setInbound(row >= entries.length);
                 for (int latencyUs : rows[row]) {
                     message.addLatenciesUs(latencyUs);
                 }
                 alternative.addRows(message);
             }
+        }
+
+        private int getTerminal(int row) {
+            return row < entries.length ? entries[row] : exits[row - entries.length];
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.bulkhead.routing;
 
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
 
 /**
@@ -16,7 +15,7 @@ final class SearchTree {
 
     private static final long NO_COST = Long.MAX_VALUE;
 
-    private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
+    private final LongMinHeap queue = new LongMinHeap();
     private final long[] costs;
     private final int[] predecessors;
     private final boolean[] settled;
@@ -64,7 +63,7 @@ final class SearchTree {
     /** Gives the node a lower cost. {@code remainingUs} is a consistent lower bound on its latency to the target. */
     void setLabel(int node, long cost, int remainingUs, int predecessor) {
         setLabelWithoutQueueing(node, cost, predecessor);
-        queue.enqueue((cost + remainingUs) << NODE_BITS | node);
+        queue.add((cost + remainingUs) << NODE_BITS | node);
     }
 
     /** Gives a lower cost to a node that the caller expands at once. */
@@ -79,7 +78,7 @@ final class SearchTree {
     /** Settles and returns the node with the least estimate, or returns {@link #NO_NODE}. */
     int settleNext() {
         while (!queue.isEmpty()) {
-            int node = (int) (queue.dequeueLong() & ((1 << NODE_BITS) - 1));
+            int node = (int) (queue.removeMin() & ((1 << NODE_BITS) - 1));
             if (!settled[node]) {
                 settled[node] = true;
                 return node;

@@ -19,6 +19,10 @@ public final class TopologyView {
     /** By directed link: the least latency from the far end of each directed link to its own far end. */
     private final AtomicReferenceArray<int @Nullable []> distancesUs;
 
+    /** By domain: where its access rows start in {@code remainingUs}. */
+    private final int[] firstAccessRows;
+
+    private final AtomicReferenceArray<int @Nullable []> remainingUs;
     private final Supplier<TopologyView> optimisticView;
 
     /**
@@ -37,6 +41,14 @@ public final class TopologyView {
                     && costs[topology.getToDomain(2 * link)] != null;
         }
         distancesUs = new AtomicReferenceArray<>(topology.getDirectedLinkCount());
+        firstAccessRows = new int[costs.length];
+        int rowCount = 0;
+        for (int domain = 0; domain < costs.length; domain++) {
+            firstAccessRows[domain] = rowCount;
+            DomainCosts domainCosts = costs[domain];
+            rowCount += domainCosts == null ? 0 : domainCosts.accessLatenciesUs.length;
+        }
+        remainingUs = new AtomicReferenceArray<>(rowCount);
         optimisticView = Suppliers.memoize(this::createOptimisticView);
     }
 
@@ -77,20 +89,32 @@ public final class TopologyView {
         return Arrays.equals(costs, bestCosts) ? this : new TopologyView(topology, bestCosts, links);
     }
 
-    /** Writes the least latency from the far end of each directed link to an endpoint into {@code remainingUs}. */
-    void computeRemainingUs(int domain, int endpoint, int[] remainingUs) {
-        int linkCount = topology.getDirectedLinkCount();
-        Arrays.fill(remainingUs, 0, linkCount, Latency.UNREACHABLE);
-        int[] accessLatenciesUs = getAccessLatenciesUs(domain, endpoint);
+    /** Returns the least latency from the far end of each directed link to an endpoint. Read-only. */
+    int[] getRemainingUs(int domain, int endpoint) {
+        int slot = firstAccessRows[domain] + getCosts(domain).accessRows[topology.getEndpointIndex(endpoint)];
+        int[] remaining = remainingUs.get(slot);
+        if (remaining == null) {
+            remaining = computeRemainingUs(domain, getAccessLatenciesUs(domain, endpoint));
+            remainingUs.set(slot, remaining);
+        }
+        return remaining;
+    }
+
+    private int[] computeRemainingUs(int domain, int[] accessLatenciesUs) {
+        int[] remaining = new int[topology.getDirectedLinkCount()];
+        Arrays.fill(remaining, Latency.UNREACHABLE);
         for (int portIndex = 0; portIndex < accessLatenciesUs.length; portIndex++) {
             int entry = topology.exits[domain][portIndex] ^ 1;
-            int accessUs = accessLatenciesUs[portIndex];
-            if (isUsable(entry) && accessUs < Latency.UNREACHABLE) {
-                int[] toEntryUs = getDistancesUs(entry);
-                for (int link = 0; link < linkCount; link++) {
-                    remainingUs[link] = Math.min(remainingUs[link], toEntryUs[link] + accessUs);
-                }
+            if (isUsable(entry) && accessLatenciesUs[portIndex] < Latency.UNREACHABLE) {
+                lowerLatencies(remaining, getDistancesUs(entry), accessLatenciesUs[portIndex]);
             }
+        }
+        return remaining;
+    }
+
+    private static void lowerLatencies(int[] latenciesUs, int[] otherUs, int offsetUs) {
+        for (int index = 0; index < latenciesUs.length; index++) {
+            latenciesUs[index] = Math.min(latenciesUs[index], otherUs[index] + offsetUs);
         }
     }
 

@@ -1,0 +1,15 @@
+package io.bulkhead.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RoutingWarmUpTest {
+    @Test
+    void mostNegotiationsAgreeAndSomeAreRefused() {
+        RoutingWarmUp.Result result = RoutingWarmUp.run(2);
+
+        assertThat(result.refusedCount()).isPositive().isLessThan(result.agreedCount());
+        assertThat(RoutingWarmUp.run(2)).isEqualTo(result);
+    }
+}
