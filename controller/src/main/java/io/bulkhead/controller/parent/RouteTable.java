@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent;
 
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
