@@ -65,7 +65,6 @@ final class PeerConnection {
         return peerId;
     }
 
-    @SuppressWarnings("EnumOrdinal")
     void write(FrameType type, byte[] body) throws IOException {
         output.writeByte(PROTOCOL_VERSION);
         output.writeByte(type.ordinal());

@@ -31,7 +31,7 @@ final class RatisSettings {
         RaftServerConfigKeys.LeaderElection.setPreVote(properties, false);
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, NEVER);
         RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
-        RaftServerConfigKeys.setSleepDeviationThreshold(properties, NEVER.toIntExact(TimeUnit.MILLISECONDS));
+        RaftServerConfigKeys.setSleepDeviationThreshold(properties, NEVER);
 
         // TermLog bounds the entries in flight, and never retries one.
         RaftServerConfigKeys.Write.setElementLimit(properties, Integer.MAX_VALUE);

@@ -27,16 +27,13 @@ final class DurabilityCheck {
     private final Findings violations;
     private final Map<String, List<Change>> expectedRequests;
 
-    /** When the final listing ended, which may be well before the evidence was collected. */
+    /** When the final listing is due, which may be well before the run ends. */
     private final long listingUs;
 
     DurabilityCheck(Run run, Workload workload, Scenario scenario) {
         this.run = run;
         violations = run.violations();
-        listingUs = run.flows().stream()
-                .flatMap(flow -> flow.getStates().stream())
-                .mapToLong(StateRecord::timeUs)
-                .reduce(1000 * scenario.durationMs(), Math::max);
+        listingUs = 1000 * scenario.durationMs();
         expectedRequests = Stream.concat(
                         workload.flows().stream().map(flow -> Change.put(INITIAL_MS, flow)),
                         scenario.changes().stream())

@@ -36,7 +36,7 @@ final class RefusalCheck {
 
     /** Reports the false refusals at time 0 and at the end, and returns the flows of the latter. */
     Set<FlowHistory> check() {
-        report(searchWitnesses(run.flows(), 0, 0, 0), 0);
+        report(searchWitnesses(run.flows(), Tolerances.CLOCK_SLACK_US, 0, Tolerances.CLOCK_SLACK_US), 0);
         List<FlowHistory> settled =
                 run.flows().stream().filter(flow -> !run.isUnsettled(flow)).toList();
         return report(searchWitnesses(settled, NEVER, run.getSettledUs(), run.endUs()), run.endUs());
@@ -60,7 +60,7 @@ final class RefusalCheck {
     /** Returns those of {@code flows} that are refused at {@code timeUs}, and for which no paths are found then. */
     Set<FlowHistory> findJustifiedRefusals(List<FlowHistory> flows, long timeUs) {
         Set<FlowHistory> justified = new HashSet<>();
-        for (Verdict verdict : searchWitnesses(flows, timeUs, timeUs, timeUs)) {
+        for (Verdict verdict : searchWitnesses(flows, timeUs, timeUs - Tolerances.GRACE_US, timeUs)) {
             if (verdict.witness().paths().isEmpty()) {
                 justified.add(verdict.history());
             }
