@@ -16,7 +16,9 @@ import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.pipeline.Messages;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
@@ -51,7 +53,7 @@ class SynchronizationTest {
         startWithPathVia(replica, 1, 1);
         TestReplica successor = new TestReplica(domain);
         startWithPathVia(successor, 2, 1);
-        successor.runTicks(50);
+        successor.advanceTime(5000);
 
         assertThat(successor.readySwitches).hasSize(TestDomain.SWITCH_COUNT);
         assertThat(successor.takeChanges()).isEmpty();
@@ -67,7 +69,7 @@ class SynchronizationTest {
         successor.connections.get(2).pause();
         startWithPathVia(successor, 2, 2);
         successor.connections.get(2).resume();
-        successor.runTicks(20);
+        successor.advanceTime(2000);
 
         assertThat(successor.readySwitches).hasSize(TestDomain.SWITCH_COUNT);
         assertThat(domain.getEntryCounts())
@@ -80,7 +82,7 @@ class SynchronizationTest {
         TestReplica successor = new TestReplica(domain);
         successor.disconnect(FIRST);
         startWithPathVia(successor, 2, 2);
-        successor.runTicks(100);
+        successor.advanceTime(10_000);
 
         assertThat(successor.unavailableReasons).containsOnlyKeys(FIRST);
         assertThat(domain.sendFlowPacket()).hasSize(1);
@@ -93,7 +95,7 @@ class SynchronizationTest {
 
         staleDataPlane.removeIngress(MATCH);
         flush(staleDataPlane, "removal");
-        replica.runTicks(50);
+        replica.advanceTime(5000);
 
         assertThat(replica.unavailableReasons.get(FIRST)).contains("ROLE_REQUEST_FAILED/STALE");
         assertThat(domain.sendFlowPacket()).hasSize(1);
@@ -105,7 +107,7 @@ class SynchronizationTest {
         replica.hasQuorum = false;
         restartSwitch(FIRST);
         dataPlane.sendToNeighbour(FIRST_BOUNDARY, new byte[1]);
-        replica.runTicks(50);
+        replica.advanceTime(5000);
 
         assertThat(domain.getEntryCounts().get(FIRST)).isZero();
         assertThat(domain.takeOutputs()).isEmpty();
@@ -151,7 +153,7 @@ class SynchronizationTest {
 
         assertThat(successor.unavailableReasons.get(FIRST)).isEqualTo("failed a read: BAD_REQUEST/EPERM");
         successor.connections.get(FIRST).replyFilter = message -> message;
-        successor.runTicks(10);
+        successor.advanceTime(1000);
         assertThat(successor.unavailableReasons).isEmpty();
         assertThat(successor.takeChanges()).isEmpty();
     }
@@ -165,7 +167,7 @@ class SynchronizationTest {
             dataPlane.putSegment(1, label, NO_LABEL, 1);
         }
         dataPlane.flush(() -> confirmations.add(leader.unavailableReasons.get(1)));
-        leader.runTicks(50);
+        leader.advanceTime(5000);
         assertThat(confirmations).containsExactly("rejected a change: FLOW_MOD_FAILED/TABLE_FULL");
         assertThat(leader.unavailableReasons).containsOnlyKeys(1);
 
@@ -173,7 +175,7 @@ class SynchronizationTest {
             dataPlane.removeSegment(1, label);
         }
         dataPlane.flush(() -> {});
-        leader.runTicks(50);
+        leader.advanceTime(5000);
         assertThat(leader.unavailableReasons).isEmpty();
         assertThat(smallDomain.getEntryCounts().get(1)).isEqualTo(3 + 10);
     }
@@ -199,7 +201,9 @@ class SynchronizationTest {
         replica.connections.get(1).pause();
         putPathVia(dataPlane, 1);
         flush(dataPlane, "path");
-        replica.runTicks(20);
+        replica.advanceTime(2500);
+        assertThat(replica.unavailableReasons).isEmpty();
+        replica.advanceTime(1500);
         assertThat(replica.unavailableReasons).containsOnlyKeys(1);
         assertThat(confirmations).containsExactly("path");
 
@@ -212,10 +216,10 @@ class SynchronizationTest {
     void delayCommonToAllSwitchesIsTolerated() {
         replica.startTerm(1);
         replica.connections.values().forEach(TestReplica.Connection::pause);
-        replica.runTicks(45);
+        replica.advanceTime(25_000);
         assertThat(replica.unavailableReasons).isEmpty();
 
-        replica.runTicks(200);
+        replica.advanceTime(10_000);
         assertThat(replica.connections.values()).allMatch(connection -> connection.isClosed);
     }
 
@@ -303,6 +307,28 @@ class SynchronizationTest {
 
         assertThat(connection.isClosed).isTrue();
         assertThat(replica.driver.getConnectedSwitchCount()).isEqualTo(TestDomain.SWITCH_COUNT);
+    }
+
+    @Test
+    void corruptedRepliesEndTheSessionWithoutException() {
+        startWithPathVia(replica, 1, 1);
+        Random random = new Random(1);
+        int closedCount = 0;
+        for (int term = 2; term < 500; term++) {
+            TestReplica leader = new TestReplica(domain);
+            leader.connections.get(FIRST).replyCorruption = reply -> {
+                if (reply.length > 16 && random.nextInt(3) == 0) {
+                    reply[random.nextInt(16, reply.length)] = (byte) random.nextInt(256);
+                    return Arrays.copyOf(reply, reply.length - random.nextInt(2) * random.nextInt(12));
+                }
+                return reply;
+            };
+            startWithPathVia(leader, term, 1);
+            closedCount += leader.connections.get(FIRST).isClosed ? 1 : 0;
+            leader.connections.keySet().forEach(leader::disconnect);
+        }
+
+        assertThat(closedCount).isPositive();
     }
 
     private DataPlane startWithPathVia(TestReplica leader, long term, int transitSwitch) {

@@ -1,5 +1,7 @@
 package io.bulkhead.openflow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.session.SwitchChannel;
 import io.bulkhead.openflow.session.SwitchDriver;
@@ -57,8 +59,8 @@ final class TestReplica implements DataPlane.Listener {
         domain.runEvents();
     }
 
-    void runTicks(int count) {
-        for (int index = 0; index < count; index++) {
+    void advanceTime(long durationMs) {
+        for (long timeMs = 0; timeMs < durationMs; timeMs += SwitchDriver.TICK_INTERVAL_MS) {
             driver.tick();
             domain.runEvents();
         }
@@ -114,23 +116,30 @@ final class TestReplica implements DataPlane.Listener {
         countersByRound.computeIfAbsent(round, key -> new ArrayList<>()).addAll(counters);
     }
 
+    /** Checks the driver's own encoder against openflowj's. */
+    private static OFMessage decodeExactly(byte[] encoded) {
+        OFMessage message = Messages.decode(encoded);
+        assertThat(encoded).isEqualTo(Messages.encode(message));
+        return message;
+    }
+
     /** Delivers each message in an event of its own, through its wire format. */
     final class Connection implements SwitchChannel {
         final List<OFMessage> sentMessages = new ArrayList<>();
         final SwitchSession session;
         final ControllerSession switchSide;
         UnaryOperator<OFMessage> replyFilter = UnaryOperator.identity();
+        UnaryOperator<byte[]> replyCorruption;
         boolean isClosed;
 
         private final OpenFlowSwitch device;
-        private final List<OFMessage> heldMessages = new ArrayList<>();
+        private final List<byte[]> heldMessages = new ArrayList<>();
         private boolean isPaused;
 
         Connection(OpenFlowSwitch device) {
             this.device = device;
             session = driver.openSession(this);
-            switchSide = device.connect(message -> domain.events.add(
-                    () -> session.onMessage(replyFilter.apply(Messages.decode(Messages.encode(message))))));
+            switchSide = device.connect(message -> domain.events.add(() -> deliverReply(message)));
         }
 
         void pause() {
@@ -145,8 +154,10 @@ final class TestReplica implements DataPlane.Listener {
         }
 
         @Override
-        public void send(List<OFMessage> messages) {
-            sentMessages.addAll(messages);
+        public void send(List<byte[]> messages) {
+            if (replyCorruption == null) {
+                messages.forEach(message -> sentMessages.add(decodeExactly(message)));
+            }
             messages.forEach(isPaused ? heldMessages::add : this::deliverMessage);
         }
 
@@ -156,8 +167,13 @@ final class TestReplica implements DataPlane.Listener {
             device.disconnect(switchSide);
         }
 
-        private void deliverMessage(OFMessage message) {
-            domain.events.add(() -> device.receiveMessage(switchSide, Messages.encode(message), 0));
+        private void deliverReply(OFMessage reply) {
+            byte[] encoded = Messages.encode(replyFilter.apply(reply));
+            session.onMessage(replyCorruption == null ? encoded : replyCorruption.apply(encoded));
+        }
+
+        private void deliverMessage(byte[] message) {
+            domain.events.add(() -> device.receiveMessage(switchSide, message.clone(), 0));
         }
     }
 }

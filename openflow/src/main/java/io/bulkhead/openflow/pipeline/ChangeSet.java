@@ -1,11 +1,9 @@
 package io.bulkhead.openflow.pipeline;
 
-import static io.bulkhead.openflow.pipeline.Instructions.FACTORY;
-
+import io.bulkhead.openflow.wire.MessageWriter;
+import io.bulkhead.openflow.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import org.projectfloodlight.openflow.protocol.OFMessage;
 
 /**
  * Changes to one switch, in phases: an entry needs its meter to exist, an addition precedes the deletion of what it
@@ -15,31 +13,32 @@ public final class ChangeSet {
     /** The transaction ID of every change, and of the barriers between phases. */
     public static final long CHANGE_XID = 0;
 
-    private static final OFMessage PHASE_BARRIER =
-            FACTORY.buildBarrierRequest().setXid(CHANGE_XID).build();
+    private static final byte[] PHASE_BARRIER =
+            new MessageWriter(Wire.BARRIER_REQUEST, Wire.HEADER_LENGTH).finishMessage();
 
-    final List<OFMessage> meterWrites = new ArrayList<>();
-    final List<OFMessage> entryWrites = new ArrayList<>();
-    final List<OFMessage> entryDeletions = new ArrayList<>();
-    final List<OFMessage> meterDeletions = new ArrayList<>();
+    final List<byte[]> meterWrites = new ArrayList<>();
+    final List<byte[]> entryWrites = new ArrayList<>();
+    final List<byte[]> entryDeletions = new ArrayList<>();
+    final List<byte[]> meterDeletions = new ArrayList<>();
 
     ChangeSet() {}
 
-    public boolean isEmpty() {
-        return meterWrites.isEmpty() && entryWrites.isEmpty() && entryDeletions.isEmpty() && meterDeletions.isEmpty();
+    /** A switch may reorder messages between barriers, so one separates each two phases that have messages. */
+    public List<byte[]> toMessages() {
+        List<byte[]> messages = new ArrayList<>();
+        addPhase(meterWrites, messages);
+        addPhase(entryWrites, messages);
+        addPhase(entryDeletions, messages);
+        addPhase(meterDeletions, messages);
+        return messages;
     }
 
-    /** A switch may reorder messages between barriers, so one separates each two phases that have messages. */
-    public void forEachMessage(Consumer<OFMessage> consumer) {
-        boolean needsBarrier = false;
-        for (List<OFMessage> phase : List.of(meterWrites, entryWrites, entryDeletions, meterDeletions)) {
-            if (!phase.isEmpty()) {
-                if (needsBarrier) {
-                    consumer.accept(PHASE_BARRIER);
-                }
-                phase.forEach(consumer);
-                needsBarrier = true;
+    private static void addPhase(List<byte[]> phase, List<byte[]> messages) {
+        if (!phase.isEmpty()) {
+            if (!messages.isEmpty()) {
+                messages.add(PHASE_BARRIER);
             }
+            messages.addAll(phase);
         }
     }
 }

@@ -1,137 +1,141 @@
 package io.bulkhead.openflow.pipeline;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static io.bulkhead.openflow.DataPlane.MAX_LABEL;
 import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 
+import io.bulkhead.model.IpProtocol;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import io.bulkhead.openflow.wire.FlowMods;
+import io.bulkhead.openflow.wire.MeterMods;
+import io.bulkhead.openflow.wire.MeterStatistics;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.projectfloodlight.openflow.protocol.OFFlowStatsEntry;
-import org.projectfloodlight.openflow.protocol.OFMeterBandStats;
-import org.projectfloodlight.openflow.protocol.OFMeterConfig;
-import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
-import org.projectfloodlight.openflow.protocol.OFMeterStats;
 
 /** The flow entries and meters that one switch should have. Changes are staged until {@link #commit}. */
 public final class DesiredTables {
+    // The key of an entry has its kind in the top bits. Ingress keys need all bits but the first.
+    private static final long SEGMENT_KEYS = 0;
+    private static final long HOP_KEYS = 1L << 61;
+    private static final long EXIT_COUNTER_KEYS = 2L << 61;
+    private static final long INGRESS_KEYS = 1L << 63;
+    private static final long STANDBY_BIT = 1;
+
+    private final SwitchLayout layout;
     private final Pipeline pipeline;
-    private final StagedMap<Rule.Key, Rule> rules = new StagedMap<>();
+    private final StagedRules entries = new StagedRules();
 
-    /** By their IDs in the switch, like the two maps below. */
-    private final StagedMap<Long, Meter> meters = new StagedMap<>();
+    /** By their IDs in the switch. */
+    private final StagedRules meters = new StagedRules();
 
-    private final Long2ObjectMap<Rule.Counted> countedRules = new Long2ObjectOpenHashMap<>();
-
-    /** A packet-out bypasses the tables, so exit counters miss the probes. */
-    private final Long2LongOpenHashMap sentProbeCounts = new Long2LongOpenHashMap();
+    private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
 
     public DesiredTables(SwitchLayout layout) {
+        this.layout = layout;
         pipeline = new Pipeline(layout);
     }
 
     public void putSegment(int label, int nextLabel, int outPort) {
-        checkLabel(label);
-        rules.stage(Rule.Key.ofSegment(label), new Rule.Segment(label, nextLabel, outPort));
+        entries.stage(
+                getLabelKey(SEGMENT_KEYS, 0, label),
+                new Rule(pipeline.compileSegment(label, nextLabel, outPort), Rule.NO_METER));
     }
 
     public void removeSegment(int label) {
-        rules.stage(Rule.Key.ofSegment(label), null);
+        entries.stage(getLabelKey(SEGMENT_KEYS, 0, label), null);
     }
 
     public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
-        checkLabel(routeLabel);
+        long id = Meters.toSwitchMeterId(meterId);
         putMetered(
-                new Rule.Key(Rule.Kind.HOP, boundaryPort, routeLabel),
-                new Rule.Hop(boundaryPort, routeLabel, meterId, start),
-                Meter.forHop(rateKbps));
+                getLabelKey(HOP_KEYS, boundaryPort, routeLabel),
+                new Rule(pipeline.compileHop(boundaryPort, routeLabel, id, start), id, boundaryPort, routeLabel),
+                Meters.createHopMeter(id, rateKbps));
     }
 
     public void removeHop(int boundaryPort, int routeLabel) {
-        replaceMetered(new Rule.Key(Rule.Kind.HOP, boundaryPort, routeLabel), null);
+        replaceMetered(getLabelKey(HOP_KEYS, boundaryPort, routeLabel), null);
     }
 
     public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
-        checkLabel(routeLabel);
+        long id = Meters.toSwitchMeterId(meterId);
         putMetered(
-                new Rule.Key(Rule.Kind.EXIT_COUNTER, boundaryPort, routeLabel),
-                new Rule.ExitCounter(boundaryPort, routeLabel, meterId),
-                Meter.COUNTER);
+                getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel),
+                new Rule(pipeline.compileExitCounter(boundaryPort, routeLabel, id), id, boundaryPort, routeLabel),
+                Meters.createCounter(id));
     }
 
     public void removeExitCounter(int boundaryPort, int routeLabel) {
-        replaceMetered(new Rule.Key(Rule.Kind.EXIT_COUNTER, boundaryPort, routeLabel), null);
+        replaceMetered(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel), null);
     }
 
     /** The active entry is written first, so that a new flow never starts on its standby. */
     public void putIngress(
             FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        long id = Meters.toSwitchMeterId(meterId);
+        long key = getIngressKey(match);
         putMetered(
-                Rule.Key.ofIngress(Rule.Kind.ACTIVE_INGRESS, match),
-                new Rule.Ingress(match, true, meterId, active),
-                Meter.forIngress(rateKbps));
-        rules.stage(
-                Rule.Key.ofIngress(Rule.Kind.STANDBY_INGRESS, match),
-                standby == null ? null : new Rule.Ingress(match, false, meterId, standby));
+                key,
+                new Rule(pipeline.compileIngress(match, true, id, active), id),
+                Meters.createIngressMeter(id, rateKbps));
+        entries.stage(
+                key | STANDBY_BIT,
+                standby == null ? null : new Rule(pipeline.compileIngress(match, false, id, standby), id));
     }
 
     /** The standby entry is deleted first, so that the flow does not move to it. */
     public void removeIngress(FlowMatch match) {
-        rules.stage(Rule.Key.ofIngress(Rule.Kind.STANDBY_INGRESS, match), null);
-        replaceMetered(Rule.Key.ofIngress(Rule.Kind.ACTIVE_INGRESS, match), null);
+        long key = getIngressKey(match);
+        entries.stage(key | STANDBY_BIT, null);
+        replaceMetered(key, null);
     }
 
     /** Applies the staged changes, and returns what a switch with the previous state needs. */
     public ChangeSet commit() {
         ChangeSet changes = new ChangeSet();
-        meters.commit((meterId, oldMeter, newMeter) -> {
-            if (newMeter == null) {
-                changes.meterDeletions.add(Meter.createDeleteMessage(meterId));
-            } else {
-                OFMeterModCommand command = oldMeter == null ? OFMeterModCommand.ADD : OFMeterModCommand.MODIFY;
-                changes.meterWrites.add(newMeter.toMessage(command, meterId));
+        meters.commit((oldMeter, newMeter) -> {
+            if (newMeter != null) {
+                changes.meterWrites.add(
+                        oldMeter == null ? newMeter.message : MeterMods.createModification(newMeter.message));
+            } else if (oldMeter != null) {
+                changes.meterDeletions.add(MeterMods.createDeletion(oldMeter.meterId));
             }
         });
-        rules.commit((key, oldRule, newRule) -> {
-            updateCountedRules(oldRule, newRule);
-            if (newRule != null) {
-                changes.entryWrites.add(pipeline.compileEntry(newRule).toAddMessage());
-            } else if (oldRule != null) {
-                changes.entryDeletions.add(pipeline.compileSelector(oldRule).toDeleteMessage());
+        entries.commit((oldEntry, newEntry) -> {
+            updateCountedEntries(oldEntry, newEntry);
+            if (newEntry != null) {
+                changes.entryWrites.add(newEntry.message);
+            } else if (oldEntry != null) {
+                changes.entryDeletions.add(FlowMods.createDeletion(oldEntry.message));
             }
         });
         return changes;
     }
 
     /** Compares the committed state with all the entries and meters that a switch reported. */
-    public Difference compareWith(List<OFFlowStatsEntry> actualEntries, List<OFMeterConfig> actualMeters) {
+    public Difference compareWith(List<byte[]> actualEntries, List<byte[]> actualMeters) {
         Difference difference = new Difference(actualEntries, actualMeters);
-        pipeline.compileFixedMeters().forEach(difference::expectMeter);
-        meters.getCommitted().forEach(difference::expectMeter);
-        for (FlowEntry entry : pipeline.compileFixedEntries()) {
-            difference.expectEntry(entry, false);
+        pipeline.compileFixedState(entry -> difference.expectEntry(entry, false), difference::expectMeter);
+        for (Rule meter : meters.getCommitted()) {
+            difference.expectMeter(meter.message);
         }
-        for (Rule rule : rules.getCommitted().values()) {
-            boolean startsLeg = rule instanceof Rule.Hop || rule instanceof Rule.Ingress;
-            difference.expectEntry(pipeline.compileEntry(rule), startsLeg);
+        for (Rule entry : entries.getCommitted()) {
+            difference.expectEntry(entry.message, entry.meterId != Rule.NO_METER);
         }
         return difference;
     }
 
     public boolean hasCounters() {
-        return !countedRules.isEmpty();
+        return !countedEntriesByMeter.isEmpty();
     }
 
     public void countSentProbe(int boundaryPort, int routeLabel) {
-        if (rules.getCommitted().get(new Rule.Key(Rule.Kind.EXIT_COUNTER, boundaryPort, routeLabel))
-                instanceof Rule.ExitCounter counter) {
-            sentProbeCounts.addTo(Pipeline.toSwitchMeterId(counter.meterId()), 1);
+        Rule exitCounter = entries.findCommitted(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel));
+        if (exitCounter != null) {
+            exitCounter.sentProbeCount++;
         }
     }
 
@@ -139,46 +143,51 @@ public final class DesiredTables {
      * Adds to {@code counters} the packets that passed each hop's and exit counter's meter. A flow entry's counter
      * would include the packets that the meter dropped.
      */
-    public void collectCounters(List<OFMeterStats> meterStats, List<HopCounter> counters) {
-        for (OFMeterStats stats : meterStats) {
-            Rule.Counted rule = countedRules.get(stats.getMeterId());
-            if (rule != null) {
-                long packetCount = stats.getPacketInCount().getValue() + sentProbeCounts.get(stats.getMeterId());
-                for (OFMeterBandStats band : stats.getBandStats()) {
-                    packetCount -= band.getPacketBandCount().getValue();
-                }
-                counters.add(new HopCounter(rule.boundaryPort(), rule.routeLabel(), packetCount));
+    public void collectCounters(MeterStatistics statistics, List<HopCounter> counters) {
+        while (statistics.moveToNext()) {
+            Rule entry = countedEntriesByMeter.get(statistics.getMeterId());
+            if (entry != null) {
+                long packetCount = statistics.getPassedPacketCount() + entry.sentProbeCount;
+                counters.add(new HopCounter(entry.boundaryPort, entry.routeLabel, packetCount));
             }
         }
     }
 
-    private void putMetered(Rule.Key key, Rule.Metered rule, Meter meter) {
-        checkArgument(rule.meterId() >= MIN_LABEL, "meterId %s is below %s", rule.meterId(), MIN_LABEL);
-        replaceMetered(key, rule);
-        meters.stage(Pipeline.toSwitchMeterId(rule.meterId()), meter);
+    private void putMetered(long key, Rule entry, byte[] meter) {
+        replaceMetered(key, entry);
+        meters.stage(entry.meterId, new Rule(meter, entry.meterId));
     }
 
-    private void replaceMetered(Rule.Key key, Rule.@Nullable Metered rule) {
-        if (rules.stage(key, rule) instanceof Rule.Metered previous
-                && (rule == null || rule.meterId() != previous.meterId())) {
-            meters.stage(Pipeline.toSwitchMeterId(previous.meterId()), null);
+    private void replaceMetered(long key, @Nullable Rule entry) {
+        Rule previous = entries.stage(key, entry);
+        if (previous != null && (entry == null || entry.meterId != previous.meterId)) {
+            meters.stage(previous.meterId, null);
         }
     }
 
-    private void updateCountedRules(@Nullable Rule oldRule, @Nullable Rule newRule) {
-        if (oldRule instanceof Rule.Counted counted) {
-            long meterId = Pipeline.toSwitchMeterId(counted.meterId());
-            // Another rule of the same commit may have taken the meter over already.
-            countedRules.remove(meterId, counted);
-            sentProbeCounts.remove(meterId);
+    private void updateCountedEntries(@Nullable Rule oldEntry, @Nullable Rule newEntry) {
+        if (oldEntry != null && oldEntry.isCounted()) {
+            // Another entry of the same commit may have taken the meter over already.
+            countedEntriesByMeter.remove(oldEntry.meterId, oldEntry);
         }
-        if (newRule instanceof Rule.Counted counted) {
-            countedRules.put(Pipeline.toSwitchMeterId(counted.meterId()), counted);
+        if (newEntry != null && newEntry.isCounted()) {
+            countedEntriesByMeter.put(newEntry.meterId, newEntry);
         }
     }
 
-    private static void checkLabel(int label) {
-        checkArgument(
-                label >= MIN_LABEL && label <= MAX_LABEL, "label %s is outside %s to %s", label, MIN_LABEL, MAX_LABEL);
+    /** From the top: 13 bits of source, 32 of destination IP, 16 of port, the protocol, and the standby bit. */
+    private long getIngressKey(FlowMatch match) {
+        return INGRESS_KEYS
+                | (long) layout.getEndpointIndex(match.sourceEndpoint()) << 50
+                | Integer.toUnsignedLong(match.destinationIp()) << 18
+                | (long) match.port() << 2
+                | (match.protocol() == IpProtocol.UDP ? 0 : 2);
+    }
+
+    private static long getLabelKey(long kind, int boundaryPort, int label) {
+        if (label < MIN_LABEL || label > MAX_LABEL) {
+            throw new IllegalArgumentException("label " + label + " is outside " + MIN_LABEL + " to " + MAX_LABEL);
+        }
+        return kind | (long) boundaryPort << 20 | label;
     }
 }

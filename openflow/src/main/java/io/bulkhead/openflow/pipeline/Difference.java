@@ -1,86 +1,81 @@
 package io.bulkhead.openflow.pipeline;
 
-import io.bulkhead.openflow.pipeline.FlowEntry.Selector;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.bulkhead.openflow.wire.FlowMods;
+import io.bulkhead.openflow.wire.MeterMods;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.projectfloodlight.openflow.protocol.OFFlowStatsEntry;
-import org.projectfloodlight.openflow.protocol.OFMessage;
-import org.projectfloodlight.openflow.protocol.OFMeterConfig;
-import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
 
 /**
  * What a switch's tables lack, and what they have in excess. Segments are kept apart because the entries of other
  * switches refer to them.
  */
 public final class Difference {
-    private final Map<Selector, FlowEntry> unmatchedEntries = new LinkedHashMap<>();
-    private final Map<Long, OFMeterConfig> unmatchedMeters = new LinkedHashMap<>();
-    private final List<FlowEntry> missingEntries = new ArrayList<>();
-    private final List<OFMessage> meterWrites = new ArrayList<>();
+    /** By the bytes of their deletions, which identify them. */
+    private final Map<ByteString, byte[]> unmatchedEntries = new LinkedHashMap<>();
+
+    private final Long2ObjectMap<byte[]> unmatchedMeters = new Long2ObjectLinkedOpenHashMap<>();
+    private final List<byte[]> missingEntries = new ArrayList<>();
+    private final List<byte[]> meterWrites = new ArrayList<>();
     private boolean startsLegs;
 
-    Difference(List<OFFlowStatsEntry> actualEntries, List<OFMeterConfig> actualMeters) {
-        for (OFFlowStatsEntry stats : actualEntries) {
-            FlowEntry entry = FlowEntry.fromStats(stats);
-            unmatchedEntries.put(entry.selector(), entry);
-        }
-        for (OFMeterConfig meter : actualMeters) {
-            unmatchedMeters.put(meter.getMeterId(), meter);
-        }
+    Difference(List<byte[]> actualEntries, List<byte[]> actualMeters) {
+        actualEntries.forEach(entry -> unmatchedEntries.put(getIdentity(entry), entry));
+        actualMeters.forEach(meter -> unmatchedMeters.put(MeterMods.getMeterId(meter), meter));
     }
 
-    /** Returns whether a missing entry sends packets onto a leg, and so needs the segments of other switches. */
+    /** Returns whether a missing entry may send packets onto a leg, and so needs the segments of other switches. */
     public boolean startsLegs() {
         return startsLegs;
     }
 
     public boolean hasStaleSegments() {
-        return unmatchedEntries.keySet().stream().anyMatch(Pipeline::isSegment);
+        return unmatchedEntries.values().stream().anyMatch(Pipeline::isSegment);
     }
 
     /** Returns only the additions of segments. */
     public ChangeSet toSegmentChanges() {
         ChangeSet changes = new ChangeSet();
-        for (FlowEntry entry : missingEntries) {
-            if (Pipeline.isSegment(entry.selector())) {
-                changes.entryWrites.add(entry.toAddMessage());
-            }
-        }
+        missingEntries.stream().filter(Pipeline::isSegment).forEach(changes.entryWrites::add);
         return changes;
     }
 
     public ChangeSet toChanges(boolean deletesSegments) {
         ChangeSet changes = new ChangeSet();
         changes.meterWrites.addAll(meterWrites);
-        for (FlowEntry entry : missingEntries) {
-            changes.entryWrites.add(entry.toAddMessage());
-        }
-        for (Selector selector : unmatchedEntries.keySet()) {
-            if (deletesSegments || !Pipeline.isSegment(selector)) {
-                changes.entryDeletions.add(selector.toDeleteMessage());
+        changes.entryWrites.addAll(missingEntries);
+        for (byte[] entry : unmatchedEntries.values()) {
+            if (deletesSegments || !Pipeline.isSegment(entry)) {
+                changes.entryDeletions.add(FlowMods.createDeletion(entry));
             }
         }
         for (long meterId : unmatchedMeters.keySet()) {
-            changes.meterDeletions.add(Meter.createDeleteMessage(meterId));
+            changes.meterDeletions.add(MeterMods.createDeletion(meterId));
         }
         return changes;
     }
 
-    void expectEntry(FlowEntry entry, boolean startsLeg) {
-        if (!entry.equals(unmatchedEntries.remove(entry.selector()))) {
+    void expectEntry(byte[] entry, boolean startsLeg) {
+        if (!Arrays.equals(entry, unmatchedEntries.remove(getIdentity(entry)))) {
             missingEntries.add(entry);
             startsLegs |= startsLeg;
         }
     }
 
-    void expectMeter(long meterId, Meter meter) {
-        OFMeterConfig actual = unmatchedMeters.remove(meterId);
-        if (actual == null) {
-            meterWrites.add(meter.toMessage(OFMeterModCommand.ADD, meterId));
-        } else if (!meter.matches(actual)) {
-            meterWrites.add(meter.toMessage(OFMeterModCommand.MODIFY, meterId));
+    void expectMeter(byte[] meter) {
+        byte[] actual = unmatchedMeters.remove(MeterMods.getMeterId(meter));
+        if (!Arrays.equals(meter, actual)) {
+            meterWrites.add(actual == null ? meter : MeterMods.createModification(meter));
         }
+    }
+
+    private static ByteString getIdentity(byte[] entry) {
+        return UnsafeByteOperations.unsafeWrap(FlowMods.createDeletion(entry));
     }
 }

@@ -2,11 +2,11 @@ package io.bulkhead.openflow.pipeline;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.bulkhead.openflow.wire.Wire;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.projectfloodlight.openflow.types.EthType;
 import org.projectfloodlight.openflow.types.IPv4Address;
 import org.projectfloodlight.openflow.types.MacAddress;
 
@@ -18,10 +18,12 @@ public final class Frames {
     public static final MacAddress GATEWAY_MAC = MacAddress.of("06:42:48:00:00:01");
 
     /** IEEE 802 Local Experimental EtherType 1. */
-    static final EthType NEIGHBOUR_ETHER_TYPE = EthType.of(0x88b5);
+    static final int NEIGHBOUR_ETHER_TYPE = 0x88b5;
 
-    static final short DATA_TRAFFIC_CLASS = 0;
-    static final short PROBE_TRAFFIC_CLASS = 1;
+    static final int MPLS_ETHER_TYPE = 0x8847;
+
+    static final int DATA_TRAFFIC_CLASS = 0;
+    static final int PROBE_TRAFFIC_CLASS = 1;
     static final int INITIAL_TTL = 255;
 
     private static final int MAX_PAYLOAD_LENGTH = 1400;
@@ -51,7 +53,7 @@ public final class Frames {
         if (!hasEtherType(frame, NEIGHBOUR_ETHER_TYPE, PAYLOAD_OFFSET)) {
             return Optional.empty();
         }
-        int length = Short.toUnsignedInt(ByteBuffer.wrap(frame).getShort(HEADER_LENGTH));
+        int length = Wire.readU16(frame, HEADER_LENGTH);
         if (length > Math.min(MAX_PAYLOAD_LENGTH, frame.length - PAYLOAD_OFFSET)) {
             return Optional.empty();
         }
@@ -59,27 +61,26 @@ public final class Frames {
     }
 
     public static byte[] encodeProbe(int routeLabel, long nonce) {
-        return startFrame(EthType.MPLS_UNICAST, NONCE_OFFSET + Long.BYTES)
+        return startFrame(MPLS_ETHER_TYPE, NONCE_OFFSET + Long.BYTES)
                 .putInt(routeLabel << 12 | PROBE_TRAFFIC_CLASS << 9 | BOTTOM_OF_STACK | INITIAL_TTL)
                 .putLong(nonce)
                 .array();
     }
 
     public static OptionalLong decodeProbeNonce(byte[] frame) {
-        return hasEtherType(frame, EthType.MPLS_UNICAST, NONCE_OFFSET + Long.BYTES)
-                ? OptionalLong.of(ByteBuffer.wrap(frame).getLong(NONCE_OFFSET))
+        return hasEtherType(frame, MPLS_ETHER_TYPE, NONCE_OFFSET + Long.BYTES)
+                ? OptionalLong.of(Wire.readU64(frame, NONCE_OFFSET))
                 : OptionalLong.empty();
     }
 
-    private static ByteBuffer startFrame(EthType etherType, int length) {
+    private static ByteBuffer startFrame(int etherType, int length) {
         return ByteBuffer.allocate(Math.max(length, MIN_FRAME_LENGTH))
                 .put(GATEWAY_MAC.getBytes())
                 .put(GATEWAY_MAC.getBytes())
-                .putShort((short) etherType.getValue());
+                .putShort((short) etherType);
     }
 
-    private static boolean hasEtherType(byte[] frame, EthType etherType, int minLength) {
-        return frame.length >= minLength
-                && Short.toUnsignedInt(ByteBuffer.wrap(frame).getShort(ETHER_TYPE_OFFSET)) == etherType.getValue();
+    private static boolean hasEtherType(byte[] frame, int etherType, int minLength) {
+        return frame.length >= minLength && Wire.readU16(frame, ETHER_TYPE_OFFSET) == etherType;
     }
 }

@@ -1,49 +1,42 @@
 package io.bulkhead.openflow.pipeline;
 
-import io.bulkhead.openflow.DataPlane.FlowMatch;
-import io.bulkhead.openflow.DataPlane.IngressEntry;
-import io.bulkhead.openflow.DataPlane.LegStart;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** The compact form of one flow entry. {@link Pipeline} expands it only when it is sent or compared. */
-sealed interface Rule {
-    enum Kind {
-        SEGMENT,
-        HOP,
-        EXIT_COUNTER,
-        ACTIVE_INGRESS,
-        STANDBY_INGRESS
+/** A flow entry or a meter that a switch should have. */
+final class Rule {
+    static final long NO_METER = 0;
+    static final int NOT_COUNTED = -1;
+
+    /** The flow-mod or meter-mod that adds it. */
+    final byte[] message;
+
+    /** An entry's meter, which is created and deleted with it. */
+    final long meterId;
+
+    // The route whose packets that meter counts, if any.
+    final int boundaryPort;
+    final int routeLabel;
+
+    /** A packet-out bypasses the tables, so an exit counter's meter misses the probes. */
+    long sentProbeCount;
+
+    Rule(byte[] message, long meterId) {
+        this(message, meterId, NOT_COUNTED, NOT_COUNTED);
     }
 
-    /** Rules of one switch with equal keys are the same flow entry. */
-    record Key(Kind kind, int port, long selector) {
-        static Key ofSegment(int label) {
-            return new Key(Kind.SEGMENT, 0, label);
-        }
-
-        static Key ofIngress(Kind kind, FlowMatch match) {
-            long selector =
-                    (long) match.destinationIp() << 32 | (long) match.protocol().getNumber() << 16 | match.port();
-            return new Key(kind, match.sourceEndpoint(), selector);
-        }
+    Rule(byte[] message, long meterId, int boundaryPort, int routeLabel) {
+        this.message = message;
+        this.meterId = meterId;
+        this.boundaryPort = boundaryPort;
+        this.routeLabel = routeLabel;
     }
 
-    /** A rule with a meter, which is created and deleted with it. */
-    sealed interface Metered extends Rule {
-        int meterId();
+    boolean isCounted() {
+        return boundaryPort != NOT_COUNTED;
     }
 
-    /** A rule whose meter counts the packets of one route at one boundary port. */
-    sealed interface Counted extends Metered {
-        int boundaryPort();
-
-        int routeLabel();
+    static boolean areEqual(@Nullable Rule first, @Nullable Rule second) {
+        return first == null ? second == null : second != null && Arrays.equals(first.message, second.message);
     }
-
-    record Segment(int label, int nextLabel, int outPort) implements Rule {}
-
-    record Hop(int boundaryPort, int routeLabel, int meterId, LegStart start) implements Counted {}
-
-    record ExitCounter(int boundaryPort, int routeLabel, int meterId) implements Counted {}
-
-    record Ingress(FlowMatch match, boolean isActive, int meterId, IngressEntry entry) implements Metered {}
 }

@@ -7,6 +7,8 @@ import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -18,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What the inventory attaches to the ports of one switch. */
 public final class SwitchLayout {
+    /** The keys of {@link DesiredTables} have 13 bits for an endpoint's index. */
+    private static final int MAX_ENDPOINT_COUNT = 1 << 13;
+
     private final SwitchEntry entry;
     private final IntList ports = new IntArrayList();
     private final IntList interiorPorts = new IntArrayList();
     private final Int2ObjectMap<BoundaryPort> boundaryPortsByNumber = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<BoundaryPort> boundaryPortsBySwitchPort = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<AccessPort> endpointsByNumber = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2IntMap endpointIndexes = new Int2IntOpenHashMap();
 
     private SwitchLayout(SwitchEntry entry) {
         this.entry = entry;
@@ -49,6 +55,12 @@ public final class SwitchLayout {
             SwitchLayout layout = layouts.get(endpoint.getSwitchNumber());
             layout.ports.add(endpoint.getSwitchPort());
             layout.endpointsByNumber.put(endpoint.getNumber(), endpoint);
+            layout.endpointIndexes.put(endpoint.getNumber(), layout.endpointIndexes.size());
+            checkArgument(
+                    layout.endpointIndexes.size() <= MAX_ENDPOINT_COUNT,
+                    "switch %s has more than %s endpoints",
+                    layout.entry.getId(),
+                    MAX_ENDPOINT_COUNT);
         }
         return List.copyOf(layouts.values());
     }
@@ -88,6 +100,11 @@ public final class SwitchLayout {
         AccessPort endpoint = endpointsByNumber.get(number);
         checkArgument(endpoint != null, "endpoint %s is not on switch %s", number, entry.getId());
         return endpoint;
+    }
+
+    /** Returns the endpoint's position among those of this switch. */
+    int getEndpointIndex(int number) {
+        return endpointIndexes.get(number);
     }
 
     boolean hasEndpointAt(int number, int switchPort) {

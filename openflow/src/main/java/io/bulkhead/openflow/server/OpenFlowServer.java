@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
@@ -15,6 +16,8 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -48,13 +51,14 @@ public final class OpenFlowServer implements AutoCloseable {
     /**
      * Listens on {@code address}.
      *
-     * @param bootstrap has its event loop group and channel type set; the group does TLS, encoding and decoding
+     * @param bootstrap has its event loop group and channel type set; the group does TLS and framing
      * @param driverExecutor runs tasks in order on the driver's thread
      */
     public static OpenFlowServer start(
             ServerBootstrap bootstrap, InetSocketAddress address, Tls tls, SwitchDriver driver, Executor driverExecutor)
             throws IOException {
         checkArgument(tls.sslContext().get().isServer(), "sslContext is a client context");
+        Map<EventLoop, Handoff> handoffs = new ConcurrentHashMap<>();
         ChannelGroup channels =
                 new DefaultChannelGroup(bootstrap.config().group().next(), true);
         ChannelFuture binding = bootstrap
@@ -65,11 +69,12 @@ public final class OpenFlowServer implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         channels.add(channel);
+                        Handoff handoff = handoffs.computeIfAbsent(
+                                channel.eventLoop(), loop -> new Handoff(loop, driverExecutor));
                         channel.pipeline()
                                 .addLast(createSslHandler(tls.sslContext().get(), channel))
                                 .addLast(new MessageDecoder())
-                                .addLast(new SwitchConnection(
-                                        channel, tls.isSwitchCertificate(), driver, driverExecutor));
+                                .addLast(new SwitchConnection(channel, tls.isSwitchCertificate(), driver, handoff));
                     }
                 })
                 .bind(address)

@@ -6,13 +6,13 @@ import com.google.common.base.Throwables;
 import io.bulkhead.openflow.session.SwitchChannel;
 import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.openflow.session.SwitchSession;
-import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +21,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
-import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Passes batches of messages between one channel's event loop and the driver's thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the session.
-final class SwitchConnection extends SimpleChannelInboundHandler<OFMessage> implements SwitchChannel {
+final class SwitchConnection extends SimpleChannelInboundHandler<MessageDecoder.Batch> implements SwitchChannel {
     private static final Logger LOGGER = LoggerFactory.getLogger(SwitchConnection.class);
 
     /** Reading pauses while this many batches wait for the driver's thread. */
@@ -36,8 +35,6 @@ final class SwitchConnection extends SimpleChannelInboundHandler<OFMessage> impl
     /** A switch that leaves this much unread is disconnected, and resynchronized when it returns. */
     private static final long MAX_UNSENT_BYTES = 256L << 20;
 
-    private static final int TYPICAL_MESSAGE_LENGTH = 128;
-
     private final Channel channel;
     private final Predicate<X509Certificate> isSwitchCertificate;
     private final SwitchDriver driver;
@@ -45,7 +42,7 @@ final class SwitchConnection extends SimpleChannelInboundHandler<OFMessage> impl
     private final AtomicInteger queuedBatchCount = new AtomicInteger();
 
     // Only the event loop uses these fields.
-    private List<OFMessage> batch = new ArrayList<>();
+    private List<byte[]> batch = new ArrayList<>();
     private boolean isAuthenticated;
     private String closeReason = "the connection was closed";
 
@@ -64,7 +61,7 @@ final class SwitchConnection extends SimpleChannelInboundHandler<OFMessage> impl
     }
 
     @Override
-    public void send(List<OFMessage> messages) {
+    public void send(List<byte[]> messages) {
         channel.eventLoop().execute(() -> writeMessages(messages));
     }
 
@@ -89,9 +86,9 @@ final class SwitchConnection extends SimpleChannelInboundHandler<OFMessage> impl
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, OFMessage message) {
+    protected void channelRead0(ChannelHandlerContext context, MessageDecoder.Batch decoded) {
         if (isAuthenticated) {
-            batch.add(message);
+            batch.addAll(decoded.messages());
         }
     }
 
@@ -100,7 +97,7 @@ final class SwitchConnection extends SimpleChannelInboundHandler<OFMessage> impl
         if (batch.isEmpty()) {
             return;
         }
-        List<OFMessage> messages = batch;
+        List<byte[]> messages = batch;
         batch = new ArrayList<>();
         if (queuedBatchCount.incrementAndGet() == MAX_QUEUED_BATCH_COUNT) {
             updateAutoRead();
@@ -132,7 +129,7 @@ final class SwitchConnection extends SimpleChannelInboundHandler<OFMessage> impl
         return String.valueOf(channel.remoteAddress());
     }
 
-    private void deliverMessages(List<OFMessage> messages) {
+    private void deliverMessages(List<byte[]> messages) {
         if (queuedBatchCount.getAndDecrement() == MAX_QUEUED_BATCH_COUNT) {
             channel.eventLoop().execute(this::updateAutoRead);
         }
@@ -144,16 +141,20 @@ final class SwitchConnection extends SimpleChannelInboundHandler<OFMessage> impl
     }
 
     /** One buffer for the batch makes full TLS records and one system call. */
-    private void writeMessages(List<OFMessage> messages) {
+    private void writeMessages(List<byte[]> messages) {
         if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
             closeReason = "more than " + MAX_UNSENT_BYTES + " bytes are unsent";
             channel.close();
             return;
         }
-        ByteBuf buffer = channel.alloc().heapBuffer(messages.size() * TYPICAL_MESSAGE_LENGTH);
-        for (OFMessage message : messages) {
-            message.writeTo(buffer);
+        int length = 0;
+        for (int index = 0; index < messages.size(); index++) {
+            length += messages.get(index).length;
         }
-        channel.writeAndFlush(buffer).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        for (int index = 0; index < messages.size(); index++) {
+            bytes.put(messages.get(index));
+        }
+        channel.writeAndFlush(Unpooled.wrappedBuffer(bytes.array()), channel.voidPromise());
     }
 }

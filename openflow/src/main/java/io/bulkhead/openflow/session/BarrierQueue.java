@@ -20,7 +20,7 @@ final class BarrierQueue {
     }
 
     void sendBarrier(SwitchSession session) {
-        barriers.add(new Barrier(session.sendRequest(Requests.buildBarrierRequest()), flushesWithoutBarrier));
+        barriers.add(new Barrier(session.sendRequest(Requests.BARRIER), flushesWithoutBarrier));
         flushesWithoutBarrier = new ArrayList<>();
     }
 

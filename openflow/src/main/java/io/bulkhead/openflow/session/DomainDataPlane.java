@@ -159,12 +159,9 @@ final class DomainDataPlane implements DataPlane {
         switches.clear();
     }
 
-    /** Each switch's batch leaves as soon as it is compiled, so that the switches work while the rest is. */
     private void commitChanges(Flush flush) {
-        changedSwitches.forEach(switchNumber -> {
-            switches.get(switchNumber).commitChanges(flush);
-            driver.flushOutput();
-        });
+        changedSwitches.forEach(switchNumber -> switches.get(switchNumber).commitChanges(flush));
+        driver.flushOutput();
         changedSwitches.clear();
         flush.release();
     }

@@ -8,17 +8,14 @@ import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Difference;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
+import io.bulkhead.openflow.wire.Wire;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.projectfloodlight.openflow.protocol.OFBarrierReply;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFErrorMsg;
-import org.projectfloodlight.openflow.protocol.OFMessage;
-import org.projectfloodlight.openflow.protocol.OFMeterStatsReply;
-import org.projectfloodlight.openflow.protocol.OFPacketIn;
 import org.projectfloodlight.openflow.protocol.OFPortReason;
 import org.projectfloodlight.openflow.protocol.OFPortStatus;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
-import org.projectfloodlight.openflow.protocol.OFStatsReply;
 import org.projectfloodlight.openflow.types.U64;
 
 /** Keeps one switch in its desired state during one term, across connections. */
@@ -44,9 +41,9 @@ final class ManagedSwitch implements SessionHandler {
         UNAVAILABLE
     }
 
-    private static final int CONNECT_TIMEOUT_TICKS = 10;
-    private static final int MIN_RETRY_DELAY_TICKS = 5;
-    private static final int MAX_RETRY_DELAY_TICKS = 40;
+    private static final int CONNECT_TIMEOUT_TICKS = SwitchDriver.toTicks(1500);
+    private static final int MIN_RETRY_DELAY_TICKS = SwitchDriver.toTicks(500);
+    private static final int MAX_RETRY_DELAY_TICKS = SwitchDriver.toTicks(4000);
 
     private final int switchNumber;
     private final DesiredTables tables;
@@ -99,11 +96,11 @@ final class ManagedSwitch implements SessionHandler {
 
     /** Commits the staged changes. In any phase but WRITING, the coming comparison will find them. */
     void commitChanges(Flush flush) {
-        ChangeSet changes = tables.commit();
+        List<byte[]> changes = tables.commit().toMessages();
         if (!changes.isEmpty()) {
             holdFlush(flush);
             if (phase == Phase.WRITING) {
-                changes.forEachMessage(getSession()::send);
+                getSession().sendAll(changes);
                 barriers.sendBarrier(getSession());
             }
         }
@@ -145,21 +142,18 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     @Override
-    public void onMessage(OFMessage message) {
-        if (message instanceof OFErrorMsg error) {
-            onError(error);
-        } else if (message instanceof OFRoleReply reply) {
-            onRoleReply(reply);
-        } else if (message instanceof OFBarrierReply) {
-            onBarrierReply(message.getXid());
-        } else if (message instanceof OFMeterStatsReply reply) {
-            monitor.reportCounters(reply);
-        } else if (message instanceof OFStatsReply reply) {
-            onReadReply(reply);
-        } else if (message instanceof OFPortStatus status) {
-            onPortStatus(status);
-        } else if (message instanceof OFPacketIn packetIn) {
-            monitor.reportFrame(packetIn);
+    public void onMessage(byte[] message) {
+        switch (Wire.getType(message)) {
+            case Wire.BARRIER_REPLY -> onBarrierReply(Wire.getXid(message));
+            case Wire.PACKET_IN -> monitor.reportFrame(message);
+            case Wire.MULTIPART_REPLY -> {
+                monitor.reportCounters(message);
+                onReadReply(message);
+            }
+            case Wire.PORT_STATUS -> onPortStatus((OFPortStatus) Wire.decodeMessage(message));
+            case Wire.ROLE_REPLY -> onRoleReply((OFRoleReply) Wire.decodeMessage(message));
+            case Wire.ERROR -> onError((OFErrorMsg) Wire.decodeMessage(message));
+            default -> {}
         }
     }
 
@@ -184,9 +178,9 @@ final class ManagedSwitch implements SessionHandler {
     private void startSynchronization() {
         suspend();
         phase = Phase.CLAIMING_ROLE;
-        getSession().sendRequest(Requests.buildBarrierRequest());
+        getSession().sendRequest(Requests.BARRIER);
         stepXid = getSession()
-                .sendRequest(Requests.buildRoleRequest(OFControllerRole.ROLE_MASTER, U64.of(term.number())));
+                .sendRequest(Requests.createRoleRequest(OFControllerRole.ROLE_MASTER, U64.of(term.number())));
     }
 
     private void suspend() {
@@ -222,7 +216,7 @@ final class ManagedSwitch implements SessionHandler {
         read = new TableRead(getSession());
     }
 
-    private void onReadReply(OFStatsReply reply) {
+    private void onReadReply(byte[] reply) {
         TableRead currentRead = read;
         if (currentRead == null) {
             return;
@@ -240,14 +234,14 @@ final class ManagedSwitch implements SessionHandler {
     private void writeDifference(Difference difference) {
         if (difference.startsLegs() && !term.takeover().canStartLegs()) {
             phase = Phase.WAITING_FOR_SEGMENTS;
-            difference.toSegmentChanges().forEachMessage(getSession()::send);
-            stepXid = getSession().sendRequest(Requests.buildBarrierRequest());
+            getSession().sendAll(difference.toSegmentChanges().toMessages());
+            stepXid = getSession().sendRequest(Requests.BARRIER);
             return;
         }
         phase = Phase.WRITING;
         boolean deletesSegments = term.takeover().canDeleteSegments();
         hasStaleSegments = !deletesSegments && difference.hasStaleSegments();
-        difference.toChanges(deletesSegments).forEachMessage(getSession()::send);
+        getSession().sendAll(difference.toChanges(deletesSegments).toMessages());
         barriers.sendBarrier(getSession());
     }
 

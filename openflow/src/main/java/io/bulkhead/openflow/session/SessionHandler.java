@@ -1,10 +1,8 @@
 package io.bulkhead.openflow.session;
 
-import org.projectfloodlight.openflow.protocol.OFMessage;
-
 /** What a replica does with an identified switch: a leader controls it, and a follower stays out of the way. */
 interface SessionHandler {
-    void onMessage(OFMessage message);
+    void onMessage(byte[] message);
 
     /** A request has had no reply for too long. The connection stays open for a while. */
     default void onSilent() {}

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.session;
 
+import io.bulkhead.openflow.wire.Wire;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
@@ -24,10 +25,14 @@ final class SlaveRole implements SessionHandler {
     }
 
     @Override
-    public void onMessage(OFMessage message) {
+    public void onMessage(byte[] encoded) {
+        if (Wire.getType(encoded) != Wire.ROLE_REPLY && Wire.getType(encoded) != Wire.ERROR) {
+            return;
+        }
+        OFMessage message = Wire.decodeMessage(encoded);
         if (message instanceof OFRoleReply reply && reply.getXid() == readXid) {
             U64 generation = reply.getGenerationId().equals(UNDEFINED_GENERATION) ? U64.ZERO : reply.getGenerationId();
-            slaveXid = session.sendRequest(Requests.buildRoleRequest(OFControllerRole.ROLE_SLAVE, generation));
+            slaveXid = session.sendRequest(Requests.createRoleRequest(OFControllerRole.ROLE_SLAVE, generation));
         } else if (message instanceof OFRoleRequestFailedErrorMsg error
                 && error.getXid() == slaveXid
                 && error.getCode() == OFRoleRequestFailedCode.STALE) {
@@ -36,6 +41,6 @@ final class SlaveRole implements SessionHandler {
     }
 
     private static long readGeneration(SwitchSession session) {
-        return session.sendRequest(Requests.buildRoleRequest(OFControllerRole.ROLE_NOCHANGE, U64.ZERO));
+        return session.sendRequest(Requests.createRoleRequest(OFControllerRole.ROLE_NOCHANGE, U64.ZERO));
     }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SwitchDriver {
     /** The delay between the end of one {@link #tick} and the next. Missed ticks must not be made up. */
-    public static final long TICK_INTERVAL_MS = 100;
+    public static final long TICK_INTERVAL_MS = 500;
 
     private final Executor executor;
     private final Long2ObjectMap<SwitchEntry> switchesByDatapathId = new Long2ObjectOpenHashMap<>();
@@ -99,6 +99,15 @@ public final class SwitchDriver {
         return sessionsBySwitch.size();
     }
 
+    static int toTicks(long durationMs) {
+        return (int) (durationMs / TICK_INTERVAL_MS);
+    }
+
+    /** Asks the idle switches for a reply, which shows whether a busy one is alone in being late. */
+    void requestEchoes() {
+        sessionsBySwitch.values().forEach(SwitchSession::sendEchoIfIdle);
+    }
+
     Executor getExecutor() {
         return executor;
     }
@@ -138,7 +147,7 @@ public final class SwitchDriver {
         }
         session.setSwitchEntry(entry);
         sessionsBySwitch.put(entry.getNumber(), session);
-        session.send(Requests.createAsyncConfiguration());
+        session.send(Requests.ASYNC_CONFIGURATION);
         if (dataPlane != null && dataPlane.isRunning()) {
             dataPlane.attachSession(entry.getNumber(), session);
         } else {

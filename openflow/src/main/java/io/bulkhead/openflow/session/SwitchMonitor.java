@@ -6,17 +6,17 @@ import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
+import io.bulkhead.openflow.wire.MeterStatistics;
+import io.bulkhead.openflow.wire.PacketMessages;
+import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import org.projectfloodlight.openflow.protocol.OFMeterStatsReply;
-import org.projectfloodlight.openflow.protocol.OFPacketIn;
+import java.util.OptionalLong;
 import org.projectfloodlight.openflow.protocol.OFPortConfig;
 import org.projectfloodlight.openflow.protocol.OFPortDesc;
 import org.projectfloodlight.openflow.protocol.OFPortState;
-import org.projectfloodlight.openflow.protocol.match.MatchField;
-import org.projectfloodlight.openflow.types.OFPort;
 
 /** Passes what one switch observes to the listener: port states, frames for the controller, and counters. */
 final class SwitchMonitor {
@@ -53,31 +53,35 @@ final class SwitchMonitor {
         }
     }
 
-    void reportFrame(OFPacketIn packetIn) {
-        Frames.decodeProbeNonce(packetIn.getData()).ifPresent(listener::onProbe);
-        OFPort inPort = packetIn.getMatch().get(MatchField.IN_PORT);
-        BoundaryPort boundaryPort = inPort == null ? null : layout.findBoundaryPortAt(inPort.getPortNumber());
-        if (boundaryPort != null) {
-            Frames.decodeNeighbourMessage(packetIn.getData())
-                    .ifPresent(payload -> listener.onNeighbourMessage(boundaryPort.getNumber(), payload));
+    void reportFrame(byte[] packetIn) {
+        byte[] frame = PacketMessages.getFrame(packetIn);
+        OptionalLong nonce = Frames.decodeProbeNonce(frame);
+        if (nonce.isPresent()) {
+            listener.onProbe(nonce.getAsLong());
+            return;
+        }
+        BoundaryPort port = layout.findBoundaryPortAt(PacketMessages.getInPort(packetIn));
+        if (port != null) {
+            Frames.decodeNeighbourMessage(frame)
+                    .ifPresent(payload -> listener.onNeighbourMessage(port.getNumber(), payload));
         }
     }
 
     void requestCounters(SwitchSession session, long round) {
         if (counterXid == SwitchSession.NO_XID && tables.hasCounters()) {
-            counterXid = session.sendRequest(Requests.buildCounterRead());
+            counterXid = session.sendRequest(Requests.COUNTER_READ);
             counterRound = round;
         }
     }
 
-    void reportCounters(OFMeterStatsReply reply) {
-        if (reply.getXid() != counterXid) {
+    void reportCounters(byte[] reply) {
+        if (Wire.getXid(reply) != counterXid) {
             return;
         }
-        tables.collectCounters(reply.getEntries(), counters);
+        tables.collectCounters(new MeterStatistics(reply), counters);
         if (counters.size() > TableRead.MAX_ITEM_COUNT) {
             cancelCounterRead();
-        } else if (SwitchSession.isLastPart(reply)) {
+        } else if (Wire.isLastPart(reply)) {
             List<HopCounter> result = counters;
             cancelCounterRead();
             listener.onHopCounters(counterRound, result);

@@ -1,15 +1,13 @@
 package io.bulkhead.openflow.session;
 
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.openflow.wire.MalformedMessageException;
+import io.bulkhead.openflow.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.projectfloodlight.openflow.protocol.OFEchoRequest;
 import org.projectfloodlight.openflow.protocol.OFErrorMsg;
 import org.projectfloodlight.openflow.protocol.OFFeaturesReply;
-import org.projectfloodlight.openflow.protocol.OFMessage;
-import org.projectfloodlight.openflow.protocol.OFStatsReply;
-import org.projectfloodlight.openflow.protocol.OFStatsReplyFlags;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,20 +22,18 @@ public final class SwitchSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(SwitchSession.class);
     private static final long FIRST_REQUEST_XID = Requests.UNTRACKED_XID + 1;
 
-    private static final int LEADER_ECHO_INTERVAL_TICKS = 20;
-    private static final int FOLLOWER_ECHO_INTERVAL_TICKS = 100;
+    // Echoes find dead connections. A switch that delays a change is found by that change's barrier.
+    private static final int LEADER_ECHO_INTERVAL_TICKS = SwitchDriver.toTicks(10_000);
+    private static final int FOLLOWER_ECHO_INTERVAL_TICKS = SwitchDriver.toTicks(30_000);
 
-    /** How long a switch may be silent while other switches reply. */
-    private static final int LONE_SILENCE_TIMEOUT_TICKS = 10;
+    /** A switch is silent once it is this far behind another one. A delay that all share may be on this side. */
+    private static final int SILENCE_TIMEOUT_TICKS = SwitchDriver.toTicks(3000);
 
-    /** How long it may be silent when all are, which suggests that the delay is on this side. */
-    private static final int COMMON_SILENCE_TIMEOUT_TICKS = 50;
-
-    private static final int CLOSE_TIMEOUT_TICKS = 200;
+    private static final int CLOSE_TIMEOUT_TICKS = SwitchDriver.toTicks(20_000);
 
     private final SwitchDriver driver;
     private final SwitchChannel channel;
-    private List<OFMessage> outbox = new ArrayList<>();
+    private List<byte[]> outbox = new ArrayList<>();
     private @Nullable SwitchEntry switchEntry;
     private @Nullable SessionHandler handler;
     private long nextXid = FIRST_REQUEST_XID;
@@ -56,24 +52,14 @@ public final class SwitchSession {
         this.channel = channel;
     }
 
-    /** Handles the next message from the switch. */
-    public void onMessage(OFMessage message) {
-        if (isClosed) {
-            return;
-        }
-        if (message instanceof OFEchoRequest request) {
-            send(Requests.createEchoReply(request.getXid(), request.getData()));
-            return;
-        }
-        if (isReply(message)) {
-            recordReply(message);
-        }
-        if (handler != null) {
-            handler.onMessage(message);
-        } else if (message instanceof OFFeaturesReply features) {
-            driver.identifySession(this, features.getDatapathId().getLong());
-        } else if (message instanceof OFErrorMsg error) {
-            close("the handshake failed: " + Errors.describeError(error));
+    /** Handles the next message from the switch, which is in wire format. A malformed one ends the session. */
+    public void onMessage(byte[] message) {
+        try {
+            if (!isClosed) {
+                dispatchMessage(message);
+            }
+        } catch (MalformedMessageException e) {
+            close("malformed message: " + e.getMessage());
         }
     }
 
@@ -92,8 +78,8 @@ public final class SwitchSession {
     }
 
     void startHandshake() {
-        send(Requests.createHello());
-        sendRequest(Requests.buildFeaturesRequest());
+        send(Requests.HELLO);
+        sendRequest(Requests.FEATURES);
     }
 
     @Nullable
@@ -113,26 +99,35 @@ public final class SwitchSession {
     }
 
     /** Queues a message. The driver sends all that one event queued in one batch. */
-    void send(OFMessage message) {
+    void send(byte[] message) {
         if (outbox.isEmpty()) {
             driver.scheduleOutput(this);
         }
         outbox.add(message);
     }
 
-    /** Queues a message that the switch must answer, and returns its xid. */
-    long sendRequest(OFMessage.Builder request) {
+    void sendAll(List<byte[]> messages) {
+        if (outbox.isEmpty() && !messages.isEmpty()) {
+            driver.scheduleOutput(this);
+        }
+        outbox.addAll(messages);
+    }
+
+    /** Queues a copy of a message that the switch must answer, and returns its xid. */
+    long sendRequest(byte[] template) {
         if (awaitedXid == NO_XID) {
             progressTick = driver.getTick();
         }
         awaitedXid = nextXid;
         nextXid = nextXid == Integer.MAX_VALUE ? FIRST_REQUEST_XID : nextXid + 1;
-        send(request.setXid(awaitedXid).build());
+        byte[] request = template.clone();
+        Wire.setXid(request, awaitedXid);
+        send(request);
         return awaitedXid;
     }
 
     void flushOutput() {
-        List<OFMessage> messages = outbox;
+        List<byte[]> messages = outbox;
         outbox = new ArrayList<>();
         if (!isClosed) {
             channel.send(messages);
@@ -141,31 +136,58 @@ public final class SwitchSession {
 
     void onTick(long tick) {
         if (awaitedXid == NO_XID) {
-            sendEchoIfDue(tick);
+            // All echoes share a tick, and so one wake-up.
+            if (tick % (driver.isLeading() ? LEADER_ECHO_INTERVAL_TICKS : FOLLOWER_ECHO_INTERVAL_TICKS) == 0) {
+                sendEchoIfIdle();
+            }
         } else if (tick - progressTick > CLOSE_TIMEOUT_TICKS) {
             close("no reply for " + CLOSE_TIMEOUT_TICKS * SwitchDriver.TICK_INTERVAL_MS + " ms");
-        } else if (!isSilent && handler != null && isOverdue(tick)) {
-            isSilent = true;
-            handler.onSilent();
+        } else if (!isSilent && handler != null && driver.isLeading()) {
+            if (driver.getLastReplyTick() - progressTick >= SILENCE_TIMEOUT_TICKS) {
+                isSilent = true;
+                handler.onSilent();
+            } else if (tick - progressTick == SILENCE_TIMEOUT_TICKS) {
+                driver.requestEchoes();
+            }
         }
     }
 
-    /** The offset spreads the echoes, so that at any time some other switch has replied recently. */
-    private void sendEchoIfDue(long tick) {
-        int intervalTicks = driver.isLeading() ? LEADER_ECHO_INTERVAL_TICKS : FOLLOWER_ECHO_INTERVAL_TICKS;
-        if (switchEntry != null && (tick + 7L * switchEntry.getNumber()) % intervalTicks == 0) {
-            sendRequest(Requests.buildEchoRequest());
+    void sendEchoIfIdle() {
+        if (awaitedXid == NO_XID) {
+            sendRequest(Requests.ECHO);
         }
     }
 
-    private boolean isOverdue(long tick) {
-        return driver.getLastReplyTick() - progressTick >= LONE_SILENCE_TIMEOUT_TICKS
-                || tick - progressTick > COMMON_SILENCE_TIMEOUT_TICKS;
+    private void dispatchMessage(byte[] message) {
+        Wire.checkLength(message, Wire.HEADER_LENGTH);
+        int version = Wire.getVersion(message);
+        int type = Wire.getType(message);
+        // A hello has the switch's highest version; the switch itself closes if it lacks the one in ours.
+        if (type == Wire.HELLO ? version < Wire.VERSION : version != Wire.VERSION) {
+            close("wire version " + version + " is not OpenFlow 1.3 (" + Wire.VERSION + ")");
+            return;
+        }
+        if (isReply(type)) {
+            recordReply(message);
+        }
+        if (type == Wire.ECHO_REQUEST) {
+            send(Requests.createEchoReply(message));
+        } else if (handler != null) {
+            handler.onMessage(message);
+        } else if (type == Wire.FEATURES_REPLY) {
+            driver.identifySession(
+                    this,
+                    ((OFFeaturesReply) Wire.decodeMessage(message))
+                            .getDatapathId()
+                            .getLong());
+        } else if (type == Wire.ERROR) {
+            close("the handshake failed: " + Errors.describeError((OFErrorMsg) Wire.decodeMessage(message)));
+        }
     }
 
-    private void recordReply(OFMessage reply) {
+    private void recordReply(byte[] reply) {
         progressTick = driver.recordReply();
-        if (reply.getXid() == awaitedXid && isLastPart(reply)) {
+        if (Wire.getXid(reply) == awaitedXid && Wire.isLastPart(reply)) {
             awaitedXid = NO_XID;
         }
         if (isSilent && handler != null) {
@@ -174,14 +196,15 @@ public final class SwitchSession {
         }
     }
 
-    static boolean isLastPart(OFMessage reply) {
-        return !(reply instanceof OFStatsReply part && part.getFlags().contains(OFStatsReplyFlags.REPLY_MORE));
-    }
-
     /** Asynchronous messages do not show that the switch still processes requests. */
-    private static boolean isReply(OFMessage message) {
-        return switch (message.getType()) {
-            case FEATURES_REPLY, ECHO_REPLY, BARRIER_REPLY, ROLE_REPLY, STATS_REPLY, ERROR -> true;
+    private static boolean isReply(int type) {
+        return switch (type) {
+            case Wire.FEATURES_REPLY,
+                    Wire.ECHO_REPLY,
+                    Wire.BARRIER_REPLY,
+                    Wire.ROLE_REPLY,
+                    Wire.MULTIPART_REPLY,
+                    Wire.ERROR -> true;
             default -> false;
         };
     }

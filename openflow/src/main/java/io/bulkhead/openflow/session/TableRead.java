@@ -1,22 +1,20 @@
 package io.bulkhead.openflow.session;
 
+import io.bulkhead.openflow.wire.FlowMods;
+import io.bulkhead.openflow.wire.MeterMods;
+import io.bulkhead.openflow.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
-import org.projectfloodlight.openflow.protocol.OFFlowStatsEntry;
-import org.projectfloodlight.openflow.protocol.OFFlowStatsReply;
-import org.projectfloodlight.openflow.protocol.OFMeterConfig;
-import org.projectfloodlight.openflow.protocol.OFMeterConfigStatsReply;
 import org.projectfloodlight.openflow.protocol.OFPortDesc;
 import org.projectfloodlight.openflow.protocol.OFPortDescStatsReply;
-import org.projectfloodlight.openflow.protocol.OFStatsReply;
 
 /** One read of a switch's flow entries, meters and ports. Its results count only when all three are complete. */
 final class TableRead {
     /** Bounds the memory that a switch can claim. Each label has at most a few entries and meters. */
     static final int MAX_ITEM_COUNT = 1_000_000;
 
-    final List<OFFlowStatsEntry> entries = new ArrayList<>();
-    final List<OFMeterConfig> meters = new ArrayList<>();
+    final List<byte[]> entries = new ArrayList<>();
+    final List<byte[]> meters = new ArrayList<>();
     final List<OFPortDesc> ports = new ArrayList<>();
 
     private final long flowXid;
@@ -27,22 +25,22 @@ final class TableRead {
     private boolean hasPorts;
 
     TableRead(SwitchSession session) {
-        flowXid = session.sendRequest(Requests.buildFlowRead());
-        meterXid = session.sendRequest(Requests.buildMeterRead());
-        portXid = session.sendRequest(Requests.buildPortRead());
+        flowXid = session.sendRequest(Requests.FLOW_READ);
+        meterXid = session.sendRequest(Requests.METER_READ);
+        portXid = session.sendRequest(Requests.PORT_READ);
     }
 
-    void addReply(OFStatsReply reply) {
-        boolean isLastPart = SwitchSession.isLastPart(reply);
-        if (reply instanceof OFFlowStatsReply part && reply.getXid() == flowXid) {
-            entries.addAll(part.getEntries());
-            hasEntries = isLastPart;
-        } else if (reply instanceof OFMeterConfigStatsReply part && reply.getXid() == meterXid) {
-            meters.addAll(part.getEntries());
-            hasMeters = isLastPart;
-        } else if (reply instanceof OFPortDescStatsReply part && reply.getXid() == portXid) {
+    void addReply(byte[] reply) {
+        long xid = Wire.getXid(reply);
+        if (xid == flowXid) {
+            FlowMods.readEntries(reply, entries::add);
+            hasEntries = Wire.isLastPart(reply);
+        } else if (xid == meterXid) {
+            MeterMods.readMeters(reply, meters::add);
+            hasMeters = Wire.isLastPart(reply);
+        } else if (xid == portXid && Wire.decodeMessage(reply) instanceof OFPortDescStatsReply part) {
             ports.addAll(part.getEntries());
-            hasPorts = isLastPart;
+            hasPorts = Wire.isLastPart(reply);
         }
     }
 

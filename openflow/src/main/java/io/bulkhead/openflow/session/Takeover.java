@@ -11,7 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
  */
 final class Takeover {
     /** Lets packets leave the old legs, and switches flush their caches. */
-    private static final int DRAIN_TICKS = 10;
+    private static final int DRAIN_TICKS = SwitchDriver.toTicks(1500);
 
     private final IntSet switchesWithoutSegments;
     private final IntSet switchesWithOldEntries;

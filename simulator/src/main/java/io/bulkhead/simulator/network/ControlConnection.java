@@ -5,14 +5,13 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import io.bulkhead.openflow.session.SwitchChannel;
 import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.openflow.session.SwitchSession;
+import io.bulkhead.openflow.wire.Wire;
 import io.bulkhead.simulator.runtime.Endpoint;
 import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
 import io.bulkhead.softswitch.core.ControllerSession;
 import java.util.List;
 import org.projectfloodlight.openflow.protocol.OFFlowStatsRequest;
-import org.projectfloodlight.openflow.protocol.OFMessage;
-import org.projectfloodlight.openflow.protocol.OFType;
 
 /** Keeps one switch connected to one replica's driver, for as long as the replica lives. */
 public final class ControlConnection {
@@ -44,11 +43,12 @@ public final class ControlConnection {
     }
 
     private void connect() {
-        Endpoint.Pair<OFMessage, List<OFMessage>> ends = Endpoint.connect(scheduler, node.getHost(), replica);
-        ControllerSession switchSide = node.core.connect(ends.client()::send);
+        Endpoint.Pair<byte[], List<byte[]>> ends = Endpoint.connect(scheduler, node.getHost(), replica);
+        ControllerSession switchSide =
+                node.core.connect(message -> ends.client().send(Wire.encodeMessage(message)));
         SwitchSession driverSide = driver.openSession(new SwitchChannel() {
             @Override
-            public void send(List<OFMessage> messages) {
+            public void send(List<byte[]> messages) {
                 if (messages.size() > 1 && scheduler.drawChance(BATCH_SPLIT_PROBABILITY)) {
                     int splitIndex = scheduler.getRandom().nextInt(1, messages.size());
                     ends.server().send(messages.subList(0, splitIndex));
@@ -72,15 +72,16 @@ public final class ControlConnection {
         });
     }
 
-    private void executeMessages(ControllerSession session, List<OFMessage> messages) {
+    private void executeMessages(ControllerSession session, List<byte[]> messages) {
         boolean isFirstChange = true;
-        for (OFMessage message : messages) {
-            boolean isChange = message.getType() == OFType.FLOW_MOD || message.getType() == OFType.METER_MOD;
+        for (byte[] message : messages) {
+            boolean isChange = Wire.getType(message) == Wire.FLOW_MOD || Wire.getType(message) == Wire.METER_MOD;
             if (isChange && isFirstChange) {
                 isFirstChange = false;
                 fabric.getListeners().forEach(listener -> listener.beforeTableChanges(node));
             }
-            if (message instanceof OFFlowStatsRequest) {
+            if (Wire.getType(message) == Wire.MULTIPART_REQUEST
+                    && Wire.decodeMessage(message) instanceof OFFlowStatsRequest) {
                 node.lastTableReadNs = scheduler.getNowNs();
             }
             node.core.receiveMessage(session, message, scheduler.getNowNs());

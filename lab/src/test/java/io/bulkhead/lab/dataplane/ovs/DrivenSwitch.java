@@ -35,7 +35,7 @@ final class DrivenSwitch implements DataPlane.Listener, SwitchChannel {
     String status = "unknown";
 
     private final Queue<Runnable> events = new ArrayDeque<>();
-    private final Queue<OFMessage> outbox = new ArrayDeque<>();
+    private final Queue<byte[]> outbox = new ArrayDeque<>();
     private final Wire wire;
     private final SwitchDriver driver;
     private final SwitchSession session;
@@ -83,19 +83,19 @@ final class DrivenSwitch implements DataPlane.Listener, SwitchChannel {
             events.remove().run();
         }
         while (!outbox.isEmpty()) {
-            byte[] message = Messages.encode(outbox.remove());
+            byte[] message = outbox.remove();
             transcript.add(message);
             wire.sendMessage(message);
         }
         for (byte[] message : wire.receiveMessages()) {
             transcript.add(message);
-            session.onMessage(Messages.decode(message));
+            session.onMessage(message);
         }
     }
 
     @Override
-    public void send(List<OFMessage> messages) {
-        sentMessages.addAll(messages);
+    public void send(List<byte[]> messages) {
+        messages.forEach(message -> sentMessages.add(Messages.decode(message)));
         outbox.addAll(messages);
     }
 

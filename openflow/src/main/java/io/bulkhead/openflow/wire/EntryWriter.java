@@ -1,0 +1,105 @@
+package io.bulkhead.openflow.wire;
+
+/**
+ * Writes the flow-mod that adds an entry: first the match fields in ascending order, then the instructions in their
+ * order of execution. That is the form in which {@link FlowMods} compares entries.
+ */
+public final class EntryWriter {
+    public static final int IN_PORT = 0xfffffff8;
+    public static final int CONTROLLER_PORT = 0xfffffffd;
+
+    private static final int MAX_LENGTH = 256;
+    private static final int NO_OFFSET = -1;
+    private static final int WHOLE_FRAME = 0xffff;
+    private static final int MPLS_ETHER_TYPE = 0x8847;
+
+    // Instruction types.
+    private static final int GOTO_TABLE = 1;
+    private static final int WRITE_METADATA = 2;
+    private static final int APPLY_ACTIONS = 4;
+    private static final int METER = 6;
+
+    // Action types.
+    private static final int OUTPUT = 0;
+    private static final int SET_MPLS_TTL = 15;
+    private static final int DEC_MPLS_TTL = 16;
+    private static final int PUSH_MPLS = 19;
+    private static final int POP_MPLS = 20;
+    private static final int SET_FIELD = 25;
+
+    private final MessageWriter writer;
+
+    /** The offset of the match or of the list of actions that is being written. */
+    private int openOffset = FlowMods.MATCH_OFFSET;
+
+    public EntryWriter(int table, int priority, long cookie) {
+        writer = FlowMods.startFlowMod(FlowMods.ADD, table, priority, cookie, MAX_LENGTH);
+    }
+
+    public EntryWriter match(Field field, long value) {
+        field.writeTo(writer, value);
+        return this;
+    }
+
+    public EntryWriter applyMeter(long meterId) {
+        startInstruction(METER, 8).writeU32(meterId);
+        return this;
+    }
+
+    /** The new label inherits the traffic class and TTL of the header below it. */
+    public EntryWriter pushLabel(int label) {
+        startAction(PUSH_MPLS, 8).writeU16(MPLS_ETHER_TYPE).padToAlignment();
+        return setField(Field.MPLS_LABEL, label);
+    }
+
+    public EntryWriter popLabel(int payloadEtherType) {
+        startAction(POP_MPLS, 8).writeU16(payloadEtherType).padToAlignment();
+        return this;
+    }
+
+    public EntryWriter setLabelTtl(int ttl) {
+        startAction(SET_MPLS_TTL, 8).writeU8(ttl).padToAlignment();
+        return this;
+    }
+
+    public EntryWriter decrementLabelTtl() {
+        startAction(DEC_MPLS_TTL, 8).padToAlignment();
+        return this;
+    }
+
+    public EntryWriter setField(Field field, long value) {
+        field.writeTo(startAction(SET_FIELD, 16), value);
+        writer.padToAlignment();
+        return this;
+    }
+
+    public EntryWriter writeMetadata(long metadata) {
+        startInstruction(WRITE_METADATA, 24).padToAlignment();
+        writer.writeUnsigned(metadata, Long.BYTES).writeUnsigned(-1, Long.BYTES);
+        return this;
+    }
+
+    public byte[] outputTo(int port) {
+        startAction(OUTPUT, 16).writeU32(port).writeU16(port == CONTROLLER_PORT ? WHOLE_FRAME : 0);
+        return writer.padToAlignment().closeStructure(openOffset).finishMessage();
+    }
+
+    public byte[] goToTable(int table) {
+        return startInstruction(GOTO_TABLE, 8).writeU8(table).padToAlignment().finishMessage();
+    }
+
+    private MessageWriter startInstruction(int type, int length) {
+        if (openOffset != NO_OFFSET) {
+            writer.closeStructure(openOffset).padToAlignment();
+            openOffset = NO_OFFSET;
+        }
+        return writer.writeU16(type).writeU16(length);
+    }
+
+    private MessageWriter startAction(int type, int length) {
+        if (openOffset == NO_OFFSET || openOffset == FlowMods.MATCH_OFFSET) {
+            openOffset = startInstruction(APPLY_ACTIONS, 0).padToAlignment().getPosition() - 8;
+        }
+        return writer.writeU16(type).writeU16(length);
+    }
+}

@@ -1,0 +1,68 @@
+package io.bulkhead.openflow.wire;
+
+/** The fields of the OpenFlow basic class that the pipeline matches or sets, in ascending order of their numbers. */
+public enum Field {
+    IN_PORT(0, 4),
+    METADATA(2, 8),
+    ETH_DST(3, 6),
+    ETH_SRC(4, 6),
+    ETH_TYPE(5, 2),
+    IP_PROTO(10, 1),
+    IPV4_SRC(11, 4),
+    IPV4_DST(12, 4),
+    TCP_DST(14, 2),
+    UDP_DST(16, 2),
+    ARP_OP(21, 2),
+    ARP_SPA(22, 4),
+    ARP_TPA(23, 4),
+    ARP_SHA(24, 6),
+    ARP_THA(25, 6),
+    MPLS_LABEL(34, 4),
+    MPLS_TC(35, 1),
+    MPLS_BOS(36, 1);
+
+    /** A header holds the class, the field's number, a mask flag and, in its last byte, the value's length. */
+    static final int HEADER_LENGTH = 4;
+
+    private final long header;
+    private final int length;
+
+    Field(int number, int length) {
+        this.header = 0x8000_0000L | (long) number << 9 | length;
+        this.length = length;
+    }
+
+    void writeTo(MessageWriter writer, long value) {
+        writer.writeU32(header).writeUnsigned(value, length);
+    }
+
+    /** Returns this field's exact value in the match at {@code matchOffset}, or -1 if it has none. */
+    public long findValue(byte[] message, int matchOffset) {
+        int end = matchOffset + readMatchLength(message, matchOffset);
+        for (int offset = matchOffset + HEADER_LENGTH; offset < end; offset += readFieldLength(message, offset, end)) {
+            if (readFieldLength(message, offset, end) == HEADER_LENGTH + length
+                    && Wire.readU32(message, offset) == header) {
+                long value = 0;
+                for (int index = 0; index < length; index++) {
+                    value = value << 8 | (message[offset + HEADER_LENGTH + index] & 0xff);
+                }
+                return value;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the length of a match without its padding. */
+    static int readMatchLength(byte[] message, int matchOffset) {
+        return Wire.readItemLength(message, matchOffset, Short.BYTES, HEADER_LENGTH);
+    }
+
+    /** Returns the length, header included, of the field at {@code offset} in a match that ends at {@code end}. */
+    static int readFieldLength(byte[] message, int offset, int end) {
+        int length = offset + HEADER_LENGTH > end ? HEADER_LENGTH : HEADER_LENGTH + (message[offset + 3] & 0xff);
+        if (offset + length > end) {
+            throw new MalformedMessageException("the field at offset " + offset + " exceeds its match");
+        }
+        return length;
+    }
+}

@@ -1,0 +1,99 @@
+package io.bulkhead.openflow.wire;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A flow entry is represented by the flow-mod that adds it, with its match fields sorted, so that equal entries have
+ * equal bytes. An add replaces an entry with the same match and priority atomically and, unlike a modify, sets the cookie.
+ */
+public final class FlowMods {
+    /** In a flow-mod and in an item of flow statistics alike. */
+    public static final int MATCH_OFFSET = 48;
+
+    static final int ADD = 0;
+
+    private static final int DELETE_STRICT = 4;
+    private static final int OXM_MATCH_TYPE = 1;
+    private static final long ANY = 0xffffffffL;
+
+    private static final int TABLE_OFFSET = 24;
+    private static final int TIMEOUTS_OFFSET = 26;
+    private static final int PRIORITY_OFFSET = 30;
+
+    private static final int STATS_TABLE_OFFSET = 2;
+    private static final int STATS_PRIORITY_OFFSET = 12;
+    private static final int STATS_TIMEOUTS_OFFSET = 14;
+    private static final int STATS_COOKIE_OFFSET = 24;
+
+    private FlowMods() {}
+
+    public static int getTable(byte[] entry) {
+        return entry[TABLE_OFFSET] & 0xff;
+    }
+
+    /** Returns the flow-mod that deletes {@code entry}. Entries that replace each other have equal deletions. */
+    public static byte[] createDeletion(byte[] entry) {
+        int matchLength = Field.readMatchLength(entry, MATCH_OFFSET);
+        int length = MATCH_OFFSET + Wire.alignLength(matchLength);
+        return startFlowMod(DELETE_STRICT, getTable(entry), Wire.readU16(entry, PRIORITY_OFFSET), 0, length)
+                .writeBytes(entry, MATCH_OFFSET + Field.HEADER_LENGTH, matchLength - Field.HEADER_LENGTH)
+                .closeStructure(MATCH_OFFSET)
+                .padToAlignment()
+                .finishMessage();
+    }
+
+    /** Passes the entries in one part of a flow statistics reply to {@code consumer}. */
+    public static void readEntries(byte[] reply, Consumer<byte[]> consumer) {
+        for (int offset = Wire.MULTIPART_BODY_OFFSET; offset < reply.length; ) {
+            int length = Wire.readItemLength(reply, offset, 0, MATCH_OFFSET + 8);
+            consumer.accept(convertStatistics(Arrays.copyOfRange(reply, offset, offset + length)));
+            offset += length;
+        }
+    }
+
+    /** Writes up to the first match field. The buffer, output port and output group are none or any. */
+    static MessageWriter startFlowMod(int command, int table, int priority, long cookie, int maxLength) {
+        return new MessageWriter(Wire.FLOW_MOD, maxLength)
+                .writeUnsigned(cookie, Long.BYTES)
+                .skipBytes(Long.BYTES)
+                .writeU8(table)
+                .writeU8(command)
+                .skipBytes(Integer.BYTES)
+                .writeU16(priority)
+                .writeU32(ANY)
+                .writeU32(ANY)
+                .writeU32(ANY)
+                .padToAlignment()
+                .writeU16(OXM_MATCH_TYPE)
+                .skipBytes(Short.BYTES);
+    }
+
+    private static byte[] convertStatistics(byte[] item) {
+        int matchEnd = MATCH_OFFSET + Field.readMatchLength(item, MATCH_OFFSET);
+        Wire.checkLength(item, Wire.alignLength(matchEnd));
+        List<byte[]> fields = new ArrayList<>();
+        for (int offset = MATCH_OFFSET + Field.HEADER_LENGTH; offset < matchEnd; ) {
+            int length = Field.readFieldLength(item, offset, matchEnd);
+            fields.add(Arrays.copyOfRange(item, offset, offset + length));
+            offset += length;
+        }
+        // As signed integers, the headers of the basic class sort first, so prerequisites precede extensions.
+        fields.sort((first, second) -> Integer.compare((int) Wire.readU32(first, 0), (int) Wire.readU32(second, 0)));
+        MessageWriter writer = startFlowMod(
+                ADD,
+                item[STATS_TABLE_OFFSET],
+                Wire.readU16(item, STATS_PRIORITY_OFFSET),
+                Wire.readU64(item, STATS_COOKIE_OFFSET),
+                item.length);
+        fields.forEach(field -> writer.writeBytes(field, 0, field.length));
+        int instructionsOffset =
+                writer.closeStructure(MATCH_OFFSET).padToAlignment().getPosition();
+        byte[] entry = writer.writeBytes(item, instructionsOffset, item.length - instructionsOffset)
+                .finishMessage();
+        System.arraycopy(item, STATS_TIMEOUTS_OFFSET, entry, TIMEOUTS_OFFSET, Integer.BYTES);
+        return entry;
+    }
+}

@@ -1,0 +1,78 @@
+package io.bulkhead.openflow.wire;
+
+import java.util.Arrays;
+
+/** Writes one message from front to back. Skipped bytes are 0. */
+public final class MessageWriter {
+    private static final int LENGTH_OFFSET = 2;
+
+    private final byte[] bytes;
+    private int position = Wire.HEADER_LENGTH;
+
+    /** The xid is 0. */
+    public MessageWriter(int type, int maxLength) {
+        bytes = new byte[maxLength];
+        bytes[0] = Wire.VERSION;
+        bytes[1] = (byte) type;
+    }
+
+    public int getPosition() {
+        return position;
+    }
+
+    public MessageWriter writeU8(int value) {
+        bytes[position++] = (byte) value;
+        return this;
+    }
+
+    public MessageWriter writeU16(int value) {
+        setU16(position, value);
+        position += Short.BYTES;
+        return this;
+    }
+
+    public MessageWriter writeU32(long value) {
+        return writeU16((int) (value >>> 16)).writeU16((int) value);
+    }
+
+    /** Writes the low {@code length} bytes of {@code value}. */
+    public MessageWriter writeUnsigned(long value, int length) {
+        for (int index = 0; index < length; index++) {
+            bytes[position + index] = (byte) (value >>> (8 * (length - 1 - index)));
+        }
+        position += length;
+        return this;
+    }
+
+    public MessageWriter writeBytes(byte[] source, int offset, int length) {
+        System.arraycopy(source, offset, bytes, position, length);
+        position += length;
+        return this;
+    }
+
+    public MessageWriter skipBytes(int count) {
+        position += count;
+        return this;
+    }
+
+    public MessageWriter padToAlignment() {
+        position = Wire.alignLength(position);
+        return this;
+    }
+
+    /** Completes the structure that starts at {@code offset} with a 16-bit type and a 16-bit length. */
+    public MessageWriter closeStructure(int offset) {
+        setU16(offset + LENGTH_OFFSET, position - offset);
+        return this;
+    }
+
+    public byte[] finishMessage() {
+        closeStructure(0);
+        return position == bytes.length ? bytes : Arrays.copyOf(bytes, position);
+    }
+
+    private void setU16(int offset, int value) {
+        bytes[offset] = (byte) (value >>> 8);
+        bytes[offset + 1] = (byte) value;
+    }
+}
