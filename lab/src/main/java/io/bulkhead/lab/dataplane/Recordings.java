@@ -7,30 +7,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 
 /** Turns the files of every partition's {@link Recorder} into evidence. */
 record Recordings(StateDirectory directory, int partitionCount, Wiring wiring, FlowRegistry flows, long timeZeroNs) {
     private static final int CHANGE_HEADER_LENGTH = Long.BYTES + Integer.BYTES + Short.BYTES;
 
-    /** The next change of a partition, and the rest of its file. */
-    private record Cursor(TableChange change, ByteBuffer rest) {}
-
     void writePaths(long endNs, Path outputDirectory) throws IOException {
-        Queue<Cursor> cursors = new PriorityQueue<>(Comparator.comparingLong(cursor -> cursor.change.timeNs()));
-        for (int partition = 0; partition < partitionCount; partition++) {
-            addNextChange(mapFile(directory.getTableChangesFile(partition)), endNs, cursors);
-        }
         try (EvidenceWriter writer = new EvidenceWriter(outputDirectory.resolve(EvidenceWriter.PATHS_FILE))) {
             PathReplay replay = new PathReplay(wiring, flows.getDeclarations(), timeZeroNs, writer::writePaths);
-            while (!cursors.isEmpty()) {
-                Cursor cursor = cursors.remove();
-                replay.applyChange(cursor.change);
-                addNextChange(cursor.rest, endNs, cursors);
+            for (int partition = 0; partition < partitionCount; partition++) {
+                replayChanges(mapFile(directory.getTableChangesFile(partition)), endNs, replay);
             }
-            replay.advanceTime(endNs);
+            replay.reportPaths(endNs);
         }
     }
 
@@ -46,16 +34,16 @@ record Recordings(StateDirectory directory, int partitionCount, Wiring wiring, F
     }
 
     /** A host may be appending to the file, so a change after {@code endNs} may be incomplete. */
-    private static void addNextChange(ByteBuffer changes, long endNs, Queue<Cursor> cursors) {
-        if (changes.remaining() < CHANGE_HEADER_LENGTH) {
-            return;
-        }
-        long timeNs = changes.getLong();
-        if (timeNs <= endNs) {
+    private static void replayChanges(ByteBuffer changes, long endNs, PathReplay replay) {
+        while (changes.remaining() >= CHANGE_HEADER_LENGTH) {
+            long timeNs = changes.getLong();
+            if (timeNs > endNs) {
+                return;
+            }
             int switchIndex = changes.getInt();
             byte[] message = new byte[Short.toUnsignedInt(changes.getShort())];
             changes.get(message);
-            cursors.add(new Cursor(new TableChange(timeNs, switchIndex, message), changes));
+            replay.applyChange(new TableChange(timeNs, switchIndex, message));
         }
     }
 

@@ -17,8 +17,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.projectfloodlight.openflow.protocol.OFFlowAdd;
+import org.projectfloodlight.openflow.protocol.OFGroupMod;
+import org.projectfloodlight.openflow.protocol.OFGroupType;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.types.OFBufferId;
+import org.projectfloodlight.openflow.types.OFGroup;
 
 /** Times are in microseconds from time 0. Flow f starts with an active path over b and a standby path over d. */
 final class PathReplayTest {
@@ -71,6 +75,32 @@ final class PathReplayTest {
                         .build());
 
         assertThat(replayChanges()).containsExactly(INITIAL, "5 f 1[ab] incomplete 2[ad, dc]");
+    }
+
+    @Test
+    void followsChangesOfAGroup() {
+        OFGroupMod.Builder add =
+                FACTORY.buildGroupAdd().setGroupType(OFGroupType.ALL).setGroup(OFGroup.of(1));
+        OFGroupMod.Builder modify =
+                FACTORY.buildGroupModify().setGroupType(OFGroupType.ALL).setGroup(OFGroup.of(1));
+        OFFlowAdd entry = createEntry("b", 80, 1, 0, "bc");
+        addChange(4, "b", add.build());
+        addChange(
+                5,
+                "b",
+                entry.createBuilder()
+                        .setActions(List.of(FACTORY.actions().group(OFGroup.of(1))))
+                        .build());
+        addChange(
+                6,
+                "b",
+                modify.setBuckets(List.of(FACTORY.buildBucket()
+                                .setActions(entry.getActions())
+                                .build()))
+                        .build());
+
+        assertThat(replayChanges())
+                .containsExactly(INITIAL, "5 f 1[ab] incomplete 2[ad, dc]", "6 f 1[ab, bc] 2[ad, dc]");
     }
 
     @Test
@@ -137,7 +167,7 @@ final class PathReplayTest {
                 line -> lines.add(line.timeUs() + " " + line.flowId() + " " + formatPath(line.active()) + " "
                         + formatPath(line.standby())));
         changes.forEach(replay::applyChange);
-        replay.advanceTime(1_000_000);
+        replay.reportPaths(1_000_000);
         return lines;
     }
 

@@ -1,11 +1,11 @@
 package io.bulkhead.softswitch.link;
 
 import io.bulkhead.model.network.Endpoint;
-import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -13,8 +13,11 @@ import java.util.stream.Stream;
  * {@code 2n + 1}, at its switch b. Immutable.
  */
 public final class Wiring {
+    public static final int NO_LINK_END = -1;
+
     private final Network network;
     private final int[] switchByLinkEnd;
+    private final int[] portByLinkEnd;
     private final int[] switchByEndpoint;
     private final int[] domainBySwitch;
     private final List<IntArrayList> linkEndsBySwitch;
@@ -24,6 +27,9 @@ public final class Wiring {
         switchByLinkEnd = network.links().stream()
                 .flatMap(link -> Stream.of(link.a(), link.b()))
                 .mapToInt(network::getSwitchIndex)
+                .toArray();
+        portByLinkEnd = network.links().stream()
+                .flatMapToInt(link -> IntStream.of(link.portA(), link.portB()))
                 .toArray();
         switchByEndpoint = network.endpoints().stream()
                 .map(Endpoint::switchId)
@@ -60,8 +66,18 @@ public final class Wiring {
     }
 
     public int getPortOfLinkEnd(int linkEnd) {
-        Link link = network.links().get(getLinkIndex(linkEnd));
-        return linkEnd % 2 == 0 ? link.portA() : link.portB();
+        return portByLinkEnd[linkEnd];
+    }
+
+    /** Returns {@link #NO_LINK_END} if no link is attached to {@code port}. */
+    public int findLinkEnd(int switchIndex, int port) {
+        IntList linkEnds = getLinkEnds(switchIndex);
+        for (int index = 0; index < linkEnds.size(); index++) {
+            if (portByLinkEnd[linkEnds.getInt(index)] == port) {
+                return linkEnds.getInt(index);
+            }
+        }
+        return NO_LINK_END;
     }
 
     public int getSwitchOfEndpoint(int endpointIndex) {

@@ -104,6 +104,14 @@ public final class FlowEntry {
         return encodedDefinition.length;
     }
 
+    public boolean matches(long[] frameKey) {
+        return tuple.mask().matches(key, frameKey);
+    }
+
+    public int getPriority() {
+        return priority;
+    }
+
     public int getTableId() {
         return tableId;
     }

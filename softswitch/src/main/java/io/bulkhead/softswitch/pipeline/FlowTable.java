@@ -54,7 +54,7 @@ public final class FlowTable {
             FlowEntry entry = buckets[getBucketIndex(tuple.mask().computeHash(key))];
             // The chain may hold entries of other tuples; one that matches is a valid result too.
             for (; entry != null && (best == null || entry.priority > best.priority); entry = entry.next) {
-                if (entry != ignored && entry.tuple.mask().matches(entry.key, key)) {
+                if (entry != ignored && entry.matches(key)) {
                     best = entry;
                     break;
                 }

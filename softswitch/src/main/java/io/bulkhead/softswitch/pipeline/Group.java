@@ -54,7 +54,7 @@ public final class Group {
         }
     }
 
-    int getId() {
+    public int getId() {
         return definition.getGroup().getGroupNumber();
     }
 

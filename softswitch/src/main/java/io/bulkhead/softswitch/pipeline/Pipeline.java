@@ -25,6 +25,10 @@ public final class Pipeline {
             return table.findBest(key, null);
         }
 
+        default @Nullable Group findGroup(GroupTable groups, int groupId) {
+            return groups.findGroup(groupId);
+        }
+
         default boolean admit(Meter meter, Frame frame, long nowNs) {
             return meter.admit(frame.getLength(), nowNs);
         }
@@ -187,7 +191,7 @@ public final class Pipeline {
     }
 
     private void executeGroup(int groupId, Frame frame, @Nullable FlowEntry entry, long nowNs) {
-        Group group = tables.getGroups().findGroup(groupId);
+        Group group = context.findGroup(tables.getGroups(), groupId);
         if (group == null) {
             throw new IllegalStateException("an action refers to the deleted group " + groupId);
         }

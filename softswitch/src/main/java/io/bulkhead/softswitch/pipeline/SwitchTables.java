@@ -28,8 +28,8 @@ public final class SwitchTables {
 
     /** Learns of each changed flow entry. */
     public interface Listener {
-        /** {@code entry} is new, or replaces one with the same match and priority. */
-        default void onEntryPut(FlowEntry entry) {}
+        /** {@code replaced} is the earlier entry with the same match and priority, if there was one. */
+        default void onEntryPut(FlowEntry entry, @Nullable FlowEntry replaced) {}
 
         void onEntryRemoved(FlowEntry entry, OFFlowRemovedReason reason, long nowNs);
     }
@@ -207,7 +207,7 @@ public final class SwitchTables {
                 entry.byteCount = replaced.byteCount;
             }
         }
-        listener.onEntryPut(entry);
+        listener.onEntryPut(entry, replaced);
     }
 
     private void detachEntry(FlowEntry entry) {

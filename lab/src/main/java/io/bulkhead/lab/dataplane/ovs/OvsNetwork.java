@@ -174,7 +174,7 @@ public final class OvsNetwork implements EmulatedNetwork {
                     replay.applyChange(change);
                 }
             }
-            replay.advanceTime(endNs);
+            replay.reportPaths(endNs);
         }
         try (EvidenceWriter writer = new EvidenceWriter(outputDirectory.resolve(EvidenceWriter.PACKETS_FILE))) {
             packets.writePackets(flows, timeZeroNs, writer);

@@ -1,0 +1,129 @@
+package io.bulkhead.lab.dataplane.replay;
+
+import io.bulkhead.lab.dataplane.LabClock;
+import io.bulkhead.lab.dataplane.replay.TableTracer.Walk;
+import io.bulkhead.lab.evidence.PathRecord;
+import io.bulkhead.lab.evidence.PathRecord.TablePath;
+import io.bulkhead.softswitch.pipeline.FlowEntry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One flow's matches over time, and the paths that the tables give it. */
+final class FlowTimeline {
+    /** A flow's ownership of the ingress entries for one match that were created in [fromNs, untilNs). */
+    private static final class Claim {
+        final FlowDeclaration declaration;
+        long untilNs = Long.MAX_VALUE;
+
+        // The latest walks.
+        @Nullable
+        Walk active;
+
+        @Nullable
+        Walk standby;
+
+        Claim(FlowDeclaration declaration) {
+            this.declaration = declaration;
+        }
+    }
+
+    /** From {@code timeNs} on, {@code claim} takes precedence over the flow's others. */
+    private record Step(long timeNs, Claim claim) {}
+
+    private final String flowId;
+    private final List<Step> steps = new ArrayList<>(1);
+
+    private FlowTimeline(String flowId) {
+        this.flowId = flowId;
+    }
+
+    /** {@code declarations} are in time order. */
+    static List<FlowTimeline> createTimelines(List<FlowDeclaration> declarations) {
+        Map<String, FlowTimeline> timelines = new LinkedHashMap<>();
+        Map<FlowHeaders, Claim> currentClaims = new HashMap<>();
+        for (FlowDeclaration declaration : declarations) {
+            Claim claim = currentClaims.get(declaration.headers());
+            if (claim == null || !claim.declaration.flowId().equals(declaration.flowId())) {
+                if (claim != null) {
+                    claim.untilNs = declaration.timeNs();
+                }
+                claim = new Claim(declaration);
+                currentClaims.put(declaration.headers(), claim);
+            }
+            timelines
+                    .computeIfAbsent(declaration.flowId(), FlowTimeline::new)
+                    .steps
+                    .add(new Step(declaration.timeNs(), claim));
+        }
+        return new ArrayList<>(timelines.values());
+    }
+
+    int getFirstDestination() {
+        return steps.get(0).claim.declaration.headers().destination();
+    }
+
+    /** Returns the flow's paths at time 0, or when it is first declared, and each change until {@code endNs}. */
+    List<PathRecord> tracePaths(TableTracer tracer, long timeZeroNs, long endNs) {
+        List<PathRecord> records = new ArrayList<>();
+        PathRecord last = null;
+        long timeNs = Math.max(timeZeroNs, steps.get(0).timeNs);
+        while (timeNs <= endNs) {
+            Interval interval = new Interval(timeNs);
+            PathRecord record = traceInstant(tracer, interval, LabClock.toEvidenceTimeUs(timeNs, timeZeroNs));
+            if (last == null
+                    || !Objects.equals(last.active(), record.active())
+                    || !Objects.equals(last.standby(), record.standby())) {
+                records.add(record);
+                last = record;
+            }
+            timeNs = interval.untilNs;
+        }
+        return records;
+    }
+
+    private PathRecord traceInstant(TableTracer tracer, Interval interval, long timeUs) {
+        for (int index = steps.size() - 1; index >= 0; index--) {
+            Step step = steps.get(index);
+            if (step.timeNs > interval.fromNs) {
+                interval.endBy(step.timeNs);
+                continue;
+            }
+            Claim claim = step.claim;
+            FlowHeaders headers = claim.declaration.headers();
+            Walk active = claim.active;
+            if (active == null || active.untilNs() <= interval.fromNs) {
+                Walk previous = active;
+                active = tracer.traceFlow(headers, null, interval.fromNs);
+                claim.active = active;
+                if (previous != null && previous.ingressEntry() != active.ingressEntry()) {
+                    claim.standby = null;
+                }
+            }
+            interval.endBy(active.untilNs());
+            TablePath activePath = describeWalk(active, claim);
+            if (activePath != null) {
+                if (claim.standby == null || claim.standby.untilNs() <= interval.fromNs) {
+                    claim.standby = tracer.traceFlow(headers, active.ingressEntry(), interval.fromNs);
+                }
+                interval.endBy(claim.standby.untilNs());
+                return new PathRecord(timeUs, flowId, activePath, describeWalk(claim.standby, claim));
+            }
+        }
+        return new PathRecord(timeUs, flowId, null, null);
+    }
+
+    private static @Nullable TablePath describeWalk(Walk walk, Claim claim) {
+        FlowEntry entry = walk.ingressEntry();
+        if (entry == null
+                || entry.getCreatedNs() < claim.declaration.timeNs()
+                || entry.getCreatedNs() >= claim.untilNs) {
+            return null;
+        }
+        return new TablePath(PathReplay.formatPathId(entry.getCookie()), walk.linkIds(), walk.isComplete());
+    }
+}
