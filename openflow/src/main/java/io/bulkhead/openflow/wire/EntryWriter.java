@@ -75,7 +75,7 @@ public final class EntryWriter {
 
     public EntryWriter writeMetadata(long metadata) {
         startInstruction(WRITE_METADATA, 24).padToAlignment();
-        writer.writeUnsigned(metadata, Long.BYTES).writeUnsigned(-1, Long.BYTES);
+        writer.writeU64(metadata).writeU64(-1);
         return this;
     }
 

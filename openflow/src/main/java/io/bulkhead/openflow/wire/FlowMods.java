@@ -57,7 +57,7 @@ public final class FlowMods {
     /** Writes up to the first match field. The buffer, output port and output group are none or any. */
     static MessageWriter startFlowMod(int command, int table, int priority, long cookie, int maxLength) {
         return new MessageWriter(Wire.FLOW_MOD, maxLength)
-                .writeUnsigned(cookie, Long.BYTES)
+                .writeU64(cookie)
                 .skipBytes(Long.BYTES)
                 .writeU8(table)
                 .writeU8(command)

@@ -32,16 +32,29 @@ public final class MessageWriter {
     }
 
     public MessageWriter writeU32(long value) {
-        return writeU16((int) (value >>> 16)).writeU16((int) value);
+        int offset = position;
+        bytes[offset] = (byte) (value >>> 24);
+        bytes[offset + 1] = (byte) (value >>> 16);
+        bytes[offset + 2] = (byte) (value >>> 8);
+        bytes[offset + 3] = (byte) value;
+        position = offset + Integer.BYTES;
+        return this;
+    }
+
+    public MessageWriter writeU64(long value) {
+        return writeU32(value >>> 32).writeU32(value);
     }
 
     /** Writes the low {@code length} bytes of {@code value}. */
     public MessageWriter writeUnsigned(long value, int length) {
-        for (int index = 0; index < length; index++) {
-            bytes[position + index] = (byte) (value >>> (8 * (length - 1 - index)));
-        }
-        position += length;
-        return this;
+        return switch (length) {
+            case 1 -> writeU8((int) value);
+            case 2 -> writeU16((int) value);
+            case 4 -> writeU32(value);
+            case 6 -> writeU16((int) (value >>> 32)).writeU32(value);
+            case 8 -> writeU64(value);
+            default -> throw new IllegalArgumentException("length " + length + "; expected 1, 2, 4, 6 or 8");
+        };
     }
 
     public MessageWriter writeBytes(byte[] source, int offset, int length) {
