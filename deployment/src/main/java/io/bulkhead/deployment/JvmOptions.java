@@ -5,30 +5,28 @@ import java.util.List;
 
 /** The JVM options of each kind of process. The lab and the systemd units both use them. */
 public enum JvmOptions {
-    /** G1, because a full collection of the flow table would pause for longer than an election timeout. */
-    PARENT(
-            "-Xms256m",
-            "-Xmx1536m",
-            "-XX:+UseG1GC",
-            "-XX:MaxGCPauseMillis=30",
-            "-XX:+UnlockExperimentalVMOptions",
-            "-XX:G1NewSizePercent=20"),
-    /** A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. */
+    /**
+     * G1, because a full collection of the flow table would pause for longer than an election timeout. The young generation is large so that few collections fall into a reroute storm, and what survives one is long-lived.
+     */
+    PARENT("-Xms3g", "-Xmx3g", "-Xmn1g", "-XX:+UseG1GC", "-XX:ParallelGCThreads=8", "-XX:MaxTenuringThreshold=1"),
+    /**
+     * A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. The optimizing compiler is off: a domain's hot path runs for under a second per failure, less than it takes to compile.
+     */
     DOMAIN(
-            "-Xms128m",
-            "-Xmx384m",
-            "-Xmn64m",
+            "-Xms256m",
+            "-Xmx448m",
+            "-Xmn160m",
+            "-XX:MaxTenuringThreshold=1",
             "-XX:+UseSerialGC",
             "-XX:ActiveProcessorCount=2",
             "-XX:TieredStopAtLevel=1"),
-    GATEWAY("-Xms128m", "-Xmx1g", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50", "-XX:ActiveProcessorCount=4"),
+    GATEWAY("-Xms1g", "-Xmx1g", "-Xmn384m", "-XX:MaxTenuringThreshold=1", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=4"),
     /** Frames die young and table entries live long, so survivors are promoted at once. Lookups miss the TLB. */
     SWITCH_HOST(
             "-Xmx4g",
             "-XX:+UseParallelGC",
             "-XX:InitialTenuringThreshold=1",
             "-XX:MaxTenuringThreshold=1",
-            "-XX:+UseTransparentHugePages",
             "-Dio.netty.buffer.checkAccessible=false");
 
     private static final List<String> COMMON = List.of(
@@ -37,6 +35,8 @@ public enum JvmOptions {
             "-XX:+PerfDisableSharedMem",
             // Page faults and TLB misses are costly in virtual machines.
             "-XX:+UseTransparentHugePages",
+            // Above what the classes need, or loading them causes a full collection.
+            "-XX:MetaspaceSize=128m",
             "-Dio.netty.leakDetection.level=disabled");
 
     private static final int MAX_OPTIMIZING_JVMS_PER_CORE = 6;

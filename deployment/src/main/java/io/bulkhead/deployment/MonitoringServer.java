@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /metrics}, {@code /healthz}, {@code /readyz} and {@code /status} over HTTP. All are read-only. */
 public final class MonitoringServer implements AutoCloseable {
@@ -27,20 +29,21 @@ public final class MonitoringServer implements AutoCloseable {
         Object getStatus();
     }
 
+    private final Consumer<PrometheusRegistry> registerMetrics;
     private final HttpServer server;
     private final ExecutorService executor = Executors.newFixedThreadPool(2, new DefaultThreadFactory("http", true));
+    private @Nullable MetricsHandler metricsHandler;
 
-    /** Adds the JVM's metrics to {@code registry}, and starts to serve. */
-    public MonitoringServer(Address address, PrometheusRegistry registry, Probes probes) throws IOException {
-        JvmMemoryMetrics.builder().register(registry);
-        JvmGarbageCollectorMetrics.builder().register(registry);
-        ProcessMetrics.builder().register(registry);
+    /** {@code registerMetrics} runs at the first scrape, so that a start does not load the metrics library and JMX. */
+    public MonitoringServer(Address address, Consumer<PrometheusRegistry> registerMetrics, Probes probes)
+            throws IOException {
+        this.registerMetrics = registerMetrics;
         try {
             server = HttpServer.create(address.toSocketAddress(), 0);
         } catch (IOException e) {
             throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
-        server.createContext("/metrics", new MetricsHandler(registry));
+        server.createContext("/metrics", exchange -> getMetricsHandler().handle(exchange));
         server.createContext("/healthz", exchange -> sendProbe(exchange, "healthy", probes.isHealthy()));
         server.createContext("/readyz", exchange -> sendProbe(exchange, "ready", probes.isReady()));
         server.createContext("/status", exchange -> sendJson(exchange, 200, probes.getStatus()));
@@ -56,6 +59,18 @@ public final class MonitoringServer implements AutoCloseable {
     public void close() {
         server.stop(0);
         executor.shutdownNow();
+    }
+
+    private synchronized MetricsHandler getMetricsHandler() {
+        if (metricsHandler == null) {
+            PrometheusRegistry registry = new PrometheusRegistry();
+            JvmMemoryMetrics.builder().register(registry);
+            JvmGarbageCollectorMetrics.builder().register(registry);
+            ProcessMetrics.builder().register(registry);
+            registerMetrics.accept(registry);
+            metricsHandler = new MetricsHandler(registry);
+        }
+        return metricsHandler;
     }
 
     private static void sendProbe(HttpExchange exchange, String name, boolean isPassing) throws IOException {

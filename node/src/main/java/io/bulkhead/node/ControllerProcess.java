@@ -16,7 +16,6 @@ import io.bulkhead.transport.PeerLimits;
 import io.bulkhead.transport.Role;
 import io.bulkhead.transport.Transport;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +31,10 @@ import org.slf4j.LoggerFactory;
 /** One replica of the parent group or of a domain's group, with all its threads and sockets. */
 public final class ControllerProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerProcess.class);
-    private static final int MAX_IO_THREAD_COUNT = 8;
+    private static final int MAX_WORKER_COUNT = 8;
+
+    /** A domain has one: a thread that serves more connections is woken less often for the same messages. */
+    private static final int MAX_PARENT_IO_THREAD_COUNT = 4;
 
     /** In the order of closing. */
     private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
@@ -51,10 +53,12 @@ public final class ControllerProcess implements AutoCloseable {
             checkIdentity(config, credentials.getIdentity());
 
             int coreCount = Runtime.getRuntime().availableProcessors();
-            ExecutorService workers = Executors.newFixedThreadPool(coreCount, new DefaultThreadFactory("worker", true));
+            ExecutorService workers = Executors.newFixedThreadPool(
+                    Math.min(coreCount, MAX_WORKER_COUNT), new DefaultThreadFactory("worker", true));
             closeActions.push(workers::shutdownNow);
             closeActions.push(loop::stop);
-            Transport transport = new Transport(credentials, Math.min(coreCount, MAX_IO_THREAD_COUNT));
+            Transport transport =
+                    new Transport(credentials, config.isParent() ? Math.min(coreCount, MAX_PARENT_IO_THREAD_COUNT) : 1);
             closeActions.push(transport::close);
 
             Tier tier = config.isParent()
@@ -80,10 +84,11 @@ public final class ControllerProcess implements AutoCloseable {
             loop.start();
 
             ControllerMonitor monitor = new ControllerMonitor(config, credentials, replica, loop, leadership);
-            PrometheusRegistry registry = new PrometheusRegistry();
-            registry.register(monitor);
             closeActions.push(
-                    new MonitoringServer(config.getListenAddress(Service.MONITORING), registry, monitor)::close);
+                    new MonitoringServer(
+                            config.getListenAddress(Service.MONITORING),
+                            registry -> registry.register(monitor),
+                            monitor)::close);
             LOG.info("Started {}, listening on {}", config.name(), config.listen());
         } catch (IOException | RuntimeException e) {
             close();

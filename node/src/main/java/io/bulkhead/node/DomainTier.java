@@ -23,8 +23,6 @@ import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
 import io.bulkhead.transport.PeerLimits;
 import io.bulkhead.transport.Transport;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.util.List;
@@ -51,7 +49,7 @@ final class DomainTier implements Tier {
         switches = new SwitchDriver(inventory, loop);
         SslContext context = credentials.createServerContext(peer -> peer.isSwitchOf(config.group()));
         OpenFlowServer.start(
-                new ServerBootstrap().group(transport.getEventLoopGroup()).channel(NioServerSocketChannel.class),
+                transport.createServerBootstrap(),
                 config.getListenAddress(Service.OPENFLOW).toSocketAddress(),
                 new OpenFlowServer.Tls(
                         () -> context,

@@ -2,9 +2,9 @@ package io.bulkhead.transport;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -23,12 +23,12 @@ public final class Transport implements AutoCloseable {
     public Transport(Credentials credentials, int ioThreadCount) {
         this.credentials = credentials;
         this.group = new MultiThreadIoEventLoopGroup(
-                ioThreadCount, new DefaultThreadFactory("io", true), NioIoHandler.newFactory());
+                ioThreadCount, new DefaultThreadFactory("io", true), Sockets.PLATFORM.ioHandlerFactory());
     }
 
-    /** Returns the I/O threads, for other protocols to share. They serve NIO channels. */
-    public EventLoopGroup getEventLoopGroup() {
-        return group;
+    /** Returns a bootstrap with which the server of another protocol shares the I/O threads. */
+    public ServerBootstrap createServerBootstrap() {
+        return new ServerBootstrap().group(group).channel(Sockets.PLATFORM.serverChannelClass());
     }
 
     public <I extends Message, O extends MessageLite> MessageServer listen(

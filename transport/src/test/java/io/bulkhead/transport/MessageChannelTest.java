@@ -149,7 +149,7 @@ final class MessageChannelTest {
         await().during(Duration.ofSeconds(3)).until(() -> network.server.openConnections.contains(connection));
 
         Semaphore resume = new Semaphore(0);
-        transport.getEventLoopGroup().execute(resume::acquireUninterruptibly);
+        transport.createServerBootstrap().config().group().execute(resume::acquireUninterruptibly);
         try {
             await().until(network.server.openConnections::isEmpty);
         } finally {

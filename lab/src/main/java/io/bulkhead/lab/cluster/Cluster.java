@@ -74,6 +74,7 @@ public final class Cluster implements AutoCloseable {
                         route.listenAddress().toSocketAddress(), route.target().toSocketAddress(), route.processes());
             }
         }
+        processes.getClassArchive().build(progress);
         progress.report("starting " + replicas.size() + " controller replicas");
         for (Layout.Replica replica : replicas) {
             getGroup(replica.group()).startReplica(replica);
@@ -118,6 +119,7 @@ public final class Cluster implements AutoCloseable {
                     STARTUP_STALL_TIMEOUT);
         }
         progress.report("all domains and boundary links are up");
+        processes.getClassArchive().saveRecordings(progress);
     }
 
     public BulkheadClient createClient(Duration retryTimeout) throws IOException {

@@ -7,15 +7,18 @@ import java.util.List;
 
 /** A JVM to start with this JVM's runtime and class path. */
 public record JavaCommand(List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
+    static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
     ProcessBuilder createProcessBuilder() {
         List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(JAVA);
         command.addAll(jvmOptions);
         command.add(mainClass.getName());
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command);
         // The environment keeps the long class path out of process listings.
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("CLASSPATH", ClassArchive.CLASS_PATH);
         return builder;
     }
 

@@ -25,6 +25,7 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
     }
 
     private final Path logDirectory;
+    private final ClassArchive classArchive;
     private final Process watchdog;
     private final Thread shutdownHook = new Thread(this::killAll, "lab-shutdown");
 
@@ -35,12 +36,17 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
 
     public ProcessGroup(Path logDirectory) throws IOException {
         this.logDirectory = Files.createDirectories(logDirectory);
+        classArchive = new ClassArchive(logDirectory);
         watchdog = new JavaCommand(WATCHDOG_OPTIONS, Watchdog.class, List.of())
                 .createProcessBuilder()
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.DISCARD)
                 .start();
         Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    public ClassArchive getClassArchive() {
+        return classArchive;
     }
 
     @Override
@@ -54,7 +60,7 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
         if (isClosed) {
             throw new IOException("cannot start " + name + ": the lab is stopping");
         }
-        Process process = command.start(getLogFile(name));
+        Process process = classArchive.addOptions(name, command).start(getLogFile(name));
         processes.put(name, process);
         watchdog.getOutputStream().write((process.pid() + "\n").getBytes(StandardCharsets.US_ASCII));
         watchdog.getOutputStream().flush();
