@@ -9,7 +9,9 @@ final class Deadlines {
     private static final long DECAY_NS = 1_000 * Timing.MS;
 
     private final Children children;
-    private long congestionNs;
+    /** Rises at once, and decays. */
+    private long medianLagNs;
+
     private long measuredNs;
 
     Deadlines(Children children, long nowNs) {
@@ -19,7 +21,11 @@ final class Deadlines {
 
     /** Returns the time to add to a deadline. */
     long getCongestionNs() {
-        return congestionNs;
+        return LAG_MULTIPLE * medianLagNs;
+    }
+
+    long getMedianLagNs() {
+        return medianLagNs;
     }
 
     void measureCongestion(long nowNs) {
@@ -28,8 +34,8 @@ final class Deadlines {
                 .sorted()
                 .toArray();
         long medianNs = lagsNs.length == 0 ? 0 : lagsNs[(lagsNs.length - 1) / 2];
-        long decayedNs = (long) (congestionNs * Math.exp((double) (measuredNs - nowNs) / DECAY_NS));
-        congestionNs = Math.max(decayedNs, LAG_MULTIPLE * medianNs);
+        long decayedNs = (long) (medianLagNs * Math.exp((double) (measuredNs - nowNs) / DECAY_NS));
+        medianLagNs = Math.max(decayedNs, medianNs);
         measuredNs = nowNs;
     }
 }

@@ -72,7 +72,7 @@ final class FailureHandler {
 
     /** Fails a route that no probe got through. The counters show where they stopped, if they can. */
     void failUnverifiedRoute(Route route, long nowNs) {
-        int toIndex = route.lossMeter == null ? -1 : route.lossMeter.findFirstSilentObserver();
+        int toIndex = route.silentObserverIndex;
         if (toIndex > 0) {
             // The source counts nothing before the commit, so only a later domain can witness that probes were sent.
             if (toIndex > 1) {

@@ -3,9 +3,9 @@ package io.bulkhead.controller.parent;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Step;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,19 +68,21 @@ final class Installer {
             update.survivor = null;
         }
         update.newPaths = new ArrayList<>(2);
+        update.negotiation = null;
+        IntArrayList hopDomains = new IntArrayList();
         for (PathRecord record : agreed.newPaths()) {
             Path path = routes.createPath(update.flow, record, nowNs);
             update.newPaths.add(path);
             for (int index = 1; path.route != null && index < path.route.domains.length; index++) {
-                update.awaitedDomains.set(path.route.domains[index]);
+                if (!hopDomains.contains(path.route.domains[index])) {
+                    hopDomains.add(path.route.domains[index]);
+                }
             }
         }
         update.enterPhase(Update.Phase.PREPARING, nowNs);
-        BitSet awaited = update.awaitedDomains;
-        for (int domain = awaited.nextSetBit(0); domain >= 0; domain = awaited.nextSetBit(domain + 1)) {
-            awaitHops(update, domain);
-        }
-        if (awaited.isEmpty()) {
+        update.awaited = new AwaitedDomains(hopDomains.toIntArray());
+        hopDomains.forEach((int domain) -> awaitHops(update, domain));
+        if (hopDomains.isEmpty()) {
             verify(update, nowNs);
         }
     }
@@ -92,8 +94,7 @@ final class Installer {
         }
         // The end of a session ends the updates that hold anything in it.
         Objects.requireNonNull(children.findSession(domain)).runWhenApplied(() -> {
-            update.awaitedDomains.clear(domain);
-            if (update.phase == Update.Phase.PREPARING && update.awaitedDomains.isEmpty()) {
+            if (update.phase == Update.Phase.PREPARING && update.awaited.addAcknowledgement(domain)) {
                 verify(update, environment.getTimeNs());
             }
         });
@@ -127,7 +128,7 @@ final class Installer {
         if (session != null) {
             session.getOutbox().addProbes(verification.route.buildProbe(nonce));
         }
-        verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << Math.min(verification.probeCount++, 3));
+        verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << Math.min(verification.probeCount++, 2));
     }
 
     void onProbeReceived(Child child, long nonce) {
@@ -157,10 +158,14 @@ final class Installer {
     }
 
     /** Repeats lost probes, and fails the routes that none has got through. */
-    void repeatProbes(long timeoutNs, long nowNs) {
+    void repeatProbes(Deadlines deadlines, long nowNs) {
+        long timeoutNs = Timing.STEP_TIMEOUT_NS + deadlines.getCongestionNs();
         for (long nonce : verificationsByNonce.keySet().toLongArray()) {
             Verification verification = verificationsByNonce.get(nonce);
             Route route = verification.route;
+            if (nowNs < verification.nextProbeNs) {
+                continue;
+            }
             boolean isAwaited =
                     verification.waiters.stream().anyMatch(update -> update.phase == Update.Phase.VERIFYING);
             if (!isAwaited || nowNs - verification.startNs > timeoutNs) {
@@ -169,7 +174,7 @@ final class Installer {
                 if (isAwaited && route.isInUse()) {
                     failures.failUnverifiedRoute(route, nowNs);
                 }
-            } else if (nowNs >= verification.nextProbeNs) {
+            } else if (nowNs >= verification.nextProbeNs + deadlines.getMedianLagNs()) {
                 sendProbe(nonce, verification, nowNs);
             }
         }

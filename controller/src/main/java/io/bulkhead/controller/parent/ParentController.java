@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * {@link Installer} (prepare, verify) and {@link Committer} (commit, retire).
  */
 public final class ParentController implements Controller {
-    private static final long TIMEOUT_CHECK_INTERVAL_NS = 25 * Timing.MS;
+    private static final long TIMEOUT_CHECK_INTERVAL_NS = 50 * Timing.MS;
 
     /** With more updates than this, background work waits. */
     private static final int BUSY_UPDATE_COUNT = 2_000;
@@ -95,7 +95,8 @@ public final class ParentController implements Controller {
         refusals = new Refusals(flows, children, network, trust, updates, retries);
         planner = new Planner(environment, network, ledger, children, trust, queue, updates, installer, refusals);
         reconciler = new Reconciler(flows, children, queue, updates, committer, refusals);
-        monitor = new RouteMonitor(topology, routes, children, trust, attribution, failures, deadlines, nowNs);
+        monitor = new RouteMonitor(environment, topology, children, trust, deadlines, failures, attribution);
+        routes.addListener(monitor);
         reports = new ReportHandler(
                 flows, routes, network, trust, retries, updates, planner, installer, committer, failures, monitor);
         Synchronizer synchronizer = new Synchronizer(topology, batch, flows, routes, committer, failures);
@@ -191,7 +192,7 @@ public final class ParentController implements Controller {
         deadlines.measureCongestion(nowNs);
         childSessions.checkLags(deadlines, nowNs);
         refusals.expireUpdates(deadlines, nowNs);
-        installer.repeatProbes(Timing.STEP_TIMEOUT_NS + deadlines.getCongestionNs(), nowNs);
+        installer.repeatProbes(deadlines, nowNs);
         failures.publishSlowRepairs(nowNs);
         trust.refresh(nowNs);
     }

@@ -8,6 +8,7 @@ import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -64,15 +65,10 @@ final class Planner {
 
     void onReply(Child child, Flow flow, ReserveReply reply) {
         Update update = flow.update;
-        if (update == null
-                || update.phase != Update.Phase.RESERVING
-                || update.requestId != reply.getRequestId()
-                || !update.awaitedDomains.get(child.number)) {
-            return;
-        }
-        Objects.requireNonNull(update.negotiation).addAnswer(child.number, reply.getAnswer());
-        update.awaitedDomains.clear(child.number);
-        if (update.awaitedDomains.isEmpty()) {
+        if (update != null
+                && update.phase == Update.Phase.RESERVING
+                && update.requestId == reply.getRequestId()
+                && update.awaited.addAnswer(child.number, reply.getAnswer())) {
             queueSearch(update);
         }
     }
@@ -115,13 +111,7 @@ final class Planner {
             List<Update> task =
                     List.copyOf(searchable.subList(index, Math.min(searchable.size(), index + SEARCHES_PER_TASK)));
             environment.runOnWorker(
-                    () -> {
-                        for (Update update : task) {
-                            update.step =
-                                    Objects.requireNonNull(update.negotiation).advance(view, residualsKbps);
-                        }
-                    },
-                    () -> searched.addAll(task));
+                    () -> task.forEach(update -> update.search(view, residualsKbps)), () -> searched.addAll(task));
         }
         searchable.clear();
     }
@@ -223,10 +213,12 @@ final class Planner {
             }
         }
         update.requestId = ++lastRequestId;
-        update.roundCount++;
+
         update.enterPhase(Update.Phase.RESERVING, nowNs);
+        int[] askedDomains = new int[ask.requests().size()];
+        Arrays.setAll(askedDomains, index -> ask.requests().get(index).domain());
+        update.awaited = new AwaitedDomains(askedDomains);
         for (Step.DomainRequest request : ask.requests()) {
-            update.awaitedDomains.set(request.domain());
             Objects.requireNonNull(children.findSession(request.domain()))
                     .getOutbox()
                     .addReserves(Reserve.newBuilder()

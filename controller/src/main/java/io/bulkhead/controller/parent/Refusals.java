@@ -5,7 +5,6 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.Step;
-import java.util.BitSet;
 
 /** Decides what a client is told when an update fails, and when the flow is tried again. */
 final class Refusals {
@@ -118,15 +117,11 @@ final class Refusals {
 
     private static int findLateDomain(Update update, Deadlines deadlines, long nowNs) {
         long waitNs = nowNs - update.phaseStartNs - deadlines.getCongestionNs();
-        if (waitNs > Timing.STEP_TIMEOUT_NS) {
-            BitSet awaited = update.awaitedDomains;
-            for (int domain = awaited.nextSetBit(0); domain >= 0; domain = awaited.nextSetBit(domain + 1)) {
-                if (waitNs > Timing.ENDPOINT_TIMEOUT_NS || !update.flow.hasEndpointIn(domain)) {
-                    return domain;
-                }
-            }
+        if (waitNs <= Timing.STEP_TIMEOUT_NS || update.phase == Update.Phase.SEARCHING) {
+            return -1;
         }
-        return -1;
+        return update.awaited.findOutstanding(
+                domain -> waitNs > Timing.ENDPOINT_TIMEOUT_NS || !update.flow.hasEndpointIn(domain));
     }
 
     private static boolean mayBeTransient(Step.Refused refused) {

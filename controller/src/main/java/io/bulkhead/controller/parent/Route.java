@@ -66,8 +66,8 @@ final class Route {
     /** A probe has travelled along it. */
     boolean isVerified;
 
-    @Nullable
-    LossMeter lossMeter;
+    /** The index in {@link #domains} of the first that has counted no packet, as of the last round; or -1. */
+    int silentObserverIndex = -1;
 
     Route(Key key, RouteRecord record, BoundaryTopology topology, long createdNs) {
         this.key = key;

@@ -1,140 +1,172 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.controller.Environment;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Checks continuously that routes carry their packets, by comparing the counters of successive domains. Data packets
  * count as probes do, so it also catches a domain that forwards only probes. Idle routes are given probes to count.
  */
-final class RouteMonitor {
-    private static final long ROUND_INTERVAL_NS = 200 * Timing.MS;
-
-    /** Counts that arrive later than this are dropped, so that their packets have landed before the next round. */
+final class RouteMonitor implements RouteTable.Listener {
+    /** Counts that arrive later than this are dropped. */
     private static final long COLLECTION_NS = 150 * Timing.MS;
 
-    private static final int IDLE_ROUNDS_PER_PROBE = 25;
+    /** The pause between rounds, in which the packets that one has counted land, while any route is in doubt. */
+    private static final long SHORT_PAUSE_NS = 40 * Timing.MS;
+
+    private static final long QUIET_PAUSE_NS = 200 * Timing.MS;
 
     /** Counters wait during a storm, which needs the switches' time, but no domain can prolong that beyond this. */
-    private static final long MAX_PAUSE_NS = 1_000 * Timing.MS;
+    private static final long STORM_PAUSE_NS = 1_500 * Timing.MS;
 
-    /** A route fails when it has lost this many packets, or one in or next to a suspect domain. */
-    private static final int MIN_LOST_COUNT = 3;
+    /** A route fails when this many packets are overdue, or one is missing in or next to a distrusted domain. */
+    private static final int MIN_OVERDUE_COUNT = 3;
 
-    /** And when that is at least one in this many of those sent, which no noisy link reaches. */
-    private static final int MAX_SENT_PER_LOST = 8;
+    private enum State {
+        PAUSING,
+        COLLECTING,
+        ANALYZING
+    }
 
-    private final BoundaryTopology topology;
-    private final RouteTable routes;
+    private final Environment environment;
     private final Children children;
     private final TrustRegistry trust;
+    private final Deadlines deadlines;
     private final LossAttribution attribution;
     private final FailureHandler failures;
-    private final Deadlines deadlines;
-    private long round;
-    private long phaseStartNs;
-    private boolean isCollecting;
+    private final CounterAnalysis analysis;
+
+    /** By domain: the counters that it has sent in this round. */
+    private final int[] counterCounts;
+
+    private CounterAnalysis.Round round = new CounterAnalysis.Round();
+    private List<CounterAnalysis.SilentObserver> silentObservers = List.of();
+    private State state = State.PAUSING;
+    private long stateStartNs;
+    private long roundNumber;
+    private int routeCount;
+    private boolean hasDoubts;
     private long lossyRouteCount;
 
     RouteMonitor(
+            Environment environment,
             BoundaryTopology topology,
-            RouteTable routes,
             Children children,
             TrustRegistry trust,
-            LossAttribution attribution,
-            FailureHandler failures,
             Deadlines deadlines,
-            long nowNs) {
-        this.deadlines = deadlines;
-        this.topology = topology;
-        this.routes = routes;
+            FailureHandler failures,
+            LossAttribution attribution) {
+        this.environment = environment;
         this.children = children;
         this.trust = trust;
-        this.attribution = attribution;
+        this.deadlines = deadlines;
         this.failures = failures;
-        phaseStartNs = nowNs;
+        this.attribution = attribution;
+        analysis = new CounterAnalysis(topology);
+        counterCounts = new int[topology.getDomainCount()];
+        stateStartNs = environment.getTimeNs();
     }
 
     long getLossyRouteCount() {
         return lossyRouteCount;
     }
 
-    /** A child can speak only for its own counters: the hop or exit that it names must be its own. */
+    @Override
+    public void onRouteAdded(Route route) {
+        round.addedRoutes.add(route);
+        routeCount++;
+    }
+
+    @Override
+    public void onRouteRemoved(Route route) {
+        round.removedRoutes.add(route);
+        routeCount--;
+    }
+
     void onCounters(Child child, RouteCounters counters) {
-        if (!isCollecting || counters.getRound() != round) {
-            return;
-        }
-        int count = Math.min(
-                counters.getRouteLabelsCount(), Math.min(counters.getPortsCount(), counters.getPacketCountsCount()));
-        for (int index = 0; index < count; index++) {
-            Route route = routes.findRoute(counters.getRouteLabels(index));
-            int exit = topology.findExit(child.number, counters.getPorts(index));
-            if (route == null || exit < 0) {
-                continue;
-            }
-            int entryIndex = route.findLinkIndex(exit ^ 1);
-            boolean isExit = route.links[0] == exit;
-            // A route that returns by the link that it left by has two counters under one name.
-            if (isExit != entryIndex >= 0) {
-                if (route.lossMeter == null) {
-                    route.lossMeter = new LossMeter(route.domains.length);
-                    route.lossMeter.idleRoundCount = route.label % IDLE_ROUNDS_PER_PROBE;
-                }
-                route.lossMeter.recordCount(entryIndex + 1, counters.getPacketCounts(index));
-            }
+        // No honest domain has many more counters than there are routes.
+        if (state == State.COLLECTING
+                && counters.getRound() == roundNumber
+                && counterCounts[child.number] <= 4 * routeCount) {
+            counterCounts[child.number] += 1 + counters.getRouteLabelsCount();
+            round.counters.add(new CounterAnalysis.ChildCounters(child.number, counters));
         }
     }
 
-    void advanceRound(boolean isBusy, long nowNs) {
-        long pauseNs = isBusy ? MAX_PAUSE_NS : ROUND_INTERVAL_NS - COLLECTION_NS;
-        if (isCollecting && nowNs - phaseStartNs >= COLLECTION_NS) {
-            isCollecting = false;
-            phaseStartNs = nowNs;
-            for (Route route : new ArrayList<>(routes.getRoutes())) {
-                if (route.lossMeter != null) {
-                    checkRoute(route, route.lossMeter, nowNs);
-                }
-            }
-        } else if (!isCollecting
-                && nowNs - phaseStartNs >= pauseNs + deadlines.getCongestionNs()
-                && !routes.getRoutes().isEmpty()) {
-            isCollecting = true;
-            phaseStartNs = nowNs;
-            round++;
+    void advanceRound(boolean isStorm, long nowNs) {
+        if (state == State.COLLECTING && nowNs - stateStartNs >= COLLECTION_NS) {
+            enterState(State.ANALYZING, nowNs);
+            CounterAnalysis.Round closed = round;
+            round = new CounterAnalysis.Round();
+            environment.runOnWorker(() -> analysis.analyzeRound(closed), () -> applyFindings(closed));
+        } else if (state == State.PAUSING
+                && nowNs - stateStartNs >= getPauseNs(isStorm)
+                && (routeCount > 0 || !round.removedRoutes.isEmpty())) {
+            enterState(State.COLLECTING, nowNs);
+            roundNumber++;
+            Arrays.fill(counterCounts, 0);
             for (Child child : children.getAll()) {
                 if (child.session != null) {
-                    child.session.getOutbox().setCounterRound(round);
+                    child.session.getOutbox().setCounterRound(roundNumber);
                 }
             }
         }
     }
 
-    private void checkRoute(Route route, LossMeter meter, long nowNs) {
-        LossMeter.Loss loss = meter.closeRound();
-        if (!route.isVerified) {
-            return;
+    private void enterState(State newState, long nowNs) {
+        state = newState;
+        stateStartNs = nowNs;
+    }
+
+    /** Congestion delays packets too, so it lengthens the pause. */
+    private long getPauseNs(boolean isStorm) {
+        if (isStorm) {
+            return STORM_PAUSE_NS;
         }
-        if (loss != null && loss.lostCount() * MAX_SENT_PER_LOST >= loss.sentCount()) {
-            // The wait for overdue packets also lets an honest domain report a cut by itself.
-            if (loss.overdueCount() >= MIN_LOST_COUNT || involvesSuspect(route, loss)) {
-                lossyRouteCount++;
-                attribution.recordLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
-                failures.failLossyRoute(route, loss.fromIndex(), loss.toIndex(), nowNs);
-                return;
+        return (hasDoubts || trust.hasDistrusted() ? SHORT_PAUSE_NS : QUIET_PAUSE_NS) + deadlines.getMedianLagNs();
+    }
+
+    private void applyFindings(CounterAnalysis.Round closed) {
+        // The pause began when the collection ended.
+        state = State.PAUSING;
+        long nowNs = environment.getTimeNs();
+        hasDoubts = !closed.losses.isEmpty();
+        silentObservers.forEach(silent -> silent.route().silentObserverIndex = -1);
+        silentObservers = closed.silentObservers;
+        silentObservers.forEach(silent -> silent.route().silentObserverIndex = silent.index());
+        // Overdue packets first, since they may make a domain suspect. Waiting for them lets an honest domain report a
+        // cut.
+        failLossyRoutes(closed, found -> found.loss().overdueCount() >= MIN_OVERDUE_COUNT, nowNs);
+        failLossyRoutes(closed, this::involvesDistrusted, nowNs);
+        for (Route route : closed.idleRoutes) {
+            Session source = children.findSession(route.getSourceDomain());
+            if (source != null && route.isVerified && route.isInUse()) {
+                source.getOutbox().addProbes(route.buildProbe(0));
             }
-            meter.idleRoundCount = IDLE_ROUNDS_PER_PROBE;
-        }
-        Session source = children.findSession(route.getSourceDomain());
-        if (meter.idleRoundCount >= IDLE_ROUNDS_PER_PROBE && source != null) {
-            meter.idleRoundCount = 0;
-            source.getOutbox().addProbes(route.buildProbe(0));
         }
     }
 
-    private boolean involvesSuspect(Route route, LossMeter.Loss loss) {
-        for (int index = loss.fromIndex(); index <= loss.toIndex(); index++) {
-            if (trust.isSuspect(route.domains[index])) {
+    private void failLossyRoutes(
+            CounterAnalysis.Round closed, Predicate<CounterAnalysis.RouteLoss> isProven, long nowNs) {
+        for (CounterAnalysis.RouteLoss found : closed.losses) {
+            Route route = found.route();
+            if (route.isVerified && route.isInUse() && isProven.test(found)) {
+                lossyRouteCount++;
+                attribution.recordLoss(
+                        route, found.loss().fromIndex(), found.loss().toIndex(), nowNs);
+                failures.failLossyRoute(
+                        route, found.loss().fromIndex(), found.loss().toIndex(), nowNs);
+            }
+        }
+    }
+
+    private boolean involvesDistrusted(CounterAnalysis.RouteLoss found) {
+        for (int index = found.loss().fromIndex(); index <= found.loss().toIndex(); index++) {
+            if (trust.isDistrusted(found.route().domains[index])) {
                 return true;
             }
         }

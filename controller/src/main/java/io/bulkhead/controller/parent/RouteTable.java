@@ -26,6 +26,14 @@ final class RouteTable {
     /** Half of the label space stays free, so that labels rest before their reuse. */
     private static final int MAX_ROUTE_COUNT = DataPlane.MAX_LABEL / 2;
 
+    /** Hears of each route when it comes into use, and when it goes out of use. */
+    interface Listener {
+        void onRouteAdded(Route route);
+
+        void onRouteRemoved(Route route);
+    }
+
+    private final List<Listener> listeners = new ArrayList<>();
     private final BoundaryTopology topology;
     private final BoundaryLedger ledger;
     private final Counters counters;
@@ -45,6 +53,10 @@ final class RouteTable {
         for (int link = 0; link < topology.getDirectedLinkCount(); link++) {
             routesByDirectedLink.add(new ObjectLinkedOpenHashSet<>());
         }
+    }
+
+    void addListener(Listener listener) {
+        listeners.add(listener);
     }
 
     @Nullable
@@ -152,6 +164,7 @@ final class RouteTable {
 
     private Route addRoute(Route.Key key, RouteRecord record, long nowNs) {
         Route route = new Route(key, record, topology, nowNs);
+        listeners.forEach(listener -> listener.onRouteAdded(route));
         routesByKey.put(key, route);
         routesByLabel.put(route.label, route);
         for (int link : route.links) {
@@ -161,6 +174,7 @@ final class RouteTable {
     }
 
     private void removeRoute(Route route) {
+        listeners.forEach(listener -> listener.onRouteRemoved(route));
         routesByKey.remove(route.key, route);
         routesByLabel.remove(route.label);
         for (int link : route.links) {

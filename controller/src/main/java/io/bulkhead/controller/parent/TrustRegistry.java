@@ -85,6 +85,14 @@ final class TrustRegistry {
         return lastResorts;
     }
 
+    boolean isDistrusted(int domain) {
+        return standings[domain].isSuspect || standings[domain].isQuarantined;
+    }
+
+    boolean hasDistrusted() {
+        return !quarantined.isEmpty() || !lastResorts.isEmpty();
+    }
+
     boolean isSuspect(int domain) {
         return standings[domain].isSuspect;
     }

@@ -2,8 +2,10 @@ package io.bulkhead.controller.parent;
 
 import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.Step;
+import io.bulkhead.routing.TopologyView;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to give a flow new paths, from the first search until they are offered to the ingress. */
@@ -31,9 +33,6 @@ final class Update {
 
     Phase phase = Phase.SEARCHING;
     long phaseStartNs;
-
-    /** The number of Asks so far. */
-    int roundCount;
 
     /** Seeks one path for a disconnected flow that has no diverse pair. */
     boolean isSinglePath;
@@ -63,7 +62,7 @@ final class Update {
     /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
     BitSet domains = new BitSet();
 
-    final BitSet awaitedDomains = new BitSet();
+    AwaitedDomains awaited = AwaitedDomains.NONE;
     List<Path> newPaths = List.of();
 
     Update(Flow flow, Retry.Versions versions) {
@@ -71,6 +70,14 @@ final class Update {
         this.versions = versions;
         generation = flow.generation;
         bandwidthKbps = flow.spec.getBandwidthKbps();
+    }
+
+    /** Runs on a worker. */
+    void search(TopologyView view, long[] residualsKbps) {
+        Negotiation running = Objects.requireNonNull(negotiation);
+        awaited.passAnswers(running);
+        awaited = AwaitedDomains.NONE;
+        step = running.advance(view, residualsKbps);
     }
 
     void enterPhase(Phase newPhase, long nowNs) {
