@@ -9,6 +9,7 @@ import io.bulkhead.deployment.administration.AdminRequest;
 import io.bulkhead.replication.Member;
 import io.bulkhead.replication.Replica;
 import io.bulkhead.replication.ReplicaConfig;
+import io.bulkhead.routing.RoutingWarmUp;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
@@ -35,6 +36,9 @@ public final class ControllerProcess implements AutoCloseable {
 
     /** A domain has one: a thread that serves more connections is woken less often for the same messages. */
     private static final int MAX_PARENT_IO_THREAD_COUNT = 4;
+
+    /** Compiling the path search takes about 17 s of CPU time, which only the storms of a large network repay. */
+    private static final int MIN_WARM_UP_DOMAIN_COUNT = 16;
 
     /** In the order of closing. */
     private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
@@ -82,6 +86,9 @@ public final class ControllerProcess implements AutoCloseable {
                             loop,
                             new AdminHandler(tier, leadership, replica)));
             loop.start();
+            if (config.isParent() && directory.readParentInventory().getDomainsCount() >= MIN_WARM_UP_DOMAIN_COUNT) {
+                workers.execute(() -> RoutingWarmUp.run(RoutingWarmUp.PARENT_NETWORK_COUNT));
+            }
 
             ControllerMonitor monitor = new ControllerMonitor(config, credentials, replica, loop, leadership);
             closeActions.push(
