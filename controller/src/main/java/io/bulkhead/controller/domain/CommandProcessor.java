@@ -16,7 +16,7 @@ final class CommandProcessor {
     /** A search costs about as much as this many other commands. */
     private static final int RESERVE_COST = 8;
 
-    private static final int STEP_BUDGET = 256 * RESERVE_COST;
+    private static final int STEP_BUDGET = 64 * RESERVE_COST;
 
     private final DomainContext context;
     private final HopTable hops;
@@ -91,9 +91,12 @@ final class CommandProcessor {
     }
 
     private void scheduleAcknowledgement(ParentSession session, Commands commands) {
-        PendingCommands pending = session.addPending(commands.getSequence());
+        PendingCommands pending = session.addPending(commands.getSequence(), commands.getHopsCount() > 0);
         UpdatePipeline pipeline = context.pipeline;
-        if (commands.getIngressesCount() == 0) {
+        int changeCount = commands.getRemovedFlowsCount() + commands.getFailedRoutesCount() + commands.getHopsCount();
+        if (changeCount == 0 && commands.getIngressesCount() == 0) {
+            session.confirm(pending);
+        } else if (commands.getIngressesCount() == 0) {
             pipeline.onConfirmed(() -> session.confirm(pending));
         } else {
             pipeline.onSafeToMove(() -> pipeline.onConfirmed(() -> session.confirm(pending)));

@@ -23,7 +23,7 @@ final class DomainContext {
         this.environment = environment;
         this.dataPlane = dataPlane;
         interior = new Interior(inventory);
-        pipeline = new UpdatePipeline(environment.getLog(), dataPlane, interior.network);
+        pipeline = new UpdatePipeline(environment, dataPlane, interior.network);
         neighbours = new Neighbours(interior, dataPlane, environment);
         legs = new LegTable(interior, pipeline, dataPlane, environment);
         holds = new HoldTable(interior, legs);

@@ -9,12 +9,15 @@ import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.function.ObjDoubleConsumer;
 
 /** The state machine of a domain's leader: the child side of the parent's protocol, over the domain's switches. */
 public final class DomainController implements Controller {
-    private static final int MAX_LOCAL_SEARCHES_PER_STEP = 128;
-    private static final int MAX_LEG_REMOVALS_PER_STEP = 256;
+    static final long CLEANUP_INTERVAL_NS = 250_000_000;
+
+    private static final long MAX_CLEANUP_INTERVAL_NS = 2_000_000_000;
+    private static final int MAX_LOCAL_SEARCHES_PER_STEP = 32;
 
     private final DomainContext context;
     private final HopTable hops;
@@ -23,6 +26,7 @@ public final class DomainController implements Controller {
     private final IngressUpdater updater;
     private final LocalRouter localRouter;
     private final ParentClient parent;
+    private long cleanedAtNs;
 
     /** Restores the desired state of {@code dataPlane} from {@code store}, and then starts it. */
     public DomainController(
@@ -34,6 +38,7 @@ public final class DomainController implements Controller {
         updater = new IngressUpdater(context, flows, resources);
         localRouter = new LocalRouter(context, flows, updater, routingQueue);
         parent = new ParentClient(context, hops, flows, new CommandProcessor(context, hops, flows, updater));
+        cleanedAtNs = environment.getTimeNs();
         context.legs.restore(store);
         hops.restore(store);
         flows.restore(store);
@@ -50,42 +55,59 @@ public final class DomainController implements Controller {
         long nowNs = context.environment.getTimeNs();
         if (applyFailures(nowNs)) {
             // Switchovers and bad news leave before any search starts.
-            flushOutput(nowNs);
+            context.neighbours.sendDueFrames(nowNs);
+            parent.sendReport(nowNs, false);
         }
         localRouter.routeFlows(nowNs, MAX_LOCAL_SEARCHES_PER_STEP);
         boolean hasCommands = parent.processInput(nowNs);
-        context.legs.removeDrainedLegs(nowNs, MAX_LEG_REMOVALS_PER_STEP);
-        context.routes.removeExpiredFailures(nowNs);
-        flushOutput(nowNs);
-        return hasCommands
-                || context.pipeline.hasOpenWork()
-                || context.routes.hasNewFailure()
-                || flows.hasDirtyFlows()
-                || localRouter.hasWork();
+        context.neighbours.sendDueFrames(nowNs);
+        parent.sendReport(nowNs, hasCommands);
+        if (nowNs - cleanedAtNs >= CLEANUP_INTERVAL_NS) {
+            cleanUp(nowNs, hasCommands);
+        }
+        if (hasUnsubmittedChanges() && context.pipeline.canSubmitBatch(nowNs)) {
+            flows.writeDirtyFlows();
+            context.pipeline.submitBatch(nowNs);
+        }
+        context.pipeline.submitMoves(nowNs);
+        return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork();
+    }
+
+    private boolean hasUnsubmittedChanges() {
+        return flows.hasDirtyFlows() || context.pipeline.hasOpenChanges();
     }
 
     /** Returns whether the network changed or a route failed. */
     private boolean applyFailures(long nowNs) {
-        boolean isNetworkChanged = context.interior.network.update(nowNs);
-        if (isNetworkChanged) {
-            parent.markNetworkChanged(context.interior.updateRouter());
-            context.neighbours.updatePortStates(nowNs);
-            hops.failBrokenHops(nowNs);
-            routingQueue.retryRefusedFlows();
-        }
+        NetworkState network = context.interior.network;
+        boolean isNetworkChanged = network.update(nowNs);
         if (!isNetworkChanged && !context.routes.hasNewFailure()) {
             return false;
         }
-        context.routes.clearNewFailure();
-        flows.removeBrokenPaths(isNetworkChanged, nowNs);
+        if (network.takeNewFailure()) {
+            hops.failBrokenHops(nowNs);
+            context.neighbours.sendDueFrames(nowNs);
+            flows.removePathsWithBrokenLegs(nowNs);
+        }
+        context.routes.takeNewFailures().forEach(flows::removePathsOnRoute);
+        flows.flushSwitchovers();
+        if (isNetworkChanged) {
+            parent.markNetworkChanged(context.interior.updateRouter());
+            context.neighbours.updatePortStates(nowNs);
+            routingQueue.retryRefusedFlows();
+        }
         return true;
     }
 
-    private void flushOutput(long nowNs) {
-        context.neighbours.sendDueFrames(nowNs);
-        flows.writeDirtyFlows();
-        context.pipeline.submit();
-        parent.sendReport(nowNs);
+    /** Does the work that no flow waits for, in one batch, and not during a storm. */
+    private void cleanUp(long nowNs, boolean hasCommands) {
+        boolean isIdle = !hasCommands && context.pipeline.isIdle(nowNs) && !hasUnsubmittedChanges();
+        if (isIdle || nowNs - cleanedAtNs >= MAX_CLEANUP_INTERVAL_NS) {
+            cleanedAtNs = nowNs;
+            context.pipeline.runDeferredActions();
+            context.legs.removeDrainedLegs(nowNs);
+            context.routes.removeExpiredFailures(nowNs);
+        }
     }
 
     @Override
@@ -107,10 +129,17 @@ public final class DomainController implements Controller {
         collector.accept("bulkhead_domain_holds", context.holds.getHoldCount());
         collector.accept("bulkhead_domain_reserved_kbps", (double) context.interior.getReservedKbps());
         collector.accept("bulkhead_domain_batches_in_flight", context.pipeline.getInFlightCount());
+        collector.accept(
+                "bulkhead_domain_batch_open", hasUnsubmittedChanges() || context.pipeline.hasOpenMoves() ? 1 : 0);
+        collector.accept("bulkhead_domain_batches_total", (double) context.pipeline.getBatchCount());
         collector.accept("bulkhead_domain_reserves_total", (double) context.holds.getRequestCount());
         collector.accept("bulkhead_domain_rejected_reserves_total", (double) context.holds.getRejectionCount());
         collector.accept("bulkhead_domain_adopted_updates_total", (double) updater.getAdoptedCount());
-        collector.accept("bulkhead_domain_rejected_offers_total", (double) updater.getRejectedCount());
+        for (IngressUpdater.Rejection reason : IngressUpdater.Rejection.values()) {
+            String label = reason.name().toLowerCase(Locale.ROOT);
+            collector.accept("bulkhead_domain_rejected_offers_total{reason=\"" + label + "\"}", (double)
+                    updater.getRejectedCount(reason));
+        }
         collector.accept("bulkhead_domain_local_searches_total", (double) localRouter.getSearchCount());
         collector.accept("bulkhead_domain_failed_routes_total", (double) context.routes.getFailureCount());
         collector.accept("bulkhead_domain_switchovers_total", (double) flows.getSwitchoverCount());

@@ -50,7 +50,8 @@ final class ExitCounters {
             int meterId = meterPools[firstLeg.getEndSwitch()].allocate();
             counter = new Counter(meterId);
             counters.put(getKey(routeLabel, firstLeg), counter);
-            pipeline.addSwitchChange(() -> dataPlane.putExitCounter(firstLeg.getExitPort(), routeLabel, meterId));
+            pipeline.defer(() -> pipeline.addSwitchChange(
+                    () -> dataPlane.putExitCounter(firstLeg.getExitPort(), routeLabel, meterId)));
         }
         counter.pathCount++;
         return counter.meterId;
@@ -61,8 +62,10 @@ final class ExitCounters {
         if (--counter.pathCount == 0) {
             counters.remove(getKey(routeLabel, firstLeg));
             int exitSwitch = firstLeg.getEndSwitch();
-            pipeline.addSwitchChange(() -> dataPlane.removeExitCounter(firstLeg.getExitPort(), routeLabel));
-            pipeline.onSettled(exitSwitch, () -> meterPools[exitSwitch].release(counter.meterId));
+            pipeline.defer(() -> {
+                pipeline.addSwitchChange(() -> dataPlane.removeExitCounter(firstLeg.getExitPort(), routeLabel));
+                pipeline.onSettled(exitSwitch, () -> meterPools[exitSwitch].release(counter.meterId));
+            });
         }
     }
 }

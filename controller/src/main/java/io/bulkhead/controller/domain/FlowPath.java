@@ -12,6 +12,7 @@ final class FlowPath {
     /** Marks the versions that a domain allocates. */
     static final long LOCAL_VERSION_BIT = 1L << 62;
 
+    final IngressFlow flow;
     final long version;
     final InstalledLeg installedLeg;
 
@@ -23,7 +24,17 @@ final class FlowPath {
     /** 0 if there is no route. */
     final int exitMeterId;
 
-    FlowPath(long version, InstalledLeg installedLeg, @Nullable Route route, int bandwidthKbps, int exitMeterId) {
+    /** It has failed, so that no entry may select it, even one of a batch that is still in the log. */
+    boolean isBroken;
+
+    FlowPath(
+            IngressFlow flow,
+            long version,
+            InstalledLeg installedLeg,
+            @Nullable Route route,
+            int bandwidthKbps,
+            int exitMeterId) {
+        this.flow = flow;
         this.version = version;
         this.installedLeg = installedLeg;
         this.route = route;

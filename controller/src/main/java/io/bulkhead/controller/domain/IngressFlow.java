@@ -51,6 +51,9 @@ final class IngressFlow {
     /** The paths of the latest change that went to the log. */
     List<FlowPath> loggedPaths = List.of();
 
+    /** The paths that the data plane was last given. */
+    List<FlowPath> programmedPaths = List.of();
+
     /** The status of the latest change that has left the pipeline. */
     @Nullable
     IngressStatus loggedStatus;

@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
 
+import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.openflow.DataPlane;
@@ -37,6 +38,7 @@ final class IngressTable {
     private final Long2ObjectMap<IngressFlow> flows = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<FlowMatch, IngressFlow> flowsByMatch = new HashMap<>();
     private final List<IngressFlow> dirtyFlows = new ArrayList<>();
+    private final List<IngressFlow> switchoverFlows = new ArrayList<>();
     private long switchoverCount;
 
     /** {@code changeListener} is told of each flow that is restored or removed, or whose paths or request changed. */
@@ -65,14 +67,13 @@ final class IngressTable {
             flow.pathsRevision = stored.getPathsRevision();
             flow.adoptedVersions = stored.getAdoptedVersionsList();
             flow.refusal = stored.hasRefusal() ? stored.getRefusal() : null;
-            flow.paths =
-                    stored.getPathsList().stream().map(resources::restorePath).toList();
+            flow.paths = stored.getPathsList().stream()
+                    .map(path -> resources.restorePath(flow, path))
+                    .toList();
             resources.restoreRetiringPaths(stored.getRetiringPathsList(), flow.retiringPaths);
             flow.loggedPaths = flow.paths;
             flow.loggedStatus = flow.createStatus();
-            if (!flow.paths.isEmpty()) {
-                programEntries(flow, flow.paths);
-            }
+            programEntries(flow, flow.paths);
             changeListener.accept(flow);
         }
     }
@@ -117,12 +118,12 @@ final class IngressTable {
 
         flowsByMatch.remove(flow.match);
         flow.isRemoved = true;
-        flow.paths.forEach(path -> resources.withdrawPath(flow, path));
+        flow.paths.forEach(resources::withdrawPath);
         flow.paths = List.of();
         removals.addRemoval(flow);
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, key, null));
         if (!flow.loggedPaths.isEmpty()) {
-            pipeline.addSwitchChange(() -> dataPlane.removeIngress(flow.match));
+            pipeline.addSwitchChange(() -> programEntries(flow, List.of()));
         }
         pipeline.onSettled(flow.getIngressSwitch(), () -> meterPools[flow.getIngressSwitch()].release(flow.meterId));
         changeListener.accept(flow);
@@ -132,7 +133,7 @@ final class IngressTable {
     void replacePaths(IngressFlow flow, List<FlowPath> paths, long revision) {
         for (FlowPath path : flow.paths) {
             if (!paths.contains(path)) {
-                resources.retirePath(flow, path);
+                resources.retirePath(path);
             }
         }
         for (FlowPath path : paths) {
@@ -142,13 +143,27 @@ final class IngressTable {
         flow.pathsRevision = revision;
     }
 
-    /** Drops the paths that cannot deliver, which makes a surviving standby active. */
-    void removeBrokenPaths(boolean isNetworkChanged, long nowNs) {
+    void removePathsWithBrokenLegs(long nowNs) {
         for (IngressFlow flow : flows.values()) {
-            for (FlowPath path : flow.paths) {
-                if (path.isRouteFailed() || (isNetworkChanged && isFirstLegBroken(path))) {
-                    removeBrokenPath(flow, path, nowNs);
+            List<FlowPath> paths = flow.paths;
+            for (int index = 0; index < paths.size(); index++) {
+                FlowPath path = paths.get(index);
+                if (isFirstLegBroken(path)) {
+                    Leg leg = path.getLeg();
+                    // The first leg belongs to this flow alone, but the exit port is the route's first link.
+                    if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
+                        routes.failRoute(path.getRouteLabel(), nowNs);
+                    }
+                    removeBrokenPath(path);
                 }
+            }
+        }
+    }
+
+    void removePathsOnRoute(Route failed) {
+        for (FlowPath path : failed.paths.toArray(new FlowPath[0])) {
+            if (path.flow.paths.contains(path)) {
+                removeBrokenPath(path);
             }
         }
     }
@@ -159,21 +174,41 @@ final class IngressTable {
         return interior.isBroken(leg) || (!leg.hasExitPort() && interior.network.isSwitchDead(leg.getStartSwitch()));
     }
 
-    private void removeBrokenPath(IngressFlow flow, FlowPath broken, long nowNs) {
-        Leg leg = broken.getLeg();
-        // The first leg belongs to this flow alone, but the exit port is the route's first link.
-        if (leg.hasExitPort() && !broken.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
-            routes.failRoute(broken.getRouteLabel(), nowNs);
-        }
-        if (flow.paths.size() == 1) {
-            flow.paths = List.of();
-        } else if (flow.paths.get(0).version == broken.version) {
-            flow.paths = List.of(flow.paths.get(1));
-        } else {
-            flow.paths = List.of(flow.paths.get(0));
-        }
-        resources.withdrawPath(flow, broken);
+    private void removeBrokenPath(FlowPath broken) {
+        IngressFlow flow = broken.flow;
+        broken.isBroken = true;
+        flow.paths = omitBrokenPaths(flow.paths);
+        resources.withdrawPath(broken);
         markChanged(flow);
+        List<FlowPath> programmed = flow.programmedPaths;
+        if (programmed.size() == 2 && programmed.get(0).equals(broken)) {
+            switchoverFlows.add(flow);
+        }
+    }
+
+    private static List<FlowPath> omitBrokenPaths(List<FlowPath> paths) {
+        if (paths.size() == 2 && paths.get(0).isBroken != paths.get(1).isBroken) {
+            return List.of(paths.get(paths.get(0).isBroken ? 1 : 0));
+        }
+        return paths.isEmpty() || paths.get(0).isBroken ? List.of() : paths;
+    }
+
+    /**
+     * Makes the surviving standbys active, ahead of the log. If this leader dies first, the next one puts the failed path
+     * back until it hears of the failure; had the switchover waited for the log, that path would never have left.
+     */
+    void flushSwitchovers() {
+        long earlierCount = switchoverCount;
+        for (IngressFlow flow : switchoverFlows) {
+            if (!flow.programmedPaths.get(1).isBroken) {
+                programEntries(flow, flow.programmedPaths);
+                switchoverCount++;
+            }
+        }
+        switchoverFlows.clear();
+        if (switchoverCount > earlierCount) {
+            dataPlane.flush(() -> {});
+        }
     }
 
     /** Schedules the flow's record and status, and lets local routing look at it. */
@@ -212,9 +247,7 @@ final class IngressTable {
         List<FlowPath> paths = flow.paths;
         boolean areEntriesChanged = !paths.equals(flow.loggedPaths);
         if (areEntriesChanged) {
-            if (paths.size() == 1 && flow.loggedPaths.indexOf(paths.get(0)) == 1) {
-                switchoverCount++;
-            }
+
             flow.loggedPaths = paths;
             pipeline.addSwitchChange(() -> programEntries(flow, paths));
         }
@@ -224,7 +257,12 @@ final class IngressTable {
         pipeline.onConfirmed(() -> confirmStatus(flow, status, areEntriesChanged, isFinal));
     }
 
-    private void programEntries(IngressFlow flow, List<FlowPath> paths) {
+    private void programEntries(IngressFlow flow, List<FlowPath> loggedPaths) {
+        List<FlowPath> paths = omitBrokenPaths(loggedPaths);
+        if (paths.equals(flow.programmedPaths)) {
+            return;
+        }
+        flow.programmedPaths = paths;
         if (paths.isEmpty()) {
             dataPlane.removeIngress(flow.match);
             return;

@@ -6,7 +6,9 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressPath;
 import io.bulkhead.routing.Leg;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +18,16 @@ import org.slf4j.LoggerFactory;
  * and their segments. When it is safe to move traffic they are checked again, and adopted all together or not at all.
  */
 final class IngressUpdater {
+    /** Why new paths were not adopted. */
+    enum Rejection {
+        INVALID,
+        UNKNOWN_LEG,
+        FAILED_ROUTE,
+        UNUSABLE_LEG,
+        NO_CAPACITY,
+        FAILED_KEPT_VERSION
+    }
+
     private static final Logger LOGGER = LoggerFactory.getLogger(IngressUpdater.class);
     private static final int MAX_PATH_COUNT = 2;
 
@@ -25,7 +37,7 @@ final class IngressUpdater {
     private final PathResources resources;
     private long nextLocalVersion;
     private long adoptedCount;
-    private long rejectedCount;
+    private final Map<Rejection, Long> rejectedCounts = new EnumMap<>(Rejection.class);
 
     IngressUpdater(DomainContext context, IngressTable flows, PathResources resources) {
         this.resources = resources;
@@ -83,8 +95,6 @@ final class IngressUpdater {
             }
             if (isAdmitted && adoptPaths(flow, versions, newPaths, ingress.getRevision())) {
                 flow.adoptedVersions = versions;
-            } else {
-                rejectedCount++;
             }
         });
     }
@@ -99,7 +109,7 @@ final class IngressUpdater {
     /** Adds the offer's new versions to {@code newPaths}, and returns whether all of them could be admitted. */
     private boolean admitPaths(IngressFlow flow, Ingress ingress, List<FlowPath> newPaths) {
         if (ingress.getPathsCount() > MAX_PATH_COUNT) {
-            return false;
+            return reject(Rejection.INVALID);
         }
         int bandwidthKbps = ingress.getSpec().getBandwidthKbps();
         for (IngressPath offered : ingress.getPathsList()) {
@@ -109,18 +119,20 @@ final class IngressUpdater {
             Leg leg = context.holds.findLeg(offered.getFirstLegId());
             int routeLabel = offered.getRouteLabel();
             if (leg == null || !isFirstLeg(flow, leg, routeLabel)) {
-                return false;
+                return reject(leg == null ? Rejection.UNKNOWN_LEG : Rejection.INVALID);
             }
             if (leg.hasExitPort() && context.routes.isKnownFailed(routeLabel, leg)) {
                 context.routes.failRoute(routeLabel, context.environment.getTimeNs());
-                return false;
+                return reject(Rejection.FAILED_ROUTE);
             }
-            if (!interior.isUsable(leg)
-                    || !(context.holds.isHeld(flow.key, leg, bandwidthKbps)
-                            || interior.hasCapacity(leg, bandwidthKbps, flow.getReservations()))) {
-                return false;
+            if (!interior.isUsable(leg)) {
+                return reject(Rejection.UNUSABLE_LEG);
             }
-            newPaths.add(resources.createPath(offered.getVersion(), leg, routeLabel, bandwidthKbps));
+            if (!(context.holds.isHeld(flow.key, leg, bandwidthKbps)
+                    || interior.hasCapacity(leg, bandwidthKbps, flow.getReservations()))) {
+                return reject(Rejection.NO_CAPACITY);
+            }
+            newPaths.add(resources.createPath(flow, offered.getVersion(), leg, routeLabel, bandwidthKbps));
         }
         return true;
     }
@@ -146,7 +158,7 @@ final class IngressUpdater {
         for (Leg leg : legs) {
             FlowPath path = findEqualPath(flow, leg, bandwidthKbps);
             if (path == null) {
-                path = resources.createPath(++nextLocalVersion, leg, DataPlane.NO_LABEL, bandwidthKbps);
+                path = resources.createPath(flow, ++nextLocalVersion, leg, DataPlane.NO_LABEL, bandwidthKbps);
                 newPaths.add(path);
             }
             versions.add(path.version);
@@ -186,18 +198,18 @@ final class IngressUpdater {
             if (path == null) {
                 // A kept version has failed. The rest of the update is an improvement only on having no path.
                 if (!flow.paths.isEmpty()) {
-                    return false;
+                    return reject(Rejection.FAILED_KEPT_VERSION);
                 }
             } else if (flow.paths.indexOf(path) == 0) {
                 paths.add(0, path);
             } else if (flow.paths.contains(path) || canAdopt(flow, path)) {
                 paths.add(path);
             } else {
-                return false;
+                return reject(path.isRouteFailed() ? Rejection.FAILED_ROUTE : Rejection.UNUSABLE_LEG);
             }
         }
         if (paths.isEmpty()) {
-            return false;
+            return reject(Rejection.FAILED_KEPT_VERSION);
         }
         flows.replacePaths(flow, List.copyOf(paths), revision);
         adoptedCount++;
@@ -210,11 +222,17 @@ final class IngressUpdater {
                 && !interior.conflictsWithStalePaths(path.getLeg(), flow.getReservations());
     }
 
+    /** Counts the rejection, and returns false. */
+    private boolean reject(Rejection reason) {
+        rejectedCounts.merge(reason, 1L, Long::sum);
+        return false;
+    }
+
     long getAdoptedCount() {
         return adoptedCount;
     }
 
-    long getRejectedCount() {
-        return rejectedCount;
+    long getRejectedCount(Rejection reason) {
+        return rejectedCounts.getOrDefault(reason, 0L);
     }
 }

@@ -37,7 +37,7 @@ final class Interior {
         this.inventory = inventory;
         graph = new InteriorGraph(inventory);
         router = new InteriorRouter(graph);
-        network = new NetworkState(inventory);
+        network = new NetworkState(inventory, graph.getLinkCount());
         linkPorts = new int[2 * graph.getLinkCount()];
         for (InteriorLink link : inventory.getLinksList()) {
             linkPorts[2 * link.getNumber()] = link.getPortA();

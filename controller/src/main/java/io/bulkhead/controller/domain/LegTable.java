@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * entry does, and those are logged together with their leg.
  */
 final class LegTable {
-    /** How long an unused leg keeps its entries, for the packets that are still on it. */
-    static final long DRAIN_TIME_NS = 100_000_000;
+    /** How long an unused leg keeps its entries: for the packets still on it, and until a storm is over. */
+    static final long DRAIN_TIME_NS = 1_500_000_000;
 
     /** A reference-counted leg. */
     static final class InstalledLeg {
@@ -173,9 +173,8 @@ final class LegTable {
         }
     }
 
-    /** Removes at most {@code limit} legs whose drain time has elapsed. */
-    void removeDrainedLegs(long nowNs, int limit) {
-        for (int count = 0; count < limit && !drainingLegs.isEmpty(); count++) {
+    void removeDrainedLegs(long nowNs) {
+        while (!drainingLegs.isEmpty()) {
             InstalledLeg oldest = Objects.requireNonNull(drainingLegs.get(drainingLegs.firstLongKey()));
             if (nowNs - oldest.drainedAtNs < 0) {
                 return;

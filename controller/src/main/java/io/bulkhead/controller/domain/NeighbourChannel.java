@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.PortStatus;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +14,12 @@ final class NeighbourChannel {
 
     private static final int MAX_FRAME_BYTES = 1400;
 
-    /** The delays between the copies of a failure notification. */
-    private static final long[] REPEAT_DELAYS_NS = {10_000_000, 40_000_000, 200_000_000};
+    /** A failure is announced at once, and in the next two rounds of repeats. */
+    private static final long REPEAT_INTERVAL_NS = 30_000_000;
 
     private static final long MIN_TOKEN_INTERVAL_NS = 20_000_000;
     private static final long MAX_TOKEN_INTERVAL_NS = 2_000_000_000;
+    private static final long TOKEN_REFRESH_INTERVAL_NS = 10_000_000_000L;
 
     /** Keeps a neighbour that changes its token in every frame from making this domain's reports look like churn. */
     private static final long MIN_TOKEN_REPORT_INTERVAL_NS = 50_000_000;
@@ -27,12 +27,13 @@ final class NeighbourChannel {
     private static final long FRAME_COST_NS = 500_000;
     private static final int MAX_FRAME_BURST = 1000;
 
-    private record Notification(IntArrayList routeLabels, int repeatIndex, long dueAtNs) {}
-
     private final int port;
     private final DataPlane dataPlane;
-    private final ArrayDeque<Notification> repeats = new ArrayDeque<>();
-    private IntArrayList unsentRoutes = new IntArrayList();
+    private final Pacer frameLimiter;
+    private final IntArrayList unsentRoutes = new IntArrayList();
+    private IntArrayList routesSentOnce = new IntArrayList();
+    private IntArrayList routesSentTwice = new IntArrayList();
+    private long nextRepeatAtNs;
     private boolean isDown;
     private long sentToken;
     private long receivedToken;
@@ -43,14 +44,11 @@ final class NeighbourChannel {
     private boolean isReceivedTokenChanged;
     private long nextTokenReportAtNs;
 
-    /** The time at which the rate limiter's bucket is full again. */
-    private long bucketFullAtNs;
-
     NeighbourChannel(int port, DataPlane dataPlane, long nowNs) {
         this.port = port;
         this.dataPlane = dataPlane;
         nextTokenReportAtNs = nowNs;
-        bucketFullAtNs = nowNs;
+        frameLimiter = new Pacer(FRAME_COST_NS, MAX_FRAME_BURST, nowNs);
     }
 
     /** Sets the port's state; with neither flag set it is unknown. */
@@ -68,11 +66,10 @@ final class NeighbourChannel {
     /** Returns the message, or null if it is over the rate limit or malformed. */
     @Nullable
     NeighbourMessage receiveFrame(byte[] payload, long nowNs) {
-        long backlogNs = Math.max(0, bucketFullAtNs - nowNs);
-        if (backlogNs >= MAX_FRAME_BURST * FRAME_COST_NS || payload.length > MAX_FRAME_BYTES) {
+        if (!frameLimiter.hasToken(nowNs) || payload.length > MAX_FRAME_BYTES) {
             return null;
         }
-        bucketFullAtNs = nowNs + backlogNs + FRAME_COST_NS;
+        frameLimiter.takeToken(nowNs);
         NeighbourMessage message;
         try {
             message = NeighbourMessage.parseFrom(payload);
@@ -93,7 +90,7 @@ final class NeighbourChannel {
             isReceivedTokenChanged = true;
             restartHandshake(nowNs);
         } else if (message.getReceivedToken() == sentToken) {
-            nextTokenAtNs = nowNs + MAX_TOKEN_INTERVAL_NS;
+            nextTokenAtNs = nowNs + TOKEN_REFRESH_INTERVAL_NS;
         }
     }
 
@@ -107,17 +104,19 @@ final class NeighbourChannel {
     }
 
     void sendDueFrames(long nowNs) {
-        for (int count = repeats.size(); count > 0; count--) {
-            Notification notification = repeats.remove();
-            if (nowNs - notification.dueAtNs() < 0) {
-                repeats.add(notification);
-            } else {
-                sendNotification(notification.routeLabels(), notification.repeatIndex() + 1, nowNs);
-            }
-        }
         if (!unsentRoutes.isEmpty()) {
-            sendNotification(unsentRoutes, 0, nowNs);
-            unsentRoutes = new IntArrayList();
+            sendFailedRoutes(unsentRoutes);
+            if (routesSentOnce.isEmpty() && routesSentTwice.isEmpty()) {
+                nextRepeatAtNs = nowNs + REPEAT_INTERVAL_NS;
+            }
+            routesSentOnce.addAll(unsentRoutes);
+            unsentRoutes.clear();
+        } else if (!(routesSentOnce.isEmpty() && routesSentTwice.isEmpty()) && nowNs - nextRepeatAtNs >= 0) {
+            routesSentTwice.addAll(routesSentOnce);
+            sendFailedRoutes(routesSentTwice);
+            routesSentTwice = routesSentOnce;
+            routesSentOnce = new IntArrayList();
+            nextRepeatAtNs = nowNs + REPEAT_INTERVAL_NS;
         }
         boolean isHandshakeDue = nowNs - nextTokenAtNs >= 0;
         if (sentToken != 0 && (isReplyDue || isHandshakeDue)) {
@@ -133,16 +132,13 @@ final class NeighbourChannel {
         }
     }
 
-    private void sendNotification(IntArrayList routeLabels, int repeatIndex, long nowNs) {
+    private void sendFailedRoutes(IntArrayList routeLabels) {
         if (isDown) {
             return;
         }
         for (int from = 0; from < routeLabels.size(); from += MAX_ROUTES_PER_FRAME) {
             int to = Math.min(routeLabels.size(), from + MAX_ROUTES_PER_FRAME);
             sendFrame(NeighbourMessage.newBuilder().addAllFailedRoutes(routeLabels.subList(from, to)));
-        }
-        if (repeatIndex < REPEAT_DELAYS_NS.length) {
-            repeats.add(new Notification(routeLabels, repeatIndex, nowNs + REPEAT_DELAYS_NS[repeatIndex]));
         }
     }
 

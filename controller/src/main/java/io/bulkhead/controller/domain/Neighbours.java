@@ -13,6 +13,10 @@ final class Neighbours {
     private final NetworkState network;
     private final Environment environment;
     private final Int2ObjectMap<NeighbourChannel> channels = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** The same channels, for the loops of every step. */
+    private final NeighbourChannel[] allChannels;
+
     private long droppedFrameCount;
 
     Neighbours(Interior interior, DataPlane dataPlane, Environment environment) {
@@ -21,6 +25,7 @@ final class Neighbours {
         for (BoundaryPort port : interior.inventory.getPortsList()) {
             channels.put(port.getNumber(), new NeighbourChannel(port.getNumber(), dataPlane, environment.getTimeNs()));
         }
+        allChannels = channels.values().toArray(new NeighbourChannel[0]);
     }
 
     void updatePortStates(long nowNs) {
@@ -50,14 +55,23 @@ final class Neighbours {
     }
 
     void sendDueFrames(long nowNs) {
-        for (NeighbourChannel channel : channels.values()) {
+        for (NeighbourChannel channel : allChannels) {
             channel.sendDueFrames(nowNs);
         }
     }
 
+    boolean hasDuePortStatus(long nowNs) {
+        for (NeighbourChannel channel : allChannels) {
+            if (channel.isReportDue(nowNs)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Adds the status of every port, or only of those that changed. */
     void addPortStatuses(Report.Builder report, boolean includeUnchanged, long nowNs) {
-        for (NeighbourChannel channel : channels.values()) {
+        for (NeighbourChannel channel : allChannels) {
             if (includeUnchanged || channel.isReportDue(nowNs)) {
                 report.addPorts(channel.takeStatus(nowNs));
             }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ final class NetworkState {
     /** An interior link, or the local half of a boundary link. */
     private static final class Link {
         final String id;
-        final List<LinkEnd> ends = new ArrayList<>(2);
+        final ArrayList<LinkEnd> ends = new ArrayList<>(2);
         final Damper damper = new Damper();
         int stalePathCount;
 
@@ -75,7 +76,8 @@ final class NetworkState {
         }
 
         boolean isUsable() {
-            for (LinkEnd end : ends) {
+            for (int index = 0; index < ends.size(); index++) {
+                LinkEnd end = ends.get(index);
                 if (!end.isUp || end.owner.session != Session.READY) {
                     return false;
                 }
@@ -97,20 +99,25 @@ final class NetworkState {
     }
 
     private final Int2ObjectMap<Switch> switches = new Int2ObjectLinkedOpenHashMap<>();
-    private final Int2ObjectMap<Link> links = new Int2ObjectOpenHashMap<>();
+
+    /** By number, with null in the gaps. Legs are checked link by link, so this is no map. */
+    private final @Nullable Link[] links;
+
     private final Int2ObjectMap<Link> ports = new Int2ObjectOpenHashMap<>();
     private final List<Damper> recoveringDampers = new ArrayList<>();
     private int connectingCount;
     private long connectDeadlineNs;
     private boolean isChanged = true;
+    private boolean hasNewFailure;
 
-    NetworkState(DomainInventory inventory) {
+    NetworkState(DomainInventory inventory, int linkCount) {
         for (SwitchEntry entry : inventory.getSwitchesList()) {
             switches.put(entry.getNumber(), new Switch(entry.getId()));
         }
+        links = new Link[linkCount];
         for (InteriorLink entry : inventory.getLinksList()) {
             Link link = new Link(entry.getId());
-            links.put(entry.getNumber(), link);
+            links[entry.getNumber()] = link;
             addEnd(link, entry.getSwitchA(), entry.getPortA()).interiorLinks.add(link);
             addEnd(link, entry.getSwitchB(), entry.getPortB()).interiorLinks.add(link);
         }
@@ -154,6 +161,7 @@ final class NetworkState {
         }
         if (target.session == Session.READY) {
             target.session = Session.UNAVAILABLE;
+            hasNewFailure |= target.isDead();
             isChanged = true;
         }
     }
@@ -170,6 +178,7 @@ final class NetworkState {
         changed.isUp = isUp;
         changed.isDown = !isUp;
         Link link = changed.link;
+        hasNewFailure |= !isUp && !link.damper.isDown();
         link.damper.setReport(
                 link.ends.stream().anyMatch(end -> end.isDown),
                 link.ends.stream().allMatch(end -> end.isUp),
@@ -182,10 +191,12 @@ final class NetworkState {
 
     /** Acts on elapsed time, and returns whether anything has changed since the last call. */
     boolean update(long nowNs) {
-        for (Damper damper : recoveringDampers) {
-            isChanged |= damper.expireDelay(nowNs);
+        if (!recoveringDampers.isEmpty()) {
+            for (Damper damper : recoveringDampers) {
+                isChanged |= damper.expireDelay(nowNs);
+            }
+            recoveringDampers.removeIf(damper -> !damper.isRecovering());
         }
-        recoveringDampers.removeIf(damper -> !damper.isRecovering());
         if (connectingCount > 0 && connectingCount < switches.size() && nowNs - connectDeadlineNs >= 0) {
             for (Switch candidate : switches.values()) {
                 if (candidate.session == Session.CONNECTING) {
@@ -193,6 +204,7 @@ final class NetworkState {
                 }
             }
             connectingCount = 0;
+            hasNewFailure = true;
             isChanged = true;
         }
         if (!isChanged) {
@@ -208,6 +220,13 @@ final class NetworkState {
         }
         isChanged = false;
         return true;
+    }
+
+    /** Returns whether a link, a port or a switch has gone down since the last call. */
+    boolean takeNewFailure() {
+        boolean result = hasNewFailure;
+        hasNewFailure = false;
+        return result;
     }
 
     private static void runActions(List<Runnable> actions) {
@@ -258,11 +277,11 @@ final class NetworkState {
     }
 
     boolean isLinkDown(int linkNumber) {
-        return get(links, linkNumber).damper.isDown();
+        return Objects.requireNonNull(links[linkNumber]).damper.isDown();
     }
 
     boolean isLinkUsable(int linkNumber) {
-        return get(links, linkNumber).isUsable();
+        return Objects.requireNonNull(links[linkNumber]).isUsable();
     }
 
     boolean isPortDown(int portNumber) {
@@ -289,7 +308,8 @@ final class NetworkState {
     }
 
     int countDownLinks() {
-        return (int)
-                links.values().stream().filter(link -> link.damper.isDown()).count();
+        return (int) Arrays.stream(links)
+                .filter(link -> link != null && link.damper.isDown())
+                .count();
     }
 }

@@ -22,6 +22,10 @@ import org.slf4j.LoggerFactory;
 final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
     static final int MAX_BACKLOG = 4096;
 
+    /** For counters and heartbeats, which no update waits for. */
+    static final long BACKGROUND_REPORT_INTERVAL_NS = 30_000_000;
+
+    private static final long BUSY_REPORT_INTERVAL_NS = 8_000_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(ParentClient.class);
 
     private final DomainContext context;
@@ -132,7 +136,8 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
         return current.connection.isWritable() && processor.processCommands(current, nowNs);
     }
 
-    void sendReport(long nowNs) {
+    /** {@code hasMoreCommands} says that the next step follows at once, with more to report. */
+    void sendReport(long nowNs, boolean hasMoreCommands) {
         ParentSession current = session;
         if (current == null || current.state != State.OPEN) {
             // Hello has all that is still true of these events.
@@ -141,12 +146,13 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
                 sendHello(current, nowNs);
             }
         } else if (current.connection.isWritable()) {
-            sendChanges(current, nowNs);
+            sendChanges(current, nowNs, hasMoreCommands);
         }
     }
 
     private void sendHello(ParentSession current, long nowNs) {
         current.state = State.OPEN;
+        current.reportedAtNs = nowNs;
         reportedCosts = null;
         reportedAlarms = null;
         Hello.Builder hello = Hello.newBuilder()
@@ -162,18 +168,26 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
         LOGGER.info("Opened a session with parent term {}", current.parentTerm);
     }
 
-    private void sendChanges(ParentSession current, long nowNs) {
+    private void sendChanges(ParentSession current, long nowNs, boolean hasMoreCommands) {
+        long waitNs = nowNs - current.reportedAtNs;
+        boolean isAwaited = current.isAcknowledgementAwaited || context.reports.hasAwaitedEvents();
+        boolean isDue = isAwaited
+                ? !hasMoreCommands || waitNs >= BUSY_REPORT_INTERVAL_NS
+                : waitNs >= BACKGROUND_REPORT_INTERVAL_NS
+                        && (!context.reports.isEmpty() || current.getAppliedSequence() != current.reportedSequence);
+        if (!isDue && !isNetworkChanged && !context.neighbours.hasDuePortStatus(nowNs)) {
+            return;
+        }
         Report.Builder report = Report.newBuilder();
         context.neighbours.addPortStatuses(report, false, nowNs);
         if (isNetworkChanged) {
             addNetworkChanges(report);
         }
-        boolean hasNetworkNews = report.getPortsCount() > 0 || report.hasCosts() || report.hasAlarms();
-        if (hasNetworkNews || !context.reports.isEmpty() || current.getAppliedSequence() != current.reportedSequence) {
-            current.reportedSequence = current.getAppliedSequence();
-            context.reports.drainTo(report.setAppliedSequence(current.reportedSequence));
-            current.connection.send(ChildMessage.newBuilder().setReport(report).build());
-        }
+        current.reportedSequence = current.getAppliedSequence();
+        current.reportedAtNs = nowNs;
+        current.isAcknowledgementAwaited = false;
+        context.reports.drainTo(report.setAppliedSequence(current.reportedSequence));
+        current.connection.send(ChildMessage.newBuilder().setReport(report).build());
     }
 
     private void addNetworkChanges(Report.Builder report) {

@@ -20,9 +20,11 @@ final class ParentSession {
     /** One Commands on its way to being applied. */
     static final class PendingCommands {
         final long sequence;
+        final boolean hasHops;
         boolean isConfirmed;
 
-        PendingCommands(long sequence) {
+        PendingCommands(long sequence, boolean hasHops) {
+            this.hasHops = hasHops;
             this.sequence = sequence;
         }
     }
@@ -36,6 +38,10 @@ final class ParentSession {
     int reserveIndex = -1;
 
     long reportedSequence;
+    long reportedAtNs;
+
+    /** An update at the parent waits for the applied sequence. */
+    boolean isAcknowledgementAwaited;
 
     private final ArrayDeque<PendingCommands> unconfirmedCommands = new ArrayDeque<>();
     private long appliedSequence;
@@ -45,8 +51,8 @@ final class ParentSession {
         this.parentTerm = parentTerm;
     }
 
-    PendingCommands addPending(long sequence) {
-        PendingCommands pending = new PendingCommands(sequence);
+    PendingCommands addPending(long sequence, boolean hasHops) {
+        PendingCommands pending = new PendingCommands(sequence, hasHops);
         unconfirmedCommands.add(pending);
         return pending;
     }
@@ -55,7 +61,9 @@ final class ParentSession {
     void confirm(PendingCommands pending) {
         pending.isConfirmed = true;
         while (!unconfirmedCommands.isEmpty() && unconfirmedCommands.element().isConfirmed) {
-            appliedSequence = unconfirmedCommands.remove().sequence;
+            PendingCommands applied = unconfirmedCommands.remove();
+            appliedSequence = applied.sequence;
+            isAcknowledgementAwaited |= applied.hasHops;
         }
     }
 

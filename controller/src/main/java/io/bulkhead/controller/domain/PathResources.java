@@ -27,22 +27,25 @@ final class PathResources {
         exitCounters = new ExitCounters(context);
     }
 
-    FlowPath createPath(long version, Leg leg, int routeLabel, int bandwidthKbps) {
+    FlowPath createPath(IngressFlow flow, long version, Leg leg, int routeLabel, int bandwidthKbps) {
         InstalledLeg installed = legs.acquire(leg);
         interior.reserve(leg, bandwidthKbps);
         if (routeLabel == DataPlane.NO_LABEL) {
-            return new FlowPath(version, installed, null, bandwidthKbps, 0);
+            return new FlowPath(flow, version, installed, null, bandwidthKbps, 0);
         }
         Route route = routes.acquire(routeLabel, leg);
-        return new FlowPath(version, installed, route, bandwidthKbps, exitCounters.acquire(routeLabel, leg));
+        FlowPath path =
+                new FlowPath(flow, version, installed, route, bandwidthKbps, exitCounters.acquire(routeLabel, leg));
+        route.paths.add(path);
+        return path;
     }
 
-    FlowPath restorePath(StoredPath stored) {
+    FlowPath restorePath(IngressFlow flow, StoredPath stored) {
         Leg leg = legs.getRestoredLeg(stored.getLegId());
         if (stored.getRouteLabel() != DataPlane.NO_LABEL) {
             exitCounters.restore(stored.getRouteLabel(), leg, stored.getExitMeterId());
         }
-        return createPath(stored.getVersion(), leg, stored.getRouteLabel(), stored.getBandwidthKbps());
+        return createPath(flow, stored.getVersion(), leg, stored.getRouteLabel(), stored.getBandwidthKbps());
     }
 
     /** Treats logged retiring paths as stale, and keeps them in {@code retiringPaths} for as long as they are. */
@@ -65,19 +68,20 @@ final class PathResources {
     }
 
     /** Frees a path whose entry the open batch replaces. It carries traffic until the switch has confirmed that. */
-    void retirePath(IngressFlow flow, FlowPath path) {
+    void retirePath(FlowPath path) {
         pipeline.onConfirmed(() -> releaseCapacity(path, path.isPlacedLocally()));
-        startRetirement(flow, path);
+        startRetirement(path);
     }
 
     /** As {@link #retirePath}, but the capacity can be held at once; its next user moves after the confirmation. */
-    void withdrawPath(IngressFlow flow, FlowPath path) {
+    void withdrawPath(FlowPath path) {
         releaseCapacity(path, true);
         pipeline.markRelease();
-        startRetirement(flow, path);
+        startRetirement(path);
     }
 
-    private void startRetirement(IngressFlow flow, FlowPath path) {
+    private void startRetirement(FlowPath path) {
+        IngressFlow flow = path.flow;
         Leg leg = path.getLeg();
         RetiringPath retiring = RetiringPath.newBuilder()
                 .setLegId(leg.getId())
@@ -114,6 +118,7 @@ final class PathResources {
     private void releaseRoute(FlowPath path) {
         Route route = path.route;
         if (route != null) {
+            route.paths.remove(path);
             routes.release(route);
             exitCounters.release(route.label, path.getLeg());
         }

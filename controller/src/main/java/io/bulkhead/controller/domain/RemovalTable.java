@@ -49,7 +49,7 @@ final class RemovalTable {
         boolean requiresReady = PathResources.needsNoInteriorLink(removal.getRetiringPathsList());
         pipeline.onConfirmed(() -> network.runWhenSettled(removal.getIngressSwitch(), requiresReady, () -> {
             pendingKeys.remove(flowKey);
-            pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flowKey, null));
+            pipeline.defer(() -> pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flowKey, null)));
             reports.addRemovedFlow(flowKey);
         }));
     }

@@ -71,15 +71,18 @@ final class ReportBuffer {
         areResourcesFreed = true;
     }
 
-    boolean isEmpty() {
-        return replies.isEmpty()
+    /** Returns whether an update at the parent waits for any of the events. */
+    boolean hasAwaitedEvents() {
+        return !(replies.isEmpty()
                 && removedFlows.isEmpty()
                 && probeNonces.isEmpty()
-                && counters == null
                 && failedRoutes.isEmpty()
                 && unconfirmedRoutes.isEmpty()
-                && statuses.isEmpty()
-                && !areResourcesFreed;
+                && statuses.isEmpty());
+    }
+
+    boolean isEmpty() {
+        return !hasAwaitedEvents() && counters == null && !areResourcesFreed;
     }
 
     void drainTo(Report.Builder report) {

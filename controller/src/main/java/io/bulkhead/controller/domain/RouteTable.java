@@ -6,6 +6,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** The routes that hops and ingress paths use here, and the spread of their failures. Nothing in it is logged. */
 final class RouteTable {
@@ -15,6 +19,9 @@ final class RouteTable {
 
         /** The ports of its hops; a route can enter a domain more than once. */
         final IntSet entryPorts = new IntArraySet();
+
+        /** The ingress paths on it, those of staged updates included. */
+        final Set<FlowPath> paths = new LinkedHashSet<>(0);
 
         private final IntSet exitPorts = new IntArraySet();
         private int referenceCount;
@@ -39,7 +46,7 @@ final class RouteTable {
     /** By port: claims about routes that were not known to leave by it. */
     private final Int2ObjectMap<RecentLabels> neighbourClaims = new Int2ObjectOpenHashMap<>();
 
-    private boolean hasNewFailure;
+    private List<Route> newFailures = new ArrayList<>();
     private long failureCount;
 
     RouteTable(Neighbours neighbours, ReportBuffer reports) {
@@ -87,7 +94,7 @@ final class RouteTable {
         Route route = routes.get(label);
         if (route != null && !route.isFailed) {
             route.isFailed = true;
-            hasNewFailure = true;
+            newFailures.add(route);
             failureCount++;
         }
     }
@@ -102,13 +109,15 @@ final class RouteTable {
         }
     }
 
-    /** Returns whether a route in use has failed since {@link #clearNewFailure}. */
+    /** Returns whether a route in use has failed since {@link #takeNewFailures}. */
     boolean hasNewFailure() {
-        return hasNewFailure;
+        return !newFailures.isEmpty();
     }
 
-    void clearNewFailure() {
-        hasNewFailure = false;
+    List<Route> takeNewFailures() {
+        List<Route> failures = newFailures;
+        newFailures = new ArrayList<>();
+        return failures;
     }
 
     void removeExpiredFailures(long nowNs) {

@@ -15,6 +15,8 @@ final class RoutingQueue {
     private final ObjectLinkedOpenHashSet<IngressFlow> refusedFlows = new ObjectLinkedOpenHashSet<>();
     private final ObjectLinkedOpenHashSet<IngressFlow> capacityLimitedFlows = new ObjectLinkedOpenHashSet<>();
 
+    private int queuedCount;
+
     RoutingQueue() {
         for (int index = 0; index < 2 * PRIORITY_COUNT; index++) {
             queues.add(new ObjectLinkedOpenHashSet<>());
@@ -23,8 +25,12 @@ final class RoutingQueue {
 
     /** Queues the flow if it needs routing, and otherwise forgets it. */
     void reviewFlow(IngressFlow flow) {
+        if (flow.destination == null) {
+            return;
+        }
         if (flow.queueIndex != IngressFlow.NOT_QUEUED) {
             queues.get(flow.queueIndex).remove(flow);
+            queuedCount--;
             flow.queueIndex = IngressFlow.NOT_QUEUED;
         }
         refusedFlows.remove(flow);
@@ -33,18 +39,21 @@ final class RoutingQueue {
             int priority = Math.max(0, Math.min(flow.getSpec().getPriority(), PRIORITY_COUNT - 1));
             flow.queueIndex = (flow.isDisconnected() ? 0 : PRIORITY_COUNT) + PRIORITY_COUNT - 1 - priority;
             queues.get(flow.queueIndex).add(flow);
+            queuedCount++;
         }
     }
 
     boolean hasQueuedFlows() {
-        return queues.stream().anyMatch(queue -> !queue.isEmpty());
+        return queuedCount > 0;
     }
 
     @Nullable
     IngressFlow pollFlow() {
-        for (ObjectLinkedOpenHashSet<IngressFlow> queue : queues) {
+        for (int index = 0; queuedCount > 0; index++) {
+            ObjectLinkedOpenHashSet<IngressFlow> queue = queues.get(index);
             if (!queue.isEmpty()) {
                 IngressFlow flow = queue.removeFirst();
+                queuedCount--;
                 flow.queueIndex = IngressFlow.NOT_QUEUED;
                 return flow;
             }

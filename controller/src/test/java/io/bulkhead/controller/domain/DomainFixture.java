@@ -183,23 +183,32 @@ final class DomainFixture {
         dataPlane.getListener().onNeighbourMessage(port, message.build().toByteArray());
     }
 
-    /** Steps, commits and confirms until nothing is in flight. No time passes. */
+    /** Steps, commits and confirms until nothing is in flight. Time passes only while a batch is being paced. */
     void settle() {
         runUntilIdle(true, true);
     }
 
     void runUntilIdle(boolean commitsAppends, boolean confirmsFlushes) {
         boolean isBusy = true;
+        boolean hasWaited = false;
         while (isBusy) {
             isBusy = controller.step();
             isBusy |= commitsAppends && environment.commitNextAppend();
             isBusy |= confirmsFlushes && dataPlane.confirmNextFlush();
+            if (!isBusy && !hasWaited && getMetric("batch_open") == 1) {
+                environment.advanceTime(UpdatePipeline.BUSY_INTERVAL_NS);
+                isBusy = true;
+                hasWaited = true;
+            } else if (isBusy) {
+                hasWaited = false;
+            }
         }
     }
 
     void runFor(long durationNs) {
+        long endNs = environment.getTimeNs() + durationNs;
         settle();
-        for (long elapsedNs = 0; elapsedNs < durationNs; elapsedNs += Controller.MAX_STEP_INTERVAL_NS) {
+        while (environment.getTimeNs() < endNs) {
             environment.advanceTime(Controller.MAX_STEP_INTERVAL_NS);
             settle();
         }

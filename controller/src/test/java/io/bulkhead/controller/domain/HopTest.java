@@ -44,12 +44,17 @@ class HopTest {
     }
 
     @Test
-    void keepsSeveralBatchesInFlight() {
+    void mergesChangesIntoOneBatchWhileAnAppendIsInFlight() {
         long legId = domain.reserve(1, 100, WEST, EAST).get(0);
         for (int label = 100; label < 103; label++) {
             domain.send(Commands.newBuilder().addHops(createHop(label, legId, 10)));
         }
-        assertThat(domain.environment.countUncommittedAppends()).isEqualTo(3);
+        long batchCount = domain.getMetric("batches_total");
+        assertThat(domain.environment.countUncommittedAppends()).isOne();
+
+        domain.settle();
+        assertThat(domain.getMetric("batches_total")).isEqualTo(batchCount + 1);
+        assertThat(domain.dataPlane.hops).hasSize(3);
     }
 
     @Test
@@ -115,7 +120,7 @@ class HopTest {
         assertThat(domain.dataPlane.sentFrames)
                 .filteredOn(frame -> frame.message().getFailedRoutesList().contains(100))
                 .extracting(SentFrame::boundaryPort)
-                .containsExactly(WEST, WEST, WEST, WEST);
+                .containsExactly(WEST, WEST, WEST);
     }
 
     @Test

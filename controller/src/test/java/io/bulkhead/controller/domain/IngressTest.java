@@ -58,6 +58,7 @@ class IngressTest {
 
         domain.settle();
         assertThat(getVersions()).containsExactly(1L);
+        domain.runFor(ParentClient.BACKGROUND_REPORT_INTERVAL_NS);
         assertThat(domain.getAppliedSequence()).isEqualTo(domain.sequence);
     }
 
@@ -109,6 +110,30 @@ class IngressTest {
         assertThat(domain.getRule(KEY).active().version()).isEqualTo(2);
         assertThat(domain.getRule(KEY).standby()).isNull();
         assertThat(domain.getMetric("reserved_kbps")).isEqualTo(200);
+    }
+
+    @Test
+    void switchesOverBeforeCommitButReportsAfterIt() {
+        installPair();
+        domain.send(Commands.newBuilder().addFailedRoutes(100));
+        assertThat(domain.getRule(KEY).active().version()).isEqualTo(2);
+
+        domain.runUntilIdle(false, true);
+        assertThat(getVersions()).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void omitsPathThatFailedWhileItsMoveWasInTheLog() {
+        List<Long> legIds = domain.reserve(KEY, 100, SOURCE, EAST, SOURCE, SOUTH);
+        domain.send(Commands.newBuilder()
+                .addIngresses(createIngress(KEY, 1, 100)
+                        .addPaths(createPath(1, legIds.get(0), 100))
+                        .addPaths(createPath(2, legIds.get(1), 101))));
+        domain.runUntilIdle(false, true);
+        domain.send(Commands.newBuilder().addFailedRoutes(100));
+        domain.environment.commitNextAppend();
+
+        assertThat(domain.getRule(KEY).active().version()).isEqualTo(2);
     }
 
     @Test
@@ -168,6 +193,7 @@ class IngressTest {
     void countsEachRouteAtItsExitWhileAnyPathUsesIt() {
         installPair();
         domain.apply(Commands.newBuilder().addFailedRoutes(100));
+        domain.runFor(2 * DomainController.CLEANUP_INTERVAL_NS);
         domain.apply(Commands.newBuilder().setCounterRound(7));
         assertThat(domain.collect(Report::getCountersList)).singleElement().satisfies(counters -> {
             assertThat(counters.getRound()).isEqualTo(7);
@@ -230,6 +256,7 @@ class IngressTest {
         domain.connectSwitches(0);
         domain.settle();
         assertThat(domain.collect(Report::getRemovedFlowsList)).containsExactly(99L, KEY);
+        domain.runFor(2 * DomainController.CLEANUP_INTERVAL_NS);
         assertThat(domain.environment.getTable(DomainTable.DOMAIN_TABLE_REMOVALS_VALUE))
                 .isEmpty();
     }
