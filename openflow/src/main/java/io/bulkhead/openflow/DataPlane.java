@@ -1,6 +1,7 @@
 package io.bulkhead.openflow;
 
 import io.bulkhead.model.IpProtocol;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,12 @@ public interface DataPlane {
 
         /** Runs {@code onConfirmed} once a quorum has confirmed that this replica still leads. */
         void confirmLeadership(Runnable onConfirmed);
+
+        /**
+         * The switch has been read, and these are the cookies of its active ingress entries. Changes that are flushed before
+         * this returns take part in the comparison, so the caller can adopt what an earlier leader did without logging it.
+         */
+        default void onActiveVersions(int switchNumber, LongSet versions) {}
 
         /** The switch has the desired state, and its ports have been reported. */
         void onSwitchReady(int switchNumber);

@@ -18,6 +18,7 @@ import io.bulkhead.simulator.cluster.ForwardingDataPlane;
 import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -28,13 +29,14 @@ import org.junit.jupiter.api.Test;
 class MutationTest {
     private final Scheduler scheduler = new Scheduler(1, null);
 
-    private void assertCaught(DomainWrapper mutation, Consumer<Simulation> scenario, Invariant expected) {
+    private void assertCaught(DomainWrapper mutation, Consumer<Simulation> scenario, Invariant... expected) {
         Simulation intact = Simulation.start(new Scheduler(1, null), TestNetworks.createLadder(), DomainWrapper.NONE);
         assertThatCode(() -> scenario.accept(intact)).doesNotThrowAnyException();
         Simulation mutated = Simulation.start(scheduler, TestNetworks.createLadder(), mutation);
         assertThatThrownBy(() -> scenario.accept(mutated))
                 .isInstanceOf(Violation.class)
-                .hasMessageStartingWith(expected.name());
+                .matches(violation ->
+                        Arrays.stream(expected).map(Invariant::name).anyMatch(violation.getMessage()::startsWith));
     }
 
     private static DomainWrapper mutateDataPlanes(BiFunction<String, DataPlane, DataPlane> mutation) {
@@ -109,7 +111,7 @@ class MutationTest {
                 simulation.fabric().getSwitches().get(0).getHost().closeConnections();
             }
         };
-        assertCaught(noFencing, reconnectToDeposedLeader, Invariant.WHOLE_PATH);
+        assertCaught(noFencing, reconnectToDeposedLeader, Invariant.WHOLE_PATH, Invariant.FAIL_STATIC);
     }
 
     @Test

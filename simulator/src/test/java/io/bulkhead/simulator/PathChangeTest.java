@@ -85,6 +85,10 @@ class PathChangeTest {
                 () -> simulation.cluster().getGroup(groupId).injectFault(fault, FAULT_DURATION_NS, hitsAllReplicas));
         installFlow(simulation, createFlow(1, 2 * NARROW_KBPS));
 
+        // The parent removes unused hops some time after the flow has moved.
+        scheduler.runFor(2 * SECOND_NS);
+        simulation.quiescence().waitUntilResolved();
+
         assertThat(armedFaults).as("faults that were never injected").isEmpty();
         assertThat(getActiveWires(simulation, narrow)).doesNotContainAnyElementsOf(oldWires);
         assertThat(simulation.checker().countDeliveredPackets() - earlierPacketCount)

@@ -23,6 +23,7 @@ public final class DomainController implements Controller {
     private final HopTable hops;
     private final RoutingQueue routingQueue = new RoutingQueue();
     private final IngressTable flows;
+    private final PathFailures failures;
     private final IngressUpdater updater;
     private final LocalRouter localRouter;
     private final ParentClient parent;
@@ -43,7 +44,8 @@ public final class DomainController implements Controller {
         hops.restore(store);
         flows.restore(store);
         parent.restore(store);
-        dataPlane.start(environment.getLog().getTerm(), new SwitchListener(context));
+        failures = new PathFailures(context, resources, flows);
+        dataPlane.start(environment.getLog().getTerm(), new SwitchListener(context, failures));
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
@@ -87,10 +89,10 @@ public final class DomainController implements Controller {
         if (network.takeNewFailure()) {
             hops.failBrokenHops(nowNs);
             context.neighbours.sendDueFrames(nowNs);
-            flows.removePathsWithBrokenLegs(nowNs);
+            failures.removePathsWithBrokenLegs(nowNs);
         }
-        context.routes.takeNewFailures().forEach(flows::removePathsOnRoute);
-        flows.flushSwitchovers();
+        context.routes.takeNewFailures().forEach(failures::removePathsOnRoute);
+        failures.flushSwitchovers();
         if (isNetworkChanged) {
             parent.markNetworkChanged(context.interior.updateRouter());
             context.neighbours.updatePortStates(nowNs);
@@ -142,7 +144,7 @@ public final class DomainController implements Controller {
         }
         collector.accept("bulkhead_domain_local_searches_total", (double) localRouter.getSearchCount());
         collector.accept("bulkhead_domain_failed_routes_total", (double) context.routes.getFailureCount());
-        collector.accept("bulkhead_domain_switchovers_total", (double) flows.getSwitchoverCount());
+        collector.accept("bulkhead_domain_switchovers_total", (double) failures.getSwitchoverCount());
         collector.accept(
                 "bulkhead_domain_dropped_neighbour_frames_total", (double) context.neighbours.getDroppedFrameCount());
     }

@@ -51,6 +51,13 @@ final class FlowPath {
         return null;
     }
 
+    static List<FlowPath> omitBrokenPaths(List<FlowPath> paths) {
+        if (paths.size() == 2 && paths.get(0).isBroken != paths.get(1).isBroken) {
+            return List.of(paths.get(paths.get(0).isBroken ? 1 : 0));
+        }
+        return paths.isEmpty() || paths.get(0).isBroken ? List.of() : paths;
+    }
+
     Leg getLeg() {
         return installedLeg.leg;
     }

@@ -54,6 +54,11 @@ final class IngressFlow {
     /** The paths that the data plane was last given. */
     List<FlowPath> programmedPaths = List.of();
 
+    long programmedRevision;
+
+    /** A change that went to the log before the latest rollback is neither programmed nor reported. */
+    int rollbackCount;
+
     /** The status of the latest change that has left the pipeline. */
     @Nullable
     IngressStatus loggedStatus;

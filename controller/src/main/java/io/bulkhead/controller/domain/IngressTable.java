@@ -2,7 +2,6 @@ package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
 
-import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.openflow.DataPlane;
@@ -12,10 +11,10 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
-import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ final class IngressTable {
     private final UpdatePipeline pipeline;
     private final DataPlane dataPlane;
     private final LegTable legs;
-    private final RouteTable routes;
+
     private final ReportBuffer reports;
     private final IdPool[] meterPools;
     private final PathResources resources;
@@ -38,8 +37,6 @@ final class IngressTable {
     private final Long2ObjectMap<IngressFlow> flows = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<FlowMatch, IngressFlow> flowsByMatch = new HashMap<>();
     private final List<IngressFlow> dirtyFlows = new ArrayList<>();
-    private final List<IngressFlow> switchoverFlows = new ArrayList<>();
-    private long switchoverCount;
 
     /** {@code changeListener} is told of each flow that is restored or removed, or whose paths or request changed. */
     IngressTable(DomainContext context, PathResources resources, Consumer<IngressFlow> changeListener) {
@@ -47,7 +44,7 @@ final class IngressTable {
         pipeline = context.pipeline;
         dataPlane = context.dataPlane;
         legs = context.legs;
-        routes = context.routes;
+
         reports = context.reports;
         meterPools = context.meterPools;
         this.resources = resources;
@@ -72,6 +69,7 @@ final class IngressTable {
                     .toList();
             resources.restoreRetiringPaths(stored.getRetiringPathsList(), flow.retiringPaths);
             flow.loggedPaths = flow.paths;
+            flow.programmedRevision = flow.pathsRevision;
             flow.loggedStatus = flow.createStatus();
             programEntries(flow, flow.paths);
             changeListener.accept(flow);
@@ -122,9 +120,7 @@ final class IngressTable {
         flow.paths = List.of();
         removals.addRemoval(flow);
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, key, null));
-        if (!flow.loggedPaths.isEmpty()) {
-            pipeline.addSwitchChange(() -> programEntries(flow, List.of()));
-        }
+        pipeline.addSwitchChange(() -> programEntries(flow, List.of()));
         pipeline.onSettled(flow.getIngressSwitch(), () -> meterPools[flow.getIngressSwitch()].release(flow.meterId));
         changeListener.accept(flow);
     }
@@ -141,74 +137,6 @@ final class IngressTable {
         }
         flow.paths = paths;
         flow.pathsRevision = revision;
-    }
-
-    void removePathsWithBrokenLegs(long nowNs) {
-        for (IngressFlow flow : flows.values()) {
-            List<FlowPath> paths = flow.paths;
-            for (int index = 0; index < paths.size(); index++) {
-                FlowPath path = paths.get(index);
-                if (isFirstLegBroken(path)) {
-                    Leg leg = path.getLeg();
-                    // The first leg belongs to this flow alone, but the exit port is the route's first link.
-                    if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
-                        routes.failRoute(path.getRouteLabel(), nowNs);
-                    }
-                    removeBrokenPath(path);
-                }
-            }
-        }
-    }
-
-    void removePathsOnRoute(Route failed) {
-        for (FlowPath path : failed.paths.toArray(new FlowPath[0])) {
-            if (path.flow.paths.contains(path)) {
-                removeBrokenPath(path);
-            }
-        }
-    }
-
-    private boolean isFirstLegBroken(FlowPath path) {
-        Leg leg = path.getLeg();
-        // A path between two endpoints of one switch has no link that could show the switch's death.
-        return interior.isBroken(leg) || (!leg.hasExitPort() && interior.network.isSwitchDead(leg.getStartSwitch()));
-    }
-
-    private void removeBrokenPath(FlowPath broken) {
-        IngressFlow flow = broken.flow;
-        broken.isBroken = true;
-        flow.paths = omitBrokenPaths(flow.paths);
-        resources.withdrawPath(broken);
-        markChanged(flow);
-        List<FlowPath> programmed = flow.programmedPaths;
-        if (programmed.size() == 2 && programmed.get(0).equals(broken)) {
-            switchoverFlows.add(flow);
-        }
-    }
-
-    private static List<FlowPath> omitBrokenPaths(List<FlowPath> paths) {
-        if (paths.size() == 2 && paths.get(0).isBroken != paths.get(1).isBroken) {
-            return List.of(paths.get(paths.get(0).isBroken ? 1 : 0));
-        }
-        return paths.isEmpty() || paths.get(0).isBroken ? List.of() : paths;
-    }
-
-    /**
-     * Makes the surviving standbys active, ahead of the log. If this leader dies first, the next one puts the failed path
-     * back until it hears of the failure; had the switchover waited for the log, that path would never have left.
-     */
-    void flushSwitchovers() {
-        long earlierCount = switchoverCount;
-        for (IngressFlow flow : switchoverFlows) {
-            if (!flow.programmedPaths.get(1).isBroken) {
-                programEntries(flow, flow.programmedPaths);
-                switchoverCount++;
-            }
-        }
-        switchoverFlows.clear();
-        if (switchoverCount > earlierCount) {
-            dataPlane.flush(() -> {});
-        }
     }
 
     /** Schedules the flow's record and status, and lets local routing look at it. */
@@ -245,20 +173,29 @@ final class IngressTable {
     private void writeFlow(IngressFlow flow) {
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, flow.key, flow.createRecord()));
         List<FlowPath> paths = flow.paths;
+        long revision = flow.pathsRevision;
+        int rollbackCount = flow.rollbackCount;
         boolean areEntriesChanged = !paths.equals(flow.loggedPaths);
-        if (areEntriesChanged) {
-
-            flow.loggedPaths = paths;
-            pipeline.addSwitchChange(() -> programEntries(flow, paths));
-        }
+        flow.loggedPaths = paths;
+        pipeline.addSwitchChange(() -> {
+            if (flow.rollbackCount == rollbackCount) {
+                flow.programmedRevision = revision;
+                programEntries(flow, paths);
+            }
+        });
         IngressStatus status = flow.createStatus();
         // Local routing is about to find paths or a refusal, and the parent has no use for the state in between.
         boolean isFinal = !flow.needsLocalRouting() || flow.refusal != null;
-        pipeline.onConfirmed(() -> confirmStatus(flow, status, areEntriesChanged, isFinal));
+        pipeline.onConfirmed(() -> {
+            if (flow.rollbackCount == rollbackCount) {
+                confirmStatus(flow, status, areEntriesChanged, isFinal);
+            }
+        });
     }
 
-    private void programEntries(IngressFlow flow, List<FlowPath> loggedPaths) {
-        List<FlowPath> paths = omitBrokenPaths(loggedPaths);
+    /** Gives the data plane those of {@code loggedPaths} that have not failed since. */
+    void programEntries(IngressFlow flow, List<FlowPath> loggedPaths) {
+        List<FlowPath> paths = FlowPath.omitBrokenPaths(loggedPaths);
         if (paths.equals(flow.programmedPaths)) {
             return;
         }
@@ -322,7 +259,7 @@ final class IngressTable {
         return flows.size();
     }
 
-    long getSwitchoverCount() {
-        return switchoverCount;
+    Collection<IngressFlow> getFlows() {
+        return flows.values();
     }
 }

@@ -2,19 +2,27 @@ package io.bulkhead.controller.domain;
 
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.HopCounter;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
 /** Records what the switches report. The controller acts on it in its next step. */
 final class SwitchListener implements DataPlane.Listener {
     private final DomainContext context;
+    private final PathFailures failures;
 
-    SwitchListener(DomainContext context) {
+    SwitchListener(DomainContext context, PathFailures failures) {
+        this.failures = failures;
         this.context = context;
     }
 
     @Override
     public void confirmLeadership(Runnable onConfirmed) {
         context.environment.getLog().append(List.of(), onConfirmed);
+    }
+
+    @Override
+    public void onActiveVersions(int switchNumber, LongSet versions) {
+        failures.adoptSwitchovers(switchNumber, versions);
     }
 
     @Override

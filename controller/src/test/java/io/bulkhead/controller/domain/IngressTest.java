@@ -14,6 +14,7 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.Report;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +121,31 @@ class IngressTest {
 
         domain.runUntilIdle(false, true);
         assertThat(getVersions()).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void adoptsSwitchoverThatEarlierLeaderDidNotLog() {
+        installPair();
+        domain.send(Commands.newBuilder().addFailedRoutes(100));
+        domain.failOver();
+        domain.dataPlane.getListener().onActiveVersions(0, LongSet.of(2));
+
+        assertThat(domain.getRule(KEY).active().version()).isEqualTo(2);
+        assertThat(domain.getRule(KEY).standby()).isNull();
+    }
+
+    @Test
+    void rollsBackMoveWhoseOnlyPathFailsWhileItIsInTheLog() {
+        domain.apply(reserveSinglePath(KEY, 1, 100, 1));
+        domain.send(Commands.newBuilder().addIngresses(reserveSinglePath(KEY, 2, 200, 2)));
+        domain.runUntilIdle(false, true);
+        domain.apply(Commands.newBuilder().addFailedRoutes(202));
+
+        assertThat(domain.getRule(KEY).active().version()).isOne();
+        assertThat(domain.collect(Report::getIngressesList))
+                .allMatch(status -> status.getPaths(0).getVersion() == 1);
+        assertThat(domain.getStatus(KEY)).returns(2L, IngressStatus::getEpoch).returns(1L, IngressStatus::getRevision);
+        assertThat(domain.getMetric("reserved_kbps")).isEqualTo(200);
     }
 
     @Test

@@ -12,6 +12,8 @@ import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MeterStatistics;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +128,17 @@ public final class DesiredTables {
             difference.expectEntry(entry.message, entry.meterId != Rule.NO_METER);
         }
         return difference;
+    }
+
+    /** Returns the cookies of the active ingress entries among {@code actualEntries}. */
+    public static LongSet collectActiveVersions(List<byte[]> actualEntries) {
+        LongSet versions = new LongOpenHashSet();
+        for (byte[] entry : actualEntries) {
+            if (Pipeline.isActiveIngress(entry)) {
+                versions.add(FlowMods.getCookie(entry));
+            }
+        }
+        return versions;
     }
 
     public boolean hasCounters() {

@@ -52,6 +52,10 @@ final class Pipeline {
         this.layout = layout;
     }
 
+    static boolean isActiveIngress(byte[] entry) {
+        return FlowMods.getTable(entry) == PORT_TABLE && FlowMods.getPriority(entry) == ACTIVE_PRIORITY;
+    }
+
     static boolean isSegment(byte[] entry) {
         return FlowMods.getTable(entry) == LABEL_TABLE && Field.MPLS_BOS.findValue(entry, FlowMods.MATCH_OFFSET) == 0;
     }

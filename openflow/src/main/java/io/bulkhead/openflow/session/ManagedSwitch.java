@@ -226,6 +226,7 @@ final class ManagedSwitch implements SessionHandler {
             getSession().close("the tables have more than " + TableRead.MAX_ITEM_COUNT + " items");
         } else if (currentRead.isComplete()) {
             read = null;
+            term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(currentRead.entries));
             writeDifference(tables.compareWith(currentRead.entries, currentRead.meters));
             monitor.reportPorts(currentRead.ports);
         }

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.wire;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class FlowMods {
     private static final int OXM_MATCH_TYPE = 1;
     private static final long ANY = 0xffffffffL;
 
+    private static final int COOKIE_OFFSET = 8;
     private static final int TABLE_OFFSET = 24;
     private static final int TIMEOUTS_OFFSET = 26;
     private static final int PRIORITY_OFFSET = 30;
@@ -29,6 +31,14 @@ public final class FlowMods {
     private static final int STATS_COOKIE_OFFSET = 24;
 
     private FlowMods() {}
+
+    public static long getCookie(byte[] entry) {
+        return ByteBuffer.wrap(entry).getLong(COOKIE_OFFSET);
+    }
+
+    public static int getPriority(byte[] entry) {
+        return Short.toUnsignedInt(ByteBuffer.wrap(entry).getShort(PRIORITY_OFFSET));
+    }
 
     public static int getTable(byte[] entry) {
         return entry[TABLE_OFFSET] & 0xff;

@@ -1,0 +1,140 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.controller.domain.RouteTable.Route;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Takes failed paths from their flows. A switchover to the standby goes to the switch ahead of the log, so a new leader
+ * adopts those that it finds there.
+ */
+final class PathFailures {
+    private final Interior interior;
+    private final DataPlane dataPlane;
+    private final RouteTable routes;
+    private final LegTable legs;
+    private final PathResources resources;
+    private final IngressTable flows;
+    private final List<IngressFlow> switchoverFlows = new ArrayList<>();
+
+    /** By ingress switch, until it has been read: the restored flows that have a standby. */
+    private final Int2ObjectMap<List<IngressFlow>> restoredFlows = new Int2ObjectOpenHashMap<>();
+
+    private long switchoverCount;
+
+    /** {@code flows} must have been restored. */
+    PathFailures(DomainContext context, PathResources resources, IngressTable flows) {
+        interior = context.interior;
+        dataPlane = context.dataPlane;
+        routes = context.routes;
+        legs = context.legs;
+        this.resources = resources;
+        this.flows = flows;
+        for (IngressFlow flow : flows.getFlows()) {
+            if (flow.paths.size() == 2) {
+                restoredFlows
+                        .computeIfAbsent(flow.getIngressSwitch(), unused -> new ArrayList<>())
+                        .add(flow);
+            }
+        }
+    }
+
+    void adoptSwitchovers(int switchNumber, LongSet activeVersions) {
+        for (IngressFlow flow : restoredFlows.getOrDefault(switchNumber, List.of())) {
+            if (flow.paths.size() == 2 && activeVersions.contains(flow.paths.get(1).version)) {
+                removeBrokenPath(flow.paths.get(0));
+            }
+        }
+        restoredFlows.remove(switchNumber);
+        flushSwitchovers();
+    }
+
+    void removePathsWithBrokenLegs(long nowNs) {
+        for (IngressFlow flow : flows.getFlows()) {
+            List<FlowPath> paths = flow.paths;
+            for (int index = 0; index < paths.size(); index++) {
+                FlowPath path = paths.get(index);
+                if (isFirstLegBroken(path)) {
+                    Leg leg = path.getLeg();
+                    // The first leg belongs to this flow alone, but the exit port is the route's first link.
+                    if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
+                        routes.failRoute(path.getRouteLabel(), nowNs);
+                    }
+                    removeBrokenPath(path);
+                }
+            }
+        }
+    }
+
+    void removePathsOnRoute(Route failed) {
+        for (FlowPath path : failed.paths.toArray(new FlowPath[0])) {
+            if (path.flow.paths.contains(path)) {
+                removeBrokenPath(path);
+            }
+        }
+    }
+
+    private boolean isFirstLegBroken(FlowPath path) {
+        Leg leg = path.getLeg();
+        // A path between two endpoints of one switch has no link that could show the switch's death.
+        return interior.isBroken(leg) || (!leg.hasExitPort() && interior.network.isSwitchDead(leg.getStartSwitch()));
+    }
+
+    private void removeBrokenPath(FlowPath broken) {
+        IngressFlow flow = broken.flow;
+        broken.isBroken = true;
+        flow.paths = FlowPath.omitBrokenPaths(flow.paths);
+        resources.withdrawPath(broken);
+        List<FlowPath> programmed = flow.programmedPaths;
+        if (programmed.size() == 2 && programmed.get(0).equals(broken)) {
+            switchoverFlows.add(flow);
+        }
+        if (flow.paths.isEmpty()) {
+            rollBackMove(flow);
+        }
+        flows.markChanged(flow);
+    }
+
+    /** If the flow's new paths failed before they reached the switch, it may still have healthy old ones. */
+    private void rollBackMove(IngressFlow flow) {
+        List<FlowPath> paths = new ArrayList<>(2);
+        for (FlowPath old : flow.programmedPaths) {
+            boolean isRouteFailed = old.route != null && routes.isKnownFailed(old.getRouteLabel(), old.getLeg());
+            if (!old.isBroken && !isRouteFailed && !isFirstLegBroken(old)) {
+                FlowPath path =
+                        resources.createPath(flow, old.version, old.getLeg(), old.getRouteLabel(), old.bandwidthKbps);
+                legs.logLeg(path.installedLeg);
+                paths.add(path);
+            }
+        }
+        if (!paths.isEmpty()) {
+            flow.paths = List.copyOf(paths);
+            flow.pathsRevision = flow.programmedRevision;
+            flow.rollbackCount++;
+        }
+    }
+
+    /** Makes the surviving standbys active. */
+    void flushSwitchovers() {
+        long earlierCount = switchoverCount;
+        for (IngressFlow flow : switchoverFlows) {
+            if (!flow.programmedPaths.get(1).isBroken) {
+                flows.programEntries(flow, flow.programmedPaths);
+                switchoverCount++;
+            }
+        }
+        switchoverFlows.clear();
+        if (switchoverCount > earlierCount) {
+            dataPlane.flush(() -> {});
+        }
+    }
+
+    long getSwitchoverCount() {
+        return switchoverCount;
+    }
+}
