@@ -1,6 +1,7 @@
 package io.bulkhead.replication;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -22,6 +25,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +33,21 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's thread for one follower. Unlike Ratis's own appenders, it assumes nothing about the follower's log
  * after a lost connection, and so repairs a follower that returns with an old or empty disk.
+ *
+ * <p>Only the followers that a majority needs get each entry at once. The others get entries with the next heartbeat,
+ * or as soon as a commit is late, which saves a third of the group's work under load.
  */
 final class FollowerAppender extends LogAppenderBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
     private static final long RETRY_DELAY_MS = 50;
 
+    /** How long an entry may stay uncommitted before it goes to the followers that the majority did not seem to need. */
+    private static final long HEDGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(30);
+
     private final PeerClient client;
+    private final Collection<FollowerInfo> allFollowers;
+    private final long term;
+    private final RaftRpcRequestProto header;
     private final Leadership leadership;
     private final long heartbeatIntervalNs;
     private final Consumer<Exception> onFailure;
@@ -45,16 +58,31 @@ final class FollowerAppender extends LogAppenderBase {
 
     private boolean reachable = true;
 
+    /** The entries before this index are sent without delay, even if the majority does not need this follower. */
+    private long dueIndex;
+
+    private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
+    private volatile boolean awaitingEntries;
+
     FollowerAppender(
             RaftServer.Division division,
             LeaderState leaderState,
             FollowerInfo follower,
+            Collection<FollowerInfo> allFollowers,
             PeerClient client,
             Leadership leadership,
             Tuning tuning,
             Consumer<Exception> onFailure) {
         super(division, leaderState, follower);
         this.client = client;
+        this.allFollowers = allFollowers;
+        this.term = division.getInfo().getCurrentTerm();
+        this.header = RaftRpcRequestProto.newBuilder()
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(
+                        division.getMemberId().getGroupId()))
+                .setRequestorId(division.getId().toByteString())
+                .setReplyId(follower.getId().toByteString())
+                .build();
         this.leadership = leadership;
         this.heartbeatIntervalNs = tuning.heartbeatInterval().toNanos();
         this.onFailure = onFailure;
@@ -68,11 +96,16 @@ final class FollowerAppender extends LogAppenderBase {
         try {
             while (isRunning()) {
                 long idleNs = heartbeatDueNs - System.nanoTime();
-                if (idleNs > 0 && logsMatch && !hasAppendEntries()) {
-                    LockSupport.parkNanos(idleNs);
-                } else {
+                if (idleNs <= 0) {
                     heartbeatDueNs = System.nanoTime() + heartbeatIntervalNs;
+                    // A follower applies entries when it learns of their commit, which is cheaper in bulk.
+                    announcedCommitIndex = getRaftLog().getLastCommittedIndex();
+                    dueIndex = getRaftLog().getNextIndex();
                     sendNext();
+                } else if (!logsMatch || getFollower().getNextIndex() < dueIndex) {
+                    sendNext();
+                } else {
+                    awaitDueEntries(idleNs);
                 }
             }
         } catch (RaftLogIOException e) {
@@ -96,7 +129,7 @@ final class FollowerAppender extends LogAppenderBase {
         if (committed != null) {
             leadership.onCommitted(committed);
         }
-        if (hasAppendEntries()) {
+        if (awaitingEntries && hasAppendEntries()) {
             LockSupport.unpark(thread);
         }
     }
@@ -109,12 +142,6 @@ final class FollowerAppender extends LogAppenderBase {
         return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 
-    /** Keeps Ratis from sending a heartbeat in place of entries, since {@link #run} schedules the heartbeats. */
-    @Override
-    public long getHeartbeatWaitTimeMs() {
-        return Integer.MAX_VALUE;
-    }
-
     @Override
     public long getCallId() {
         return CallId.get();
@@ -123,6 +150,40 @@ final class FollowerAppender extends LogAppenderBase {
     @Override
     public Comparator<Long> getCallIdComparator() {
         return CallId.getComparator();
+    }
+
+    private void awaitDueEntries(long timeoutNs) {
+        awaitingEntries = true;
+        long endIndex = getRaftLog().getNextIndex();
+        if (getFollower().getNextIndex() >= endIndex) {
+            LockSupport.parkNanos(timeoutNs);
+            awaitingEntries = false;
+            return;
+        }
+        awaitingEntries = false;
+        if (!isNeededForMajority()) {
+            long deadlineNs = System.nanoTime() + Math.min(timeoutNs, HEDGE_DELAY_NS);
+            while (deadlineNs - System.nanoTime() > 0 && isRunning()) {
+                LockSupport.parkNanos(deadlineNs - System.nanoTime());
+            }
+            if (getRaftLog().getLastCommittedIndex() >= endIndex - 1) {
+                return;
+            }
+        }
+        dueIndex = endIndex;
+    }
+
+    /** The followers with the longest logs are needed, and of equal ones those with the lowest IDs. */
+    private boolean isNeededForMajority() {
+        long matchIndex = getFollower().getMatchIndex();
+        int betterCount = 0;
+        for (FollowerInfo other : allFollowers) {
+            long lead = other.getMatchIndex() - matchIndex;
+            if (lead > 0 || (lead == 0 && other.getId().toString().compareTo(client.getPeerId()) < 0)) {
+                betterCount++;
+            }
+        }
+        return matchIndex == RaftLog.INVALID_LOG_INDEX || betterCount < (allFollowers.size() + 1) / 2;
     }
 
     private void sendNext() throws RaftLogIOException, InterruptedException {
@@ -156,11 +217,7 @@ final class FollowerAppender extends LogAppenderBase {
     private void sendEntries() throws IOException {
         FollowerInfo follower = getFollower();
         long firstIndex = follower.getNextIndex();
-        AppendEntriesRequestProto request =
-                newAppendEntriesRequest(CallId.getAndIncrement(), !logsMatch || !hasAppendEntries());
-        if (request == null || (!request.hasPreviousLog() && firstIndex > RaftLog.LEAST_VALID_LOG_INDEX)) {
-            throw new IOException("the entry before index " + firstIndex + " was purged");
-        }
+        AppendEntriesRequestProto request = createRequest(firstIndex);
         AppendEntriesReplyProto reply = client.appendEntries(request);
         follower.updateLastRpcResponseTime();
         switch (reply.getResult()) {
@@ -180,6 +237,36 @@ final class FollowerAppender extends LogAppenderBase {
             }
             default -> rejectReply(reply.getResult(), reply.getTerm());
         }
+    }
+
+    /** The request has no entries until the logs are known to match. */
+    private AppendEntriesRequestProto createRequest(long firstIndex) throws IOException {
+        AppendEntriesRequestProto.Builder request =
+                AppendEntriesRequestProto.newBuilder().setServerRequest(header).setLeaderTerm(term);
+        if (firstIndex > RaftLog.LEAST_VALID_LOG_INDEX) {
+            request.setPreviousLog(
+                    requirePresent(getPrevious(firstIndex), firstIndex - 1).toProto());
+        }
+        long endIndex = logsMatch ? getRaftLog().getNextIndex() : firstIndex;
+        long byteCount = 0;
+        for (long index = firstIndex; index < endIndex && byteCount < EntryCodec.MAX_PAYLOAD_BYTES; index++) {
+            LogEntryProto entry = requirePresent(getRaftLog().get(index), index);
+            byteCount += entry.getSerializedSize();
+            request.addEntries(entry);
+        }
+        // Only a later leader truncates this log, so what was read before this check belongs to this term's log.
+        if (getServer().getInfo().getCurrentTerm() != term) {
+            throw new IOException("term " + term + " has ended");
+        }
+        return request.setLeaderCommit(Math.min(announcedCommitIndex, firstIndex + request.getEntriesCount() - 1))
+                .build();
+    }
+
+    private static <T> T requirePresent(@Nullable T entry, long index) throws IOException {
+        if (entry == null) {
+            throw new IOException("entry " + index + " was purged");
+        }
+        return entry;
     }
 
     private void sendSnapshot(SnapshotInfo snapshot) throws IOException {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns Ratis's role changes, which come from several threads, into strictly alternating calls of the listener. */
 final class Leadership {
+    private final Tuning tuning;
     private final ReplicaListener listener;
     private final Executor listenerExecutor;
     private final Executor backgroundExecutor;
@@ -17,10 +18,12 @@ final class Leadership {
     private boolean closed;
 
     Leadership(
+            Tuning tuning,
             ReplicaListener listener,
             Executor listenerExecutor,
             Executor backgroundExecutor,
             Consumer<Exception> onFailure) {
+        this.tuning = tuning;
         this.listener = listener;
         this.listenerExecutor = listenerExecutor;
         this.backgroundExecutor = backgroundExecutor;
@@ -38,7 +41,7 @@ final class Leadership {
         if (closed || log != null || !info.isLeader() || info.getCurrentTerm() != term) {
             return;
         }
-        TermLog newLog = new TermLog(division, term, listenerExecutor, onFailure);
+        TermLog newLog = new TermLog(division, term, tuning, listenerExecutor, onFailure);
         Tables contents = tables.copy();
         log = newLog;
         listenerExecutor.execute(() -> listener.onElected(newLog, contents));

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -52,6 +53,9 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     private final Tuning tuning;
     private final Consumer<Exception> onFailure;
 
+    /** The followers of this replica's latest term as leader. */
+    private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+
     PeerTransport(
             InetSocketAddress listenAddress,
             Map<String, PeerClient> clients,
@@ -86,7 +90,9 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState state, FollowerInfo follower) {
         PeerClient client = getClient(follower.getId().toString());
-        return new FollowerAppender(division, state, follower, client, leadership, tuning, onFailure);
+        followers.put(follower.getId(), follower);
+        return new FollowerAppender(
+                division, state, follower, followers.values(), client, leadership, tuning, onFailure);
     }
 
     @Override

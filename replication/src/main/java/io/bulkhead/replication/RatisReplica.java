@@ -92,7 +92,7 @@ final class RatisReplica implements Replica {
         for (Member peer : config.peers()) {
             clients.put(peer.id(), new PeerClient(peer, config.sslContext(), failureDetector));
         }
-        leadership = new Leadership(listener, listenerExecutor, threads, this::fail);
+        leadership = new Leadership(tuning, listener, listenerExecutor, threads, this::fail);
         peerServer = new PeerServer(config, threads);
         try {
             server = startRatisRepairingCorruption();
@@ -215,6 +215,7 @@ final class RatisReplica implements Replica {
                 .build();
         try {
             newServer.start();
+            ElectionControl.stopPauseMonitor(newServer);
             checkContiguous(newServer
                     .getDivision(RaftGroupId.valueOf(directory.getGroupUuid()))
                     .getRaftLog());

@@ -29,9 +29,6 @@ final class RatisSettings {
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, NEVER);
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, NEVER);
         RaftServerConfigKeys.LeaderElection.setPreVote(properties, false);
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, NEVER);
-        RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
-        RaftServerConfigKeys.setSleepDeviationThreshold(properties, NEVER);
 
         // TermLog bounds the entries in flight, and never retries one.
         RaftServerConfigKeys.Write.setElementLimit(properties, Integer.MAX_VALUE);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -21,10 +22,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The appends of one term. A writer thread merges whatever is queued into one batch, serializes it, and hands its
  * entries to Ratis in order.
+ *
+ * <p>An entry costs milliseconds of CPU time across the group, whatever its size. So a batch that is not full waits for
+ * the previous one to commit and, under sustained load, for its turn in a paced sequence.
  */
 final class TermLog implements LeaderLog {
-    /** Enough to keep the disks and the network busy. Appends that arrive beyond it are merged. */
+    /** Enough full entries to keep the disks and the network busy. */
     private static final int MAX_UNCOMMITTED_ENTRIES = 4;
+
+    /** About half an entry of typical records. */
+    private static final int FULL_BATCH_WRITE_COUNT = 4000;
+
+    /** After a pause this many batches go without pacing, which covers the steps of one path update. */
+    private static final int BURST_BATCH_COUNT = 4;
 
     private record Append(List<Write> writes, Runnable onCommit) {}
 
@@ -33,6 +43,7 @@ final class TermLog implements LeaderLog {
 
     private final RaftServer.Division division;
     private final long term;
+    private final long batchIntervalNs;
     private final Executor callbackExecutor;
     private final Consumer<Exception> onFailure;
     private final ClientId clientId = ClientId.randomId();
@@ -41,11 +52,20 @@ final class TermLog implements LeaderLog {
     private final Queue<Append> queuedAppends = new ArrayDeque<>();
     private final Queue<Entry> uncommittedEntries = new ArrayDeque<>();
     private long uncommittedWriteCount;
+    private long queuedWriteCount;
+    private long nextBatchNs;
     private boolean closed;
 
-    TermLog(RaftServer.Division division, long term, Executor callbackExecutor, Consumer<Exception> onFailure) {
+    TermLog(
+            RaftServer.Division division,
+            long term,
+            Tuning tuning,
+            Executor callbackExecutor,
+            Consumer<Exception> onFailure) {
         this.division = division;
         this.term = term;
+        this.batchIntervalNs = tuning.batchInterval().toNanos();
+        this.nextBatchNs = System.nanoTime() - BURST_BATCH_COUNT * batchIntervalNs;
         this.callbackExecutor = callbackExecutor;
         this.onFailure = onFailure;
     }
@@ -62,7 +82,10 @@ final class TermLog implements LeaderLog {
             if (!closed) {
                 queuedAppends.add(append);
                 uncommittedWriteCount += writes.size();
-                wakeWriter();
+                queuedWriteCount += writes.size();
+                if (isBatchFull() || (queuedAppends.size() == 1 && uncommittedEntries.isEmpty())) {
+                    notifyAll();
+                }
             }
         }
     }
@@ -76,18 +99,19 @@ final class TermLog implements LeaderLog {
         if (closed || position.getTerm() != term) {
             return;
         }
+        boolean wasWindowFull = isWindowFull();
         List<Append> committed = new ArrayList<>();
-        boolean writerBlocked = isWindowFull();
         while (!uncommittedEntries.isEmpty() && uncommittedEntries.element().index() <= position.getIndex()) {
             committed.addAll(uncommittedEntries.remove().appends());
         }
-        if (writerBlocked) {
-            wakeWriter();
-        }
         if (!committed.isEmpty()) {
-            committed.forEach(append -> uncommittedWriteCount -= append.writes().size());
-            callbackExecutor.execute(
-                    () -> committed.forEach(append -> append.onCommit().run()));
+            for (Append append : committed) {
+                uncommittedWriteCount -= append.writes().size();
+            }
+            callbackExecutor.execute(() -> runCallbacks(committed));
+        }
+        if (wasWindowFull || (!committed.isEmpty() && !queuedAppends.isEmpty())) {
+            notifyAll();
         }
     }
 
@@ -100,7 +124,7 @@ final class TermLog implements LeaderLog {
     /** Runs until the term ends. */
     void runWriter() {
         try {
-            while (awaitAppend()) {
+            while (awaitBatch()) {
                 if (!writeBatch()) {
                     return;
                 }
@@ -164,12 +188,24 @@ final class TermLog implements LeaderLog {
     }
 
     private synchronized @Nullable Append pollAppend() {
-        return queuedAppends.poll();
+        Append append = queuedAppends.poll();
+        queuedWriteCount -= append == null ? 0 : append.writes().size();
+        return append;
     }
 
-    private synchronized boolean awaitAppend() throws InterruptedException {
-        while (!closed && (queuedAppends.isEmpty() || isWindowFull())) {
-            wait();
+    /** Waits until the queued appends should go out. Returns false if the term has ended. */
+    private synchronized boolean awaitBatch() throws InterruptedException {
+        while (!closed && !isBatchFull()) {
+            long nowNs = System.nanoTime();
+            if (queuedAppends.isEmpty() || !uncommittedEntries.isEmpty()) {
+                wait();
+            } else if (nextBatchNs - nowNs > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, nextBatchNs - nowNs);
+            } else {
+                long creditNs = Math.min(nowNs - nextBatchNs, (BURST_BATCH_COUNT - 1) * batchIntervalNs);
+                nextBatchNs = nowNs - creditNs + batchIntervalNs;
+                break;
+            }
         }
         return !closed;
     }
@@ -181,10 +217,14 @@ final class TermLog implements LeaderLog {
         return !closed;
     }
 
-    private void wakeWriter() {
-        if (!isWindowFull()) {
-            notifyAll();
+    private static void runCallbacks(List<Append> appends) {
+        for (Append append : appends) {
+            append.onCommit().run();
         }
+    }
+
+    private boolean isBatchFull() {
+        return queuedWriteCount >= FULL_BATCH_WRITE_COUNT;
     }
 
     private boolean isWindowFull() {

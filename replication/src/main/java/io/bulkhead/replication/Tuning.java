@@ -7,9 +7,16 @@ import java.time.Duration;
  *
  * @param heartbeatInterval how often an idle leader contacts each follower
  * @param electionTimeout how long followers tolerate a silent leader on a machine that is not overloaded
+ * @param batchInterval the least time between two batches that are not full, under sustained load
  * @param snapshotLogBytes the least growth of the log between two snapshots
  * @param segmentBytes the size of a log file, which is the unit of purging
  */
-record Tuning(Duration heartbeatInterval, Duration electionTimeout, long snapshotLogBytes, long segmentBytes) {
-    static final Tuning DEFAULT = new Tuning(Duration.ofMillis(250), Duration.ofMillis(1000), 16 << 20, 4 << 20);
+record Tuning(
+        Duration heartbeatInterval,
+        Duration electionTimeout,
+        Duration batchInterval,
+        long snapshotLogBytes,
+        long segmentBytes) {
+    static final Tuning DEFAULT =
+            new Tuning(Duration.ofMillis(250), Duration.ofMillis(1000), Duration.ofMillis(12), 16 << 20, 4 << 20);
 }

@@ -8,6 +8,7 @@ import com.google.protobuf.StringValue;
 import io.bulkhead.replication.TestReplica.Term;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -108,6 +109,23 @@ class LeaderLogTest extends GroupFixture {
 
         group.assertHoldsAllValues(group.awaitLeader());
         assertThat(write).isNotDone();
+    }
+
+    @Test
+    void commitsThroughEitherFollowerWithoutWaitingForAHeartbeat() throws Exception {
+        Duration hour = Duration.ofHours(1);
+        group.close();
+        group = new TestGroup(directory, 3, new Tuning(hour, hour, Duration.ZERO, 1 << 20, 1 << 20));
+        group.startAll();
+        group.commitValues(5);
+
+        for (TestReplica follower : group.getOthers(group.awaitLeader())) {
+            group.setIsolated(follower, true);
+            group.commitValues(5);
+            group.setIsolated(follower, false);
+        }
+
+        assertThat(group.awaitLeader().getReplica().readContents().getTable(0)).hasSize(15);
     }
 
     @Test

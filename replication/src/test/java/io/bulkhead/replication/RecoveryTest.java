@@ -38,7 +38,7 @@ class RecoveryTest extends GroupFixture {
 
     @Test
     void replicaThatForgotItsTermDoesNotFollowADeposedLeader() throws Exception {
-        Tuning slowStepDown = new Tuning(TestGroup.TUNING.heartbeatInterval(), Duration.ofSeconds(1), 1 << 20, 1 << 20);
+        Tuning slowStepDown = TestGroup.createTuning(Duration.ofSeconds(1));
         group.close();
         group = new TestGroup(directory, 3, slowStepDown);
         group.startAll();

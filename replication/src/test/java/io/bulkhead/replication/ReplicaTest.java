@@ -39,7 +39,7 @@ class ReplicaTest extends GroupFixture {
     @Test
     void closedConnectionEndsATermWithoutATimeout() throws Exception {
         group.close();
-        group = new TestGroup(directory, 3, new Tuning(Duration.ofMillis(40), Duration.ofHours(1), 1 << 20, 1 << 20));
+        group = new TestGroup(directory, 3, TestGroup.createTuning(Duration.ofHours(1)));
         group.startAll();
         long term = group.awaitTermAfter(0).log().getTerm();
 

@@ -25,8 +25,8 @@ import org.awaitility.core.ConditionFactory;
 
 /** Replicas in this process, with real disks and TLS, and a proxy between each pair. */
 final class TestGroup {
-    /** Small sizes, so that a few writes cause snapshots and purges. */
-    static final Tuning TUNING = new Tuning(Duration.ofMillis(40), Duration.ofMillis(250), 64 << 10, 16 << 10);
+
+    static final Tuning TUNING = createTuning(Duration.ofMillis(250));
 
     private final TestAuthority authority = new TestAuthority();
     private final List<TestReplica> replicas = new ArrayList<>();
@@ -53,6 +53,11 @@ final class TestGroup {
                             "group", id, addresses.get(i), peers, directory.resolve(id), authority.createContext(id)),
                     tuning));
         }
+    }
+
+    /** Has small sizes, so that a few writes cause snapshots and purges. */
+    static Tuning createTuning(Duration electionTimeout) {
+        return new Tuning(Duration.ofMillis(40), electionTimeout, Duration.ofMillis(1), 64 << 10, 16 << 10);
     }
 
     static ConditionFactory awaitCondition() {
