@@ -24,8 +24,13 @@ public record JavaCommand(List<String> jvmOptions, Class<?> mainClass, List<Stri
 
     /** Starts the JVM, and appends its standard output and standard error to {@code logFile}. */
     public Process start(Path logFile) throws IOException {
-        return createProcessBuilder()
-                .redirectErrorStream(true)
+        return start(logFile, 0);
+    }
+
+    Process start(Path logFile, int niceness) throws IOException {
+        ProcessBuilder builder = createProcessBuilder();
+        builder.command().addAll(0, List.of("nice", "-n", Integer.toString(niceness)));
+        return builder.redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
                 .start();
     }

@@ -19,10 +19,10 @@ import java.util.concurrent.ThreadLocalRandom;
  * exits. Not thread-safe.
  */
 public final class PortAllocator implements AutoCloseable {
-    private static final int FIRST_PORT = 16_384;
+    private static final int FIRST_PORT = 10_240;
 
-    /** The start of Linux's default ephemeral range. */
-    private static final int END_PORT = 32_768;
+    /** Linux's ephemeral range starts at 32,768 by default, and at this port on some cloud images. */
+    private static final int END_PORT = 16_384;
 
     private static final int BLOCK_SIZE = 64;
 

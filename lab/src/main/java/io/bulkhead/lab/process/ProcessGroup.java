@@ -60,11 +60,22 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
         if (isClosed) {
             throw new IOException("cannot start " + name + ": the lab is stopping");
         }
-        Process process = classArchive.addOptions(name, command).start(getLogFile(name));
+        Process process = classArchive.addOptions(name, command).start(getLogFile(name), getNiceness(name));
         processes.put(name, process);
         watchdog.getOutputStream().write((process.pid() + "\n").getBytes(StandardCharsets.US_ASCII));
         watchdog.getOutputStream().flush();
         return process.toHandle();
+    }
+
+    /**
+     * In a deployment each process has cores of its own. Here the parent's one controller thread would get the same
+     * share as each of hundreds of other threads, so the numerous processes yield to the few that all flows pass.
+     */
+    private static int getNiceness(String name) {
+        if (name.startsWith("controller-parent-")) {
+            return 0;
+        }
+        return name.startsWith("controller-") ? 10 : 5;
     }
 
     /** Sends SIGKILL, and returns the processes, which may take a moment to release their ports and files. */
