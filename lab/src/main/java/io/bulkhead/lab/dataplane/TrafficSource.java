@@ -10,12 +10,15 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends the packets of the flows whose source is in one partition, in slots. Flows with the same source switch and
  * destination domain share a slot: they use the same table entries, so forwarding them together avoids cache misses.
  */
 final class TrafficSource {
+    private static final Logger LOG = LoggerFactory.getLogger(TrafficSource.class);
     private static final long SLOT_NS = 25_000_000;
 
     /** One packet a second. */
@@ -49,6 +52,7 @@ final class TrafficSource {
     private final List<List<Sender>> sampledSlots = createSlots(SAMPLED_SLOT_COUNT);
     private boolean isTicking;
     private long sentPacketCount;
+    private long lostSlotCount;
 
     TrafficSource(Wiring wiring, Fabric fabric) {
         this.wiring = wiring;
@@ -85,6 +89,11 @@ final class TrafficSource {
     }
 
     void stopTraffic() {
+        if (!sendersByFlow.isEmpty() && lostSlotCount > 0) {
+            LOG.warn(
+                    "The flows outside the sample fell {} ms behind their schedule",
+                    lostSlotCount * SLOT_NS / 1_000_000);
+        }
         sendersByFlow.clear();
         slots.forEach(List::clear);
         sampledSlots.forEach(List::clear);
@@ -100,8 +109,10 @@ final class TrafficSource {
 
     /** The other flows slow down if the thread falls behind, since a backlog would delay the controllers' messages. */
     private void scheduleSlot(int slotIndex) {
-        fabric.schedule(getNextSlotNumber() * SLOT_NS, () -> {
+        long slotNumber = getNextSlotNumber();
+        fabric.schedule(slotNumber * SLOT_NS, () -> {
             slots.get(slotIndex).forEach(this::sendPacket);
+            lostSlotCount += getNextSlotNumber() - slotNumber - 1;
             scheduleSlot((slotIndex + 1) % SLOT_COUNT);
         });
     }
