@@ -44,12 +44,31 @@ capacity it took has really left.
 | Log the leg, segments, log the move, ingress | two commits, two barriers | safe |
 | Segments unlogged, log the leg and the move, ingress (chosen) | one commit, two barriers | safe: an unlogged segment has no user, and resynchronization deletes it |
 
-These were compared by reasoning, not built. A switchover is logged first too. Skipping that commit would save a few
-milliseconds, but the next leader would put the failed version back.
+These were compared by reasoning, not built.
+
+A switchover was at first logged like any other change. On real processes its median outage was then over 600 ms, with the
+machine saturated, so it now goes to the switch first. The simulator at once showed the next leader putting the failed
+version back (1 seed in 2,500). A new leader therefore adopts a standby that it finds active in the table read.
 
 In a profile of the cut on the simulator's single thread (4,061 samples), the domain controllers' steps took 27%, and half
-of that was leg search. Scanning all of a domain's flows after each failure, instead of keeping an index from links to paths,
-took 1.8%, so there is no index.
+of that was leg search. Scanning all of a domain's flows after each failure took 1.8%, which suggested that no index was
+needed. That was wrong: on real processes, compiled by C1 only, failures arrive in many small messages, and the scans took
+0.68 of the domain threads' 7.5 CPU-seconds. Paths are now indexed by route; only a local link failure scans.
+
+## Batching
+
+Every step used to submit a batch, and a batch costs about 2 ms of CPU in Raft. Now one append is in flight at a time, 15 ms
+apart under load, and cleanup waits for an idle moment. The first 300 ms of the `wolders` cut in the simulator, with the same
+parent, free CPU and no delay spikes (one run each; the changes were not measured separately):
+
+| | A batch per step | Paced |
+| --- | ---: | ---: |
+| Log appends, the parent's included | 3,806 | 1,131 |
+| Flushes | 10,096 | 1,544 |
+| Batches of changes that switches received | 81,674 | 55,757 |
+| Virtual time by which 99% of the updates were adopted | 160 to 180 ms | 200 to 220 ms |
+
+The price is about 40 ms when CPU is free.
 
 ## Wrong guesses
 

@@ -28,12 +28,14 @@ The controllers' unit tests passed throughout.
 | 8 in 40,000 | NoOverload, WholePath | Four were traced. A failed path on a silent switch kept loading its first boundary link (2); an apparently dead switch still used a path that needs no interior link (1). Retiring paths are now logged and stay reserved. The fourth is a documented limit, and the check excuses it. |
 | 5 in 47,000 | Completeness | After a liar recovered, it kept a path that the parent had given up, and each waited for the other. The parent now replans such a flow. |
 | 3 in 47,000 | FailStatic | A fault of the check. A disconnected switch saw only the net effect of a move and a failure. The check now excuses that case. |
-| 1 in 60,000 | Completeness | Repeated switch reboots had damped links for 30 s. The limit is now 6.4 s. |
+| 1 in 100,000 | Completeness | Repeated switch reboots had damped links for 30 s. The limit is now 6.4 s. |
+| 1 in 100,000 | FailStatic | A new path failed between its adoption and its programming, and the healthy old one was removed. The move is now rolled back. |
+| 1 in 20,000 | an exception | A port number with its highest bit set overflowed into a valid one. |
 
 ## What it is not good for
 
 Run at the size of `wolders`, the fiber cut took more than 300 ms of virtual time although CPU time is free. That was the
 fault model: with 1% of messages delayed by up to 40 ms, a barrier across a hundred switches nearly always meets one. Without
 the spikes, with 50 to 200 µs per message and 1 to 5 ms per commit, 96% of the 41,300 updates were adopted within 50 ms
-and over 99% within 60 ms. That is the protocol's floor, and a warning: one slow switch delays its whole domain, because
+and over 99% within 60 ms. That was the protocol's floor before the parent and the domains paced their batches, and a warning: one slow switch delays its whole domain, because
 confirmations are in order.

@@ -121,12 +121,13 @@ public final class InteriorGraph {
 
     /** Returns the switch of a boundary port, or -1 if the domain has no such port. */
     public int findPortSwitch(int port) {
-        return findTerminalSwitch(Terminal.ofPort(port));
+        // Doubling a negative number can overflow into a valid terminal.
+        return port < 0 ? -1 : findTerminalSwitch(Terminal.ofPort(port));
     }
 
     /** Returns the switch of an endpoint, or -1 if the domain has no such endpoint. */
     public int findEndpointSwitch(int endpoint) {
-        return findTerminalSwitch(Terminal.ofEndpoint(endpoint));
+        return endpoint < 0 ? -1 : findTerminalSwitch(Terminal.ofEndpoint(endpoint));
     }
 
     int findTerminalSwitch(int terminal) {

@@ -108,6 +108,15 @@ class HopTest {
     }
 
     @Test
+    void failsHopWhoseEntryPortDiffersFromValidOneInHighestBit() {
+        long legId = domain.reserve(1, 100, WEST, EAST).get(0);
+        domain.apply(Commands.newBuilder()
+                .addHops(createHop(100, legId, 100).toBuilder().setEntryPort(WEST | Integer.MIN_VALUE)));
+
+        assertThat(domain.collect(Report::getFailedRoutesList)).containsExactly(100);
+    }
+
+    @Test
     void reportsBrokenHopWithNewCostsAndRepeatsUpstreamNotification() {
         domain.installTransitHop(100, 100);
         domain.setBranchUp(1, false);
