@@ -17,13 +17,24 @@ Method: the 27 replicas of a network of 8 domains, without switches, on a shared
 | class data archive | 80 s | 168 MiB |
 | both | 51 to 53 s | 148 MiB |
 
-C1 only is chosen above 6 JVMs per core. The class data archive is not: it needs a training run and 11 s of CPU to dump, again after every
-build, which cancels most of its gain on a first run. It would pay for repeated runs of one build.
+C1 only is chosen for domains, and for every process above 6 JVMs per core. We first rejected the class data archive, because it needs a
+training run and 11 s of CPU to dump after every build. But nearly all the classes are the JDK's and the libraries', so an archive of only
+those outlives a rebuild. The first lab records the class list, and the second dumps it. Three alternating runs with C1 only, on 4 shared
+cores: 90, 81 and 104 s of CPU without it; 54, 59 and 51 s with it; 241 and 200 MiB. A machine's first lab gains nothing, and a deployment
+does not use it, since each process there starts alone.
 
 Idle, the 27 replicas used 1.6 cores. We had guessed Raft, but the largest part, 424 ms/s, was the I/O threads: heartbeats every 400 ms
 on all nine connections between two groups, at several hundred microseconds for each wakeup on this VM. Eight of the nine only wait for a
 failover. They now send a heartbeat every 4 s until a message has passed in each direction: 113 ms/s, and 0.9 cores in all. Connecting
 only the leaders would save the rest, but would put a TLS handshake on a cold JVM into every failover; that was not measured.
+
+## Heaps
+
+The first heaps aimed at 2 GiB for a parent replica and 512 MiB for a domain replica. In a fiber cut with 120,000 flows the parent's leader
+then held 1.39 of 1.5 GB after collections, and paused for 30 to 90 ms every few hundred milliseconds. Domain replicas each made a full
+collection while loading classes. The parent now has 3 GiB with a young generation of 1 GiB, which misses that aim, and a domain's young
+generation went from 64 to 160 MiB. Heaps are not pre-touched: a leader touches its young generation during the initial load. These
+changes, epoll, and one I/O thread for a domain were made together, and their separate gains were not measured.
 
 ## Limits on a child
 
