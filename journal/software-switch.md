@@ -32,7 +32,8 @@ Table lookup is still 37% of the switch threads' time, on the first touch of eac
 are 13%. Netty's native epoll transport was not tried: `epoll_wait` and the selector together are about 5%.
 
 Wrong at first: the traffic source made up every missed packet after a stall, ahead of the controllers' messages. In a storm those waited over a second, and
-controllers routed around healthy switches. Now only the sampled flows catch up. Also wrong: declaring a flow waited for the hosts, which delayed the lab's
+controllers routed around healthy switches. Now only the sampled flows catch up at once. Letting the others never catch up cost them 3.8 s of a
+20 s run on a busy machine, so they do it at up to twice their rate. Also wrong: declaring a flow waited for the hosts, which delayed the lab's
 requests by seconds on a starved machine.
 
 ## paths.jsonl

@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
 final class TrafficSource {
     private static final Logger LOG = LoggerFactory.getLogger(TrafficSource.class);
     private static final long SLOT_NS = 25_000_000;
+    private static final long MIN_SLOT_GAP_NS = SLOT_NS / 2;
+    private static final long REPORTED_LAG_NS = 250_000_000;
 
     /** One packet a second. */
     private static final int SLOT_COUNT = 40;
@@ -52,7 +54,7 @@ final class TrafficSource {
     private final List<List<Sender>> sampledSlots = createSlots(SAMPLED_SLOT_COUNT);
     private boolean isTicking;
     private long sentPacketCount;
-    private long lostSlotCount;
+    private long maxLagNs;
 
     TrafficSource(Wiring wiring, Fabric fabric) {
         this.wiring = wiring;
@@ -84,15 +86,13 @@ final class TrafficSource {
         if (!isTicking) {
             isTicking = true;
             scheduleSampledSlot(getNextSlotNumber());
-            scheduleSlot(0);
+            scheduleSlot(getNextSlotNumber());
         }
     }
 
     void stopTraffic() {
-        if (!sendersByFlow.isEmpty() && lostSlotCount > 0) {
-            LOG.warn(
-                    "The flows outside the sample fell {} ms behind their schedule",
-                    lostSlotCount * SLOT_NS / 1_000_000);
+        if (!sendersByFlow.isEmpty() && maxLagNs > REPORTED_LAG_NS) {
+            LOG.warn("The flows outside the sample fell up to {} ms behind their schedule", maxLagNs / 1_000_000);
         }
         sendersByFlow.clear();
         slots.forEach(List::clear);
@@ -107,13 +107,13 @@ final class TrafficSource {
         });
     }
 
-    /** The other flows slow down if the thread falls behind, since a backlog would delay the controllers' messages. */
-    private void scheduleSlot(int slotIndex) {
-        long slotNumber = getNextSlotNumber();
-        fabric.schedule(slotNumber * SLOT_NS, () -> {
-            slots.get(slotIndex).forEach(this::sendPacket);
-            lostSlotCount += getNextSlotNumber() - slotNumber - 1;
-            scheduleSlot((slotIndex + 1) % SLOT_COUNT);
+    /** The other flows catch up gradually, since sending a backlog at once would delay the controllers' messages. */
+    private void scheduleSlot(long slotNumber) {
+        long dueNs = Math.max(slotNumber * SLOT_NS, LabClock.getTimeNs() + MIN_SLOT_GAP_NS);
+        maxLagNs = Math.max(maxLagNs, dueNs - slotNumber * SLOT_NS);
+        fabric.schedule(dueNs, () -> {
+            slots.get(Math.floorMod(slotNumber, SLOT_COUNT)).forEach(this::sendPacket);
+            scheduleSlot(slotNumber + 1);
         });
     }
 
