@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,15 +45,20 @@ public final class EvidenceFiles {
             throw new IllegalArgumentException(
                     directory.resolve(EVENTS_FILE) + " has " + endLines.size() + " end lines; expected 1");
         }
-        LinkLists links = new LinkLists();
+        LinkLists pathLinks = new LinkLists();
+        LinkLists packetLinks = new LinkLists();
+        var requests = startReading(directory.resolve(REQUESTS_FILE), EvidenceFiles::parseRequest);
+        var states = startReading(directory.resolve(STATES_FILE), EvidenceFiles::parseState);
+        var paths = startReading(directory.resolve(PATHS_FILE), fields -> parsePaths(fields, pathLinks));
+        var packets = startReading(directory.resolve(PACKETS_FILE), fields -> parsePackets(fields, packetLinks));
         return new Evidence(
                 endLines.get(0).getString("scenario"),
                 endLines.get(0).getLong("t_us"),
                 events,
-                JsonFiles.readLines(directory.resolve(REQUESTS_FILE), EvidenceFiles::parseRequest),
-                JsonFiles.readLines(directory.resolve(STATES_FILE), EvidenceFiles::parseState),
-                JsonFiles.readLines(directory.resolve(PATHS_FILE), fields -> parsePaths(fields, links)),
-                JsonFiles.readLines(directory.resolve(PACKETS_FILE), fields -> parsePackets(fields, links)));
+                finishReading(requests),
+                finishReading(states),
+                finishReading(paths),
+                finishReading(packets));
     }
 
     public static void writeEvents(List<EventRecord> events, String scenario, long endUs, Path directory)
@@ -81,6 +88,28 @@ public final class EvidenceFiles {
                         .put("revision", state.revision())
                         .put("state", EnumNames.formatName(state.state()))
                         .put("reason", state.reason()));
+    }
+
+    /** The four large files take seconds each, so they are read in parallel. */
+    private static <T> CompletableFuture<List<T>> startReading(Path file, Function<JsonFields, T> parser) {
+        return CompletableFuture.supplyAsync(() -> {
+            try {
+                return JsonFiles.readLines(file, parser);
+            } catch (IOException e) {
+                throw new CompletionException(e);
+            }
+        });
+    }
+
+    private static <T> List<T> finishReading(CompletableFuture<List<T>> lines) throws IOException {
+        try {
+            return lines.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
     }
 
     private static ObjectNode createLine(long timeUs) {

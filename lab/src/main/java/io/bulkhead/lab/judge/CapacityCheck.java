@@ -36,8 +36,7 @@ final class CapacityCheck {
 
     void check() {
         checkActiveLoad();
-        checkReservations(0);
-        checkReservations(run.endUs());
+        LongStream.of(0, run.endUs()).parallel().forEach(this::checkReservations);
     }
 
     private void checkActiveLoad() {

@@ -10,9 +10,11 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /** A flow stays refused only if a search of the whole network finds no compliant paths in the capacity that is left. */
 final class RefusalCheck {
@@ -109,10 +111,12 @@ final class RefusalCheck {
                     || run.faults().isImpaired(network.getDomain(network.getHead(arc)), fromUs, toUs);
             freeKbps[arc] = isUnusable ? Long.MIN_VALUE / 2 : network.getCapacityKbps(arc);
         }
-        for (FlowHistory flow : run.flows()) {
+        AtomicLongArray reservedKbps = new AtomicLongArray(freeKbps.length);
+        run.flows().parallelStream().forEach(flow -> {
             long bandwidthKbps = getGreatestBandwidthKbps(flow, fromUs, toUs);
-            getReservedArcs(flow, fromUs, toUs).forEach(arc -> freeKbps[arc] -= bandwidthKbps);
-        }
+            getReservedArcs(flow, fromUs, toUs).forEach(arc -> reservedKbps.addAndGet(arc, bandwidthKbps));
+        });
+        Arrays.setAll(freeKbps, arc -> freeKbps[arc] - reservedKbps.get(arc));
         return freeKbps;
     }
 

@@ -1,8 +1,6 @@
 package io.bulkhead.lab.judge;
 
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the switch tables do with a flow from {@code startUs} until just before {@code endUs}. */
@@ -12,7 +10,10 @@ record TableState(
         @Nullable TracedPath active,
         @Nullable TracedPath standby) {
     List<TracedPath> getPaths() {
-        return Stream.of(active, standby).filter(Objects::nonNull).toList();
+        if (active == null) {
+            return standby == null ? List.of() : List.of(standby);
+        }
+        return standby == null ? List.of(active) : List.of(active, standby);
     }
 
     boolean overlaps(long fromUs, long toUs) {
