@@ -8,7 +8,14 @@ public enum JvmOptions {
     /**
      * G1, because a full collection of the flow table would pause for longer than an election timeout. The young generation is large so that few collections fall into a reroute storm, and what survives one is long-lived.
      */
-    PARENT("-Xms3g", "-Xmx3g", "-Xmn1g", "-XX:+UseG1GC", "-XX:ParallelGCThreads=8", "-XX:MaxTenuringThreshold=1"),
+    PARENT(
+            "-Xms3g",
+            "-Xmx3g",
+            "-Xmn1g",
+            "-XX:+UseG1GC",
+            "-XX:ParallelGCThreads=8",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:TieredStopAtLevel=1"),
     /**
      * A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. The optimizing compiler is off: a domain's hot path runs for under a second per failure, less than it takes to compile.
      */

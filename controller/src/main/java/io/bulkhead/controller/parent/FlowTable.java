@@ -75,12 +75,12 @@ final class FlowTable {
     }
 
     int countFlows(FlowState state) {
-        return stateCounts[state.ordinal()];
+        return stateCounts[state.getNumber()];
     }
 
     void add(Flow flow) {
         flowsByKey.put(flow.key, flow);
-        stateCounts[flow.state.ordinal()]++;
+        stateCounts[flow.state.getNumber()]++;
         if (!flow.isSuperseded) {
             flowsById.put(flow.spec.getId(), flow);
         }
@@ -169,8 +169,8 @@ final class FlowTable {
                 && (refusal == null || previous == null || refusal.getReason() == previous.getReason())) {
             return;
         }
-        stateCounts[flow.state.ordinal()]--;
-        stateCounts[state.ordinal()]++;
+        stateCounts[flow.state.getNumber()]--;
+        stateCounts[state.getNumber()]++;
         flow.state = state;
         flow.refusal = refusal;
         publish(flow);
@@ -226,7 +226,7 @@ final class FlowTable {
     private void forget(Flow flow) {
         tombstones.remove(flow);
         flowsByKey.remove(flow.key);
-        stateCounts[flow.state.ordinal()]--;
+        stateCounts[flow.state.getNumber()]--;
         markDirty(flow);
     }
 }
