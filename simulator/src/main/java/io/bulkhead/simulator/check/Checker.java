@@ -110,7 +110,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
             if (active == null || monitor.wasCutOff(active)) {
                 continue;
             }
-            for (Wire wire : active.wires()) {
+            for (Wire wire : active.wires().subList(0, active.loadedWireCount())) {
                 // What a liar sends is bounded by the next domain's meter, not by any table.
                 if (!fabric.isUp(wire) || wire.from().wasCompromised()) {
                     break;

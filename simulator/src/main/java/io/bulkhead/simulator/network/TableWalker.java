@@ -10,13 +10,19 @@ import io.bulkhead.softswitch.pipeline.Pipeline;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.projectfloodlight.openflow.protocol.meterband.OFMeterBandDrop;
 
 /** Runs one frame through the switches' real pipelines in no time, without touching their meters. */
 final class TableWalker implements Pipeline.Context {
+    /** The parent keeps an unused hop for a while at a rate below this. Every simulated flow has far more. */
+    private static final long MIN_FLOW_RATE_KBPS = 10;
+
     private final boolean followsStandby;
     private long version;
     private @Nullable Frame outputFrame;
     private int outputPort;
+    private boolean isThrottled;
+    private int loadedWireCount;
 
     private TableWalker(boolean followsStandby) {
         this.followsStandby = followsStandby;
@@ -37,14 +43,15 @@ final class TableWalker implements Pipeline.Context {
             if (wire == null) {
                 boolean isDelivered = destination.equals(node.endpoints.get(walker.outputPort))
                         && output.getEthType() == Frame.ETH_TYPE_IPV4;
-                return new Walk(walker.version, ingress, wires, isDelivered);
+                return new Walk(walker.version, ingress, wires, isDelivered, walker.loadedWireCount);
             }
             boolean isLoop = wires.contains(wire);
             wires.add(wire);
+            walker.loadedWireCount += walker.isThrottled ? 0 : 1;
             node = wire.to();
             output = isLoop ? null : walker.forwardFrame(node, wire.toPort(), output);
         }
-        return new Walk(walker.version, ingress, wires, false);
+        return new Walk(walker.version, ingress, wires, false, walker.loadedWireCount);
     }
 
     private @Nullable Frame forwardFrame(SwitchNode node, int inPort, Frame frame) {
@@ -66,6 +73,7 @@ final class TableWalker implements Pipeline.Context {
 
     @Override
     public boolean admit(Meter meter, Frame frame, long nowNs) {
+        isThrottled |= meter.getRate() < MIN_FLOW_RATE_KBPS;
         return true;
     }
 

@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param version the cookie of the ingress entry
  * @param isComplete whether it ends, without labels, at the destination's access port
+ * @param loadedWireCount the number of wires before the first meter that admits next to nothing
  */
-public record Walk(long version, SwitchNode ingress, List<Wire> wires, boolean isComplete) {
+public record Walk(long version, SwitchNode ingress, List<Wire> wires, boolean isComplete, int loadedWireCount) {
     public boolean hasLoop() {
         return wires.stream().distinct().count() < wires.size();
     }

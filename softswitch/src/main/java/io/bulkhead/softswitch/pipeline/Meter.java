@@ -99,6 +99,10 @@ public final class Meter {
         }
     }
 
+    public long getRate() {
+        return rate;
+    }
+
     public OFMeterConfig getConfig() {
         OFMeterBand band = Messages.FACTORY.meterBands().drop(rate, burstSize);
         return Messages.FACTORY
