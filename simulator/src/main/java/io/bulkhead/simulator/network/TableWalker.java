@@ -10,7 +10,6 @@ import io.bulkhead.softswitch.pipeline.Pipeline;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.projectfloodlight.openflow.protocol.meterband.OFMeterBandDrop;
 
 /** Runs one frame through the switches' real pipelines in no time, without touching their meters. */
 final class TableWalker implements Pipeline.Context {
