@@ -5,16 +5,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the packet counters along one route. Observer 0 counts what leaves the source domain, and observer {@code i}
- * what enters {@code domains[i]}.
+ * what enters {@code domains[i]}. Every pair of observers is compared, so one that lies, resets its counter or stays
+ * silent cannot hide a loss from those around it.
  *
- * <p>Counters are read at different instants and start at different times, so only bounds are known. An upstream count of
- * round {@code r} minus a downstream count of round {@code r - 1} is at least the true offset between the two counters;
- * with the rounds swapped it is at most the offset. When a later lower bound exceeds an earlier upper bound, the
- * difference was lost.
+ * <p>Counters are read at different instants and start at different times, so only bounds are known. An upstream count
+ * minus an earlier round's downstream count is at least the true offset between the two counters; with the rounds
+ * swapped it is at most the offset. When a later lower bound exceeds an earlier upper bound, the difference was lost.
  */
 final class LossMeter {
     private static final long UNKNOWN = -1;
     private static final long NO_BOUND = Long.MAX_VALUE;
+
+    /** Keeps differences of a liar's counts from overflowing. */
+    private static final long MAX_COUNT = 1L << 58;
 
     /** Bounds are renewed, so that the rare losses of a healthy link do not add up. */
     private static final int WINDOW_ROUND_COUNT = 40;
@@ -29,116 +32,121 @@ final class LossMeter {
      */
     record Loss(int fromIndex, int toIndex, long lostCount, long overdueCount, long sentCount) {}
 
-    private static final class Observer {
-        long count = UNKNOWN;
-        long previousCount = UNKNOWN;
-
-        /** The observer that this one is compared with: the nearest upstream that reports. */
-        int upstreamIndex = -1;
-
+    private static final class Pair {
+        final int fromIndex;
+        final int toIndex;
         long offsetBound = NO_BOUND;
         long windowStartCount;
         int windowRoundCount;
+
         /** The number of consecutive rounds with a loss, and the upstream count that the first of them missed. */
         int lossRoundCount;
 
         long firstMissedCount;
+
+        Pair(int fromIndex, int toIndex) {
+            this.fromIndex = fromIndex;
+            this.toIndex = toIndex;
+        }
     }
 
-    private final Observer[] observers;
+    private final long[] counts;
+
+    /** The last known count of an earlier round. */
+    private final long[] earlierCounts;
+
+    /** Nearest to the source first, and the narrowest first among those. */
+    private final Pair[] pairs;
 
     /** The number of rounds since the first observer last counted a packet or a probe was sent. */
     int idleRoundCount;
 
     LossMeter(int observerCount) {
-        observers = new Observer[observerCount];
-        Arrays.setAll(observers, index -> new Observer());
+        counts = new long[observerCount];
+        Arrays.fill(counts, UNKNOWN);
+        earlierCounts = counts.clone();
+        pairs = new Pair[observerCount * (observerCount - 1) / 2];
+        int pairIndex = 0;
+        for (int toIndex = 1; toIndex < observerCount; toIndex++) {
+            for (int fromIndex = toIndex - 1; fromIndex >= 0; fromIndex--) {
+                pairs[pairIndex++] = new Pair(fromIndex, toIndex);
+            }
+        }
     }
 
     void recordCount(int observerIndex, long packetCount) {
-        observers[observerIndex].count = Math.max(0, packetCount);
+        counts[observerIndex] = Math.max(0, Math.min(MAX_COUNT, packetCount));
     }
 
     /** Returns the first observer after the source that has never counted a packet, or -1. */
     int findFirstSilentObserver() {
-        for (int index = 1; index < observers.length; index++) {
-            if (observers[index].previousCount == 0) {
+        for (int index = 1; index < counts.length; index++) {
+            if (earlierCounts[index] == 0) {
                 return index;
             }
         }
         return -1;
     }
 
-    /** Ends a round, and returns the loss nearest to the source. */
+    /** Ends a round, and returns the first loss that is overdue, or else the first. */
     @Nullable
     Loss closeRound() {
         Loss firstLoss = null;
-        int upstreamIndex = -1;
-        idleRoundCount++;
-        for (int index = 0; index < observers.length; index++) {
-            Observer observer = observers[index];
-            if (observer.count == UNKNOWN || observer.previousCount == UNKNOWN) {
-                continue;
+        for (Pair pair : pairs) {
+            Loss loss = compare(pair);
+            if (loss != null && (firstLoss == null || (firstLoss.overdueCount() == 0 && loss.overdueCount() > 0))) {
+                firstLoss = loss;
             }
-            if (observer.count < observer.previousCount) {
-                // The counter was recreated, which voids every bound.
-                Arrays.stream(observers).forEach(any -> any.upstreamIndex = -1);
-                break;
-            }
-            if (upstreamIndex >= 0) {
-                Loss loss = compare(upstreamIndex, index);
-                firstLoss = firstLoss == null ? loss : firstLoss;
-            } else if (observer.count > observer.previousCount) {
-                idleRoundCount = 0;
-            }
-            upstreamIndex = index;
         }
-        for (Observer observer : observers) {
-            if (observer.count == UNKNOWN) {
-                // It may be recreated unseen, so no bound that involves it can be kept.
-                voidBounds(observer);
+        idleRoundCount = counts[0] > earlierCounts[0] && earlierCounts[0] != UNKNOWN ? 0 : idleRoundCount + 1;
+        for (int index = 0; index < counts.length; index++) {
+            if (counts[index] != UNKNOWN) {
+                earlierCounts[index] = counts[index];
+                counts[index] = UNKNOWN;
             }
-            observer.previousCount = observer.count;
-            observer.count = UNKNOWN;
         }
         return firstLoss;
     }
 
-    private void voidBounds(Observer missing) {
-        for (Observer observer : observers) {
-            if (observer == missing || (observer.upstreamIndex >= 0 && observers[observer.upstreamIndex] == missing)) {
-                observer.upstreamIndex = -1;
-            }
-        }
+    private boolean isRecreated(int index) {
+        return counts[index] != UNKNOWN && counts[index] < earlierCounts[index];
     }
 
-    private @Nullable Loss compare(int upstreamIndex, int index) {
-        Observer upstream = observers[upstreamIndex];
-        Observer observer = observers[index];
-        if (observer.upstreamIndex != upstreamIndex || ++observer.windowRoundCount > WINDOW_ROUND_COUNT) {
-            observer.upstreamIndex = upstreamIndex;
-            observer.offsetBound = NO_BOUND;
-            observer.windowRoundCount = 0;
-        }
-        long upperBound = upstream.count - observer.previousCount;
-        long lostCount =
-                observer.offsetBound == NO_BOUND ? 0 : upstream.previousCount - observer.count - observer.offsetBound;
-        if (upperBound <= observer.offsetBound) {
-            observer.offsetBound = upperBound;
-            observer.windowStartCount = upstream.count;
-        }
-        if (lostCount <= 0) {
-            observer.lossRoundCount = 0;
+    private @Nullable Loss compare(Pair pair) {
+        long upstream = counts[pair.fromIndex];
+        long downstream = counts[pair.toIndex];
+        long earlierUpstream = earlierCounts[pair.fromIndex];
+        long earlierDownstream = earlierCounts[pair.toIndex];
+        if (isRecreated(pair.fromIndex) || isRecreated(pair.toIndex)) {
+            pair.offsetBound = NO_BOUND;
             return null;
         }
-        long arrivedCount = observer.count + observer.offsetBound;
-        if (observer.lossRoundCount++ == 0 || arrivedCount >= observer.firstMissedCount) {
-            // What was missing has arrived, so it was only late.
-            observer.lossRoundCount = 1;
-            observer.firstMissedCount = upstream.previousCount;
+        if (upstream == UNKNOWN
+                || downstream == UNKNOWN
+                || earlierUpstream == UNKNOWN
+                || earlierDownstream == UNKNOWN) {
+            return null;
         }
-        long overdueCount = observer.lossRoundCount >= OVERDUE_ROUND_COUNT ? lostCount : 0;
-        return new Loss(
-                upstreamIndex, index, lostCount, overdueCount, upstream.previousCount - observer.windowStartCount);
+        if (++pair.windowRoundCount > WINDOW_ROUND_COUNT
+                && (pair.lossRoundCount == 0 || pair.lossRoundCount > WINDOW_ROUND_COUNT)) {
+            pair.offsetBound = NO_BOUND;
+            pair.windowRoundCount = 0;
+        }
+        long lostCount = pair.offsetBound == NO_BOUND ? 0 : earlierUpstream - downstream - pair.offsetBound;
+        if (upstream - earlierDownstream <= pair.offsetBound) {
+            pair.offsetBound = upstream - earlierDownstream;
+            pair.windowStartCount = upstream;
+        }
+        if (lostCount <= 0) {
+            pair.lossRoundCount = 0;
+            return null;
+        }
+        if (pair.lossRoundCount++ == 0 || downstream + pair.offsetBound >= pair.firstMissedCount) {
+            // What was missing has arrived, so it was only late.
+            pair.lossRoundCount = 1;
+            pair.firstMissedCount = earlierUpstream;
+        }
+        long overdueCount = pair.lossRoundCount >= OVERDUE_ROUND_COUNT ? lostCount : 0;
+        return new Loss(pair.fromIndex, pair.toIndex, lostCount, overdueCount, earlierUpstream - pair.windowStartCount);
     }
 }

@@ -98,7 +98,7 @@ final class RouteMonitor implements RouteTable.Listener {
     }
 
     void advanceRound(boolean isStorm, long nowNs) {
-        if (state == State.COLLECTING && nowNs - stateStartNs >= COLLECTION_NS) {
+        if (state == State.COLLECTING && nowNs - stateStartNs >= COLLECTION_NS + deadlines.getMedianLagNs()) {
             enterState(State.ANALYZING, nowNs);
             CounterAnalysis.Round closed = round;
             round = new CounterAnalysis.Round();

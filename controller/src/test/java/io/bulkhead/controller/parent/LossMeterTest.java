@@ -66,6 +66,14 @@ class LossMeterTest {
     }
 
     @Test
+    void observerThatKeepsResettingCannotHideALoss() {
+        closeRound(0, 9, 0);
+        closeRound(0, 8, 0);
+        closeRound(4, 7, 0);
+        assertThat(closeRound(8, 6, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 0, 4));
+    }
+
+    @Test
     void recreatedCounterIsNoLoss() {
         closeRound(50, 50, 50);
         closeRound(50, 50, 50);
