@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ElectionMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(ElectionMonitor.class);
-    private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long MAX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RECOVERY_WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -113,14 +114,16 @@ final class ElectionMonitor {
             searchStartNs = nowNs;
             if (gate.isOpen()) {
                 nextPollNs = nowNs;
-                return TICK_NS;
+                long remainingNs = failureDetector.getDeadlineNs() - nowNs;
+                return remainingNs > 0 ? Math.min(remainingNs, TICK_NS) : TICK_NS;
             }
         } else if (gate.isOpen()) {
             seekElection(nowNs, term);
         }
         if (nowNs - nextPollNs >= 0) {
             poller.poll();
-            nextPollNs = nowNs + Math.max(MIN_POLL_INTERVAL_NS, Math.min((nowNs - searchStartNs) / 4, TICK_NS));
+            nextPollNs =
+                    nowNs + Math.max(MIN_POLL_INTERVAL_NS, Math.min((nowNs - searchStartNs) / 4, MAX_POLL_INTERVAL_NS));
         }
         return nextPollNs - nowNs;
     }

@@ -20,7 +20,7 @@ final class FailureDetector {
 
     // Guarded by this.
     private String leaderId = "";
-    private long lastContactNs;
+    private long lastContactNs = System.nanoTime();
     private boolean requestRunning;
 
     FailureDetector(Tuning tuning) {
@@ -52,6 +52,11 @@ final class FailureDetector {
         if (leaderId.equals(peerId)) {
             leaderId = "";
         }
+    }
+
+    /** Returns when the leader's present silence will be too long. */
+    synchronized long getDeadlineNs() {
+        return lastContactNs + getTimeoutNs();
     }
 
     /** Returns the ID of the leader, or the empty string if none is known to be alive. */

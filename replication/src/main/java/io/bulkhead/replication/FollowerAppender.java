@@ -64,6 +64,9 @@ final class FollowerAppender extends LogAppenderBase {
     private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
     private volatile boolean awaitingEntries;
 
+    /** The commit index in the last request that the follower accepted. */
+    private long deliveredCommitIndex = RaftLog.INVALID_LOG_INDEX;
+
     FollowerAppender(
             RaftServer.Division division,
             LeaderState leaderState,
@@ -189,7 +192,10 @@ final class FollowerAppender extends LogAppenderBase {
     private void sendNext() throws RaftLogIOException, InterruptedException {
         try {
             SnapshotInfo snapshot = shouldInstallSnapshot();
-            if (snapshot == null) {
+            if (logsMatch && deliveredCommitIndex == getRaftLog().getNextIndex() - 1) {
+                // With nothing new to tell, a heartbeat can bypass Ratis on both sides.
+                client.sendHeartbeat(term);
+            } else if (snapshot == null) {
                 sendEntries();
             } else {
                 sendSnapshot(snapshot);
@@ -219,10 +225,10 @@ final class FollowerAppender extends LogAppenderBase {
         long firstIndex = follower.getNextIndex();
         AppendEntriesRequestProto request = createRequest(firstIndex);
         AppendEntriesReplyProto reply = client.appendEntries(request);
-        follower.updateLastRpcResponseTime();
         switch (reply.getResult()) {
             case SUCCESS -> {
                 logsMatch = true;
+                deliveredCommitIndex = request.getLeaderCommit();
                 long nextIndex = firstIndex + request.getEntriesCount();
                 follower.updateNextIndex(nextIndex);
                 if (follower.updateMatchIndex(nextIndex - 1)) {
@@ -274,7 +280,6 @@ final class FollowerAppender extends LogAppenderBase {
         for (InstallSnapshotRequestProto chunk :
                 newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
             InstallSnapshotReplyProto reply = client.installSnapshot(chunk);
-            getFollower().updateLastRpcResponseTime();
             if (reply.getResult() != InstallSnapshotResult.SUCCESS
                     && reply.getResult() != InstallSnapshotResult.ALREADY_INSTALLED) {
                 rejectReply(reply.getResult(), reply.getTerm());

@@ -9,6 +9,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -62,6 +63,11 @@ final class PeerClient {
 
     PeerState getState() throws IOException {
         return PeerState.parse(call(FrameType.GET_STATE, new byte[0], CALL_TIMEOUT_FACTOR));
+    }
+
+    /** Throws unless the peer follows the leader of {@code term} and has recovered. */
+    void sendHeartbeat(long term) throws IOException {
+        call(FrameType.HEARTBEAT, ByteBuffer.allocate(Long.BYTES).putLong(term).array(), CALL_TIMEOUT_FACTOR);
     }
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {

@@ -28,7 +28,8 @@ final class PeerConnection {
         GET_STATE,
         REQUEST_VOTE,
         APPEND_ENTRIES,
-        INSTALL_SNAPSHOT
+        INSTALL_SNAPSHOT,
+        HEARTBEAT
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared, and a copy would cost a megabyte.

@@ -3,6 +3,7 @@ package io.bulkhead.replication;
 import io.bulkhead.replication.PeerConnection.Frame;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -45,6 +46,7 @@ final class PeerService {
         byte[] body = request.body();
         return switch (request.type()) {
             case GET_STATE -> monitor.getOwnState().toByteArray();
+            case HEARTBEAT -> acceptHeartbeat(peerId, ByteBuffer.wrap(body).getLong());
             case REQUEST_VOTE ->
                 requestVote(peerId, RequestVoteRequestProto.parseFrom(body)).toByteArray();
             case APPEND_ENTRIES ->
@@ -59,6 +61,15 @@ final class PeerService {
     void onDisconnected(String peerId) {
         failureDetector.recordDisconnection(peerId);
         monitor.wake();
+    }
+
+    /** A refusal makes the leader send a full request, whose reply tells it what has changed. */
+    private byte[] acceptHeartbeat(String peerId, long term) throws IOException {
+        if (!gate.isOpen() || term != division.getInfo().getCurrentTerm()) {
+            throw new IOException("the replica is recovering, or is not in term " + term);
+        }
+        failureDetector.recordContact(peerId, System.nanoTime());
+        return new byte[0];
     }
 
     private RequestVoteReplyProto requestVote(String peerId, RequestVoteRequestProto request) throws IOException {
