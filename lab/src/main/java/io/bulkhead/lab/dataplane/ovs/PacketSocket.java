@@ -77,7 +77,7 @@ final class PacketSocket implements AutoCloseable {
 
     /** Enlarges the receive buffer of each packet socket of a child process, which leaves the host's default alone. */
     static void enlargeReceiveBuffers(Process child, int bufferBytes) throws IOException {
-        byte[] size = allocateStruct(4).putInt(bufferBytes).array();
+        byte[] size = getBytes(allocateStruct(4).putInt(bufferBytes));
         int process = Libc.checkResult(Libc.syscall(SYS_PIDFD_OPEN, child.pid(), 0, 0), "open process " + child.pid());
         try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/" + child.pid() + "/fd"))) {
             for (Path file : files) {
@@ -103,7 +103,7 @@ final class PacketSocket implements AutoCloseable {
         ByteBuffer destination = allocateStruct(ADDRESS_LENGTH)
                 .putShort((short) AF_PACKET)
                 .putInt(INTERFACE_INDEX_OFFSET, interfaceIndex);
-        Libc.sendto(descriptor, bytes, bytes.length, 0, destination.array(), ADDRESS_LENGTH);
+        Libc.sendto(descriptor, bytes, bytes.length, 0, getBytes(destination), ADDRESS_LENGTH);
     }
 
     /** Returns the next frame, or null if there is none for 100 ms. */
@@ -132,11 +132,16 @@ final class PacketSocket implements AutoCloseable {
 
     private void setOption(int option, ByteBuffer value) throws IOException {
         Libc.checkResult(
-                Libc.setsockopt(descriptor, SOL_SOCKET, option, value.array(), value.capacity()),
+                Libc.setsockopt(descriptor, SOL_SOCKET, option, getBytes(value), value.capacity()),
                 "set socket option " + option);
     }
 
     private static ByteBuffer allocateStruct(int length) {
         return ByteBuffer.allocate(length).order(ByteOrder.nativeOrder());
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // Every struct comes from allocateStruct.
+    private static byte[] getBytes(ByteBuffer struct) {
+        return struct.array();
     }
 }
