@@ -3,9 +3,11 @@ package io.bulkhead.cli;
 import io.bulkhead.cli.api.AlarmCommand;
 import io.bulkhead.cli.api.AuditCommand;
 import io.bulkhead.cli.api.DomainCommand;
+import io.bulkhead.cli.api.DrainCommand;
 import io.bulkhead.cli.api.FlowCommand;
 import io.bulkhead.cli.api.StatusCommand;
 import io.bulkhead.cli.api.TokenCommand;
+import io.bulkhead.cli.api.WhatIfCommand;
 import io.bulkhead.cli.deployment.BackupCommand;
 import io.bulkhead.cli.deployment.CertificateCommand;
 import io.bulkhead.cli.deployment.ControllerCommand;
@@ -34,6 +36,8 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             FlowCommand.class,
             DomainCommand.class,
+            DrainCommand.class,
+            WhatIfCommand.class,
             AlarmCommand.class,
             TokenCommand.class,
             AuditCommand.class,

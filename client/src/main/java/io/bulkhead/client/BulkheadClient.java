@@ -131,17 +131,28 @@ public final class BulkheadClient implements AutoCloseable {
         return ApiJson.MAPPER.readTree(sendChange(method, path, body));
     }
 
+    /** As {@link #sendJson(String, String, Object)}, with query parameters. */
+    public JsonNode sendJson(String method, String path, Map<String, String> parameters, @Nullable Object body)
+            throws IOException {
+        return ApiJson.MAPPER.readTree(sendChange(method, path, parameters, body));
+    }
+
     private byte[] getBody(String path, Map<String, String> parameters) throws IOException {
         return gateways.sendRequest(path, parameters, Gateways.RESPONSE_TIMEOUT, request -> request);
     }
 
     private byte[] sendChange(String method, String path, @Nullable Object body) throws IOException {
+        return sendChange(method, path, Map.of(), body);
+    }
+
+    private byte[] sendChange(String method, String path, Map<String, String> parameters, @Nullable Object body)
+            throws IOException {
         RequestBody content =
                 RequestBody.create(body == null ? new byte[0] : ApiJson.MAPPER.writeValueAsBytes(body), JSON);
         String idempotencyKey = UUID.randomUUID().toString();
         return gateways.sendRequest(
                 path,
-                Map.of(),
+                parameters,
                 Gateways.RESPONSE_TIMEOUT,
                 request -> request.method(method, content).header("Idempotency-Key", idempotencyKey));
     }

@@ -11,9 +11,15 @@ import java.util.Map;
  * @param listen where it listens, for each {@link Service} of its tier
  * @param replicas the Raft address that it dials for each replica of its group, itself included, by process name
  * @param parents the {@link Service#CHILDREN} address that it dials for each parent replica; empty in the parent
+ * @param sharesInterior in a domain: the gateways may drain its links and switches, assess their loss and trace flows
  */
 public record ControllerConfig(
-        String name, String group, Map<Service, Address> listen, Map<String, Address> replicas, List<Address> parents) {
+        String name,
+        String group,
+        Map<Service, Address> listen,
+        Map<String, Address> replicas,
+        List<Address> parents,
+        boolean sharesInterior) {
     public ControllerConfig {
         if (!replicas.containsKey(name)) {
             throw new IllegalArgumentException("replicas " + replicas.keySet() + " does not contain name " + name);
@@ -26,7 +32,7 @@ public record ControllerConfig(
     static List<Service> getServices(String group) {
         return group.equals(Identity.PARENT_GROUP)
                 ? List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.CHILDREN, Service.GATEWAYS)
-                : List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.OPENFLOW);
+                : List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.OPENFLOW, Service.GATEWAYS);
     }
 
     public boolean isParent() {

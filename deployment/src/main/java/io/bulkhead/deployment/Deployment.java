@@ -32,7 +32,7 @@ public record Deployment(Path root) {
         Deployment deployment = checkUnused(root);
         DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
         writer.planParent(parent, gatewayCount);
-        domains.forEach(domain -> writer.planDomain(domain, writer::getParentAddresses));
+        domains.forEach(domain -> writer.planDomain(domain, writer::getParentAddresses, true));
         writer.writeFiles(CertificateAuthority.create(deployment.getAuthorityDirectory())::issueCredentials);
         for (DomainEntry domain : parent.getDomainsList()) {
             if (!deployment.hasGroup(domain.getId())) {
@@ -49,7 +49,7 @@ public record Deployment(Path root) {
         DomainInventory inventory = boundary.selectInventory(split);
         DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
         writer.planDomain(
-                InventoryNumbers.renumberDomain(inventory, inventory, boundary), caller -> boundary.parents());
+                InventoryNumbers.renumberDomain(inventory, inventory, boundary), caller -> boundary.parents(), false);
         writer.writeFiles((identity, hosts, directory) -> SigningRequests.create(
                 identity, directory.resolve(PemFiles.NEXT_KEY), deployment.getRequestFile(identity.name())));
         return deployment;
@@ -68,8 +68,14 @@ public record Deployment(Path root) {
         readListenAddresses().values().forEach(addresses -> addresses.forEach(hosts::reserve));
         List<Address> parents = readParentAddresses();
         DeploymentWriter writer = new DeploymentWriter(this, hosts);
-        domains.forEach(domain -> writer.planDomain(domain, caller -> parents));
+        domains.forEach(domain -> writer.planDomain(domain, caller -> parents, true));
         writer.writeFiles(openAuthority()::issueCredentials);
+        for (String name : listProcessNames()) {
+            if (ProcessNames.isGateway(name)) {
+                getProcess(name)
+                        .writeConfig(writer.addPlannedDomains(getProcess(name).readConfig(GatewayConfig.class)));
+            }
+        }
     }
 
     public void writeBoundary(ParentInventory parent, String domain) throws IOException {

@@ -40,6 +40,7 @@ final class DeploymentWriter {
     private final AddressPlan addresses;
     private final Map<Port, Address> listenAddresses = new HashMap<>();
     private final List<PlannedProcess> processes = new ArrayList<>();
+    private final List<String> domainIds = new ArrayList<>();
     private @Nullable ClientConfig clientConfig;
 
     DeploymentWriter(Deployment deployment, AddressPlan addresses) {
@@ -51,7 +52,7 @@ final class DeploymentWriter {
         if (gatewayCount < 1) {
             throw new IllegalArgumentException("the gateway count is " + gatewayCount + "; expected at least 1");
         }
-        planGroup(PARENT_GROUP, inventory, caller -> List.of());
+        planGroup(PARENT_GROUP, inventory, caller -> List.of(), false);
         String secret = ApiToken.generateSecret();
         List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(secret)));
         List<String> urls = new ArrayList<>();
@@ -61,7 +62,7 @@ final class DeploymentWriter {
             List<Address> parents = listReplicaAddresses(name, PARENT_GROUP, Service.GATEWAYS);
             processes.add(new PlannedProcess(
                     new Identity(Role.GATEWAY, PARENT_GROUP, name),
-                    new GatewayConfig(name, getListenAddress(name, Service.API), parents, tokens),
+                    new GatewayConfig(name, getListenAddress(name, Service.API), parents, Map.of(), tokens),
                     Stream.of(address.host(), Address.LOOPBACK, "localhost")
                             .distinct()
                             .toList(),
@@ -73,9 +74,11 @@ final class DeploymentWriter {
     }
 
     /** @param parentAddresses the addresses of the parent's replicas, for the name of the replica that dials them */
-    void planDomain(DomainInventory inventory, Function<String, List<Address>> parentAddresses) {
+    void planDomain(
+            DomainInventory inventory, Function<String, List<Address>> parentAddresses, boolean sharesInterior) {
         String domain = inventory.getId();
-        planGroup(domain, inventory, parentAddresses);
+        planGroup(domain, inventory, parentAddresses, sharesInterior);
+        domainIds.add(domain);
         String name = ProcessNames.getSwitchesName(domain);
         SwitchesConfig config = new SwitchesConfig(domain, listReplicaAddresses(name, domain, Service.OPENFLOW));
         processes.add(new PlannedProcess(new Identity(Role.SWITCH, domain, name), config, List.of(), null));
@@ -85,11 +88,18 @@ final class DeploymentWriter {
         return listReplicaAddresses(caller, PARENT_GROUP, Service.CHILDREN);
     }
 
+    GatewayConfig addPlannedDomains(GatewayConfig gateway) {
+        Map<String, List<Address>> added = new HashMap<>();
+        domainIds.forEach(domain -> added.put(domain, listReplicaAddresses(gateway.name(), domain, Service.GATEWAYS)));
+        return gateway.addDomains(added);
+    }
+
     void writeFiles(CredentialsSource credentialsSource) throws IOException {
         for (PlannedProcess process : processes) {
             String name = process.identity.name();
             ProcessDirectory directory = deployment.getProcess(name);
-            directory.writeConfig(process.config);
+            directory.writeConfig(
+                    process.config instanceof GatewayConfig gateway ? addPlannedDomains(gateway) : process.config);
             credentialsSource.writeCredentials(process.identity, process.hosts, directory.getCredentialsDirectory());
             if (process.inventory != null) {
                 directory.writeInventory(process.inventory);
@@ -106,7 +116,11 @@ final class DeploymentWriter {
         }
     }
 
-    private void planGroup(String group, MessageLite inventory, Function<String, List<Address>> parentAddresses) {
+    private void planGroup(
+            String group,
+            MessageLite inventory,
+            Function<String, List<Address>> parentAddresses,
+            boolean sharesInterior) {
         // First, so that an address plan can give each replica consecutive ports.
         for (String name : ProcessNames.getReplicaNames(group)) {
             ControllerConfig.getServices(group).forEach(service -> getListenAddress(name, service));
@@ -116,7 +130,8 @@ final class DeploymentWriter {
             ControllerConfig.getServices(group)
                     .forEach(service -> listen.put(service, getListenAddress(name, service)));
             Map<String, Address> replicas = getReplicaAddresses(name, group, Service.RAFT);
-            ControllerConfig config = new ControllerConfig(name, group, listen, replicas, parentAddresses.apply(name));
+            ControllerConfig config =
+                    new ControllerConfig(name, group, listen, replicas, parentAddresses.apply(name), sharesInterior);
             processes.add(new PlannedProcess(new Identity(Role.CONTROLLER, group, name), config, List.of(), inventory));
         }
         String name = ProcessNames.getAdministratorName(group);

@@ -2,11 +2,21 @@ package io.bulkhead.deployment;
 
 import io.bulkhead.transport.Address;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The configuration of one gateway.
  *
  * @param listen the address of the HTTPS API
  * @param parents the {@link Service#GATEWAYS} address that it dials for each parent replica
+ * @param domains the same for the replicas of each domain, by its ID; dialed only when a request needs the domain
  */
-public record GatewayConfig(String name, Address listen, List<Address> parents, List<ApiToken> tokens) {}
+public record GatewayConfig(
+        String name, Address listen, List<Address> parents, Map<String, List<Address>> domains, List<ApiToken> tokens) {
+    GatewayConfig addDomains(Map<String, List<Address>> added) {
+        Map<String, List<Address>> all = new TreeMap<>(domains);
+        all.putAll(added);
+        return new GatewayConfig(name, listen, parents, all, tokens);
+    }
+}

@@ -10,7 +10,7 @@ public enum Service {
     MONITORING,
     /** A parent replica: the domains' replicas. */
     CHILDREN,
-    /** A parent replica: the gateways. */
+    /** Any controller: the gateways. */
     GATEWAYS,
     /** A domain replica: its switches. */
     OPENFLOW,

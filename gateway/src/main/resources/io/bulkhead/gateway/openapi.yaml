@@ -13,6 +13,7 @@ security:
 tags:
   - {name: flows, description: Flows and their events}
   - {name: network, description: "Domains, boundary links and alarms"}
+  - {name: operations, description: "Drains, reoptimization, what-if and traces"}
   - {name: access, description: Tokens and the audit log}
   - {name: monitoring, description: "Probes, metrics and this document"}
 
@@ -141,6 +142,137 @@ paths:
         "200":
           description: The stream.
           content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/drains:
+    get:
+      operationId: listDrains
+      tags: [operations]
+      x-role: viewer
+      summary: List the drains of the parent and of every domain that answers
+      responses:
+        "200":
+          description: The drains.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DrainList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/drains/{kind}/{id}:
+    put:
+      operationId: drainElement
+      tags: [operations]
+      x-role: operator
+      summary: Give an element no new path, and move its flows without loss
+      parameters:
+        - $ref: "#/components/parameters/ElementKind"
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/ElementDomain"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}
+      responses:
+        "204": {description: The drain is durable.}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: undrainElement
+      tags: [operations]
+      x-role: operator
+      summary: Let new paths use an element again
+      parameters:
+        - $ref: "#/components/parameters/ElementKind"
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/ElementDomain"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "204": {description: The element is not drained.}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getDrain
+      tags: [operations]
+      x-role: viewer
+      summary: Get the progress of a drain, and the flows that cannot move
+      parameters:
+        - $ref: "#/components/parameters/ElementKind"
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/ElementDomain"
+      responses:
+        "200":
+          description: The progress.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DrainStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/reoptimization:
+    post:
+      operationId: reoptimizeFlows
+      tags: [operations]
+      x-role: operator
+      x-max-body-bytes: 524288
+      summary: Move flows to shorter paths, paced and without loss
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReoptimizationRequest"}}}
+      responses:
+        "202":
+          description: The flows are queued.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reoptimization"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getReoptimization
+      tags: [operations]
+      x-role: viewer
+      summary: Get the progress of the reoptimization
+      responses:
+        "200":
+          description: The progress.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Reoptimization"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/what-if/flows/{id}:
+    post:
+      operationId: tryFlow
+      tags: [operations]
+      x-role: viewer
+      summary: Find the paths that a put would get, and change nothing
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FlowSpec"}}}
+      responses:
+        "200":
+          description: The paths, or the refusal.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Placement"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/what-if/cuts/{kind}/{id}:
+    get:
+      operationId: assessCut
+      tags: [operations]
+      x-role: viewer
+      summary: Estimate what the loss of an element would do to its flows
+      parameters:
+        - $ref: "#/components/parameters/ElementKind"
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/ElementDomain"
+      responses:
+        "200":
+          description: The flows with a path on the element.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CutAssessment"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/flows/{id}/trace:
+    get:
+      operationId: traceFlow
+      tags: [operations]
+      x-role: viewer
+      summary: Probe a flow's paths, and list their switches
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The trace.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:
@@ -366,6 +498,12 @@ components:
 
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
+    ElementKind: {name: kind, in: path, required: true, schema: {$ref: "#/components/schemas/ElementKind"}}
+    ElementDomain:
+      name: domain
+      in: query
+      schema: {type: string}
+      description: Required for a switch, an interior link or a private SRLG. The request then goes to that domain.
     Cursor: {name: cursor, in: query, schema: {type: string}, description: The `next_cursor` of the previous page.}
     IncludeDeleted: {name: include_deleted, in: query, schema: {type: boolean, default: false}}
     IfMatch:
@@ -425,6 +563,7 @@ components:
           description: If not empty, the flow gets two paths that share no link, and nothing of the kinds listed.
           items: {type: string, enum: [link, node, srlg, domain]}
         exclude_domains: {type: array, maxItems: 256, items: {type: string}}
+        pinned: {type: boolean, default: false, description: "Never rerouted, only switched between its own two paths."}
 
     FlowState: {type: string, enum: [pending, installed, refused, deleted]}
 
@@ -433,7 +572,7 @@ components:
       nullable: true
       description: >-
         Null unless the flow is refused; otherwise `no_path`, `latency_bound`, `no_capacity`, `no_diverse_path`,
-        `domain_unavailable` or `search_limit`.
+        `domain_unavailable`, `search_limit` or `pinned`.
 
     ChangeCause: {type: string, enum: [request, path_failure, retry, maintenance, reoptimization]}
 
@@ -695,3 +834,117 @@ components:
         detail: {type: string}
         revision: {type: integer, format: int64}
         spec: {$ref: "#/components/schemas/FlowSpec"}
+
+    ElementKind: {type: string, enum: [link, switch, srlg, domain]}
+
+    DrainRequest:
+      type: object
+      properties:
+        reason: {type: string, maxLength: 500}
+
+    Drain:
+      type: object
+      required: [kind, id, reason, actor, created_at_ms]
+      properties:
+        kind: {$ref: "#/components/schemas/ElementKind"}
+        id: {type: string}
+        domain: {type: string, nullable: true, description: Set for an interior element.}
+        reason: {type: string}
+        actor: {type: string}
+        created_at_ms: {type: integer, format: int64}
+
+    DrainList:
+      type: object
+      required: [drains, unanswered_domains]
+      properties:
+        drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}
+        unanswered_domains: {type: array, items: {type: string}}
+
+    DrainStatus:
+      type: object
+      required: [drain, state, moving_flow_count, blocked_flows, unconfirmed_domains]
+      properties:
+        drain: {$ref: "#/components/schemas/Drain"}
+        state:
+          type: string
+          enum: [draining, blocked, drained]
+          description: "`blocked` means that only flows that cannot move are left."
+        moving_flow_count: {type: integer}
+        blocked_flows: {type: array, items: {$ref: "#/components/schemas/BlockedFlow"}}
+        unconfirmed_domains:
+          type: array
+          description: Domains that have not confirmed the drain of a shared SRLG.
+          items: {type: string}
+
+    BlockedFlow:
+      type: object
+      required: [id, detail]
+      properties:
+        id: {type: string}
+        reason: {$ref: "#/components/schemas/RefusalReason"}
+        detail: {type: string}
+
+    ReoptimizationRequest:
+      type: object
+      description: Has either `flows` or `all`.
+      properties:
+        flows: {type: array, minItems: 1, maxItems: 5000, items: {type: string}}
+        all: {type: boolean, description: Every flow that is not pinned.}
+
+    Reoptimization:
+      type: object
+      required: [remaining_count, moved_count, unchanged_count, skipped_count, term]
+      properties:
+        remaining_count: {type: integer}
+        moved_count: {type: integer}
+        unchanged_count: {type: integer, description: Flows for which the search found nothing better.}
+        skipped_count: {type: integer, description: "Flows that were pinned, refused or being changed."}
+        term: {type: integer, format: int64, description: A new term of the parent ends the reoptimization.}
+
+    Placement:
+      type: object
+      required: [placed, paths]
+      properties:
+        placed: {type: boolean}
+        paths: {type: array, items: {$ref: "#/components/schemas/FlowPath"}}
+        reason: {$ref: "#/components/schemas/RefusalReason"}
+        detail: {type: string, nullable: true}
+
+    CutAssessment:
+      type: object
+      description: An optimistic estimate, which ignores the flows' competition for capacity.
+      required: [rerouted_flows, degraded_flows, stranded_flows, unanswered_domains]
+      properties:
+        rerouted_flows: {type: array, items: {type: string}, description: Would get compliant paths.}
+        degraded_flows: {type: array, items: {type: string}, description: Would forward without a standby.}
+        stranded_flows: {type: array, items: {type: string}, description: Would have no path.}
+        unanswered_domains: {type: array, items: {type: string}, description: Their interior links are left out.}
+
+    Trace:
+      type: object
+      required: [id, paths]
+      properties:
+        id: {type: string}
+        paths: {type: array, items: {$ref: "#/components/schemas/TracedPath"}}
+
+    TracedPath:
+      type: object
+      required: [role, probe, latency_us, boundary_links, legs]
+      properties:
+        role: {type: string, enum: [active, standby]}
+        probe:
+          type: string
+          enum: [delivered, lost, not_sent]
+          description: Of a probe from the first boundary link to the destination's switch.
+        latency_us: {type: integer}
+        boundary_links: {type: array, items: {type: string}}
+        legs: {type: array, items: {$ref: "#/components/schemas/TracedLeg"}}
+
+    TracedLeg:
+      type: object
+      required: [domain, switches, links]
+      properties:
+        domain: {type: string}
+        switches: {type: array, items: {type: string}}
+        links: {type: array, items: {type: string}}
+        problem: {type: string, nullable: true, description: Why the lists are empty.}

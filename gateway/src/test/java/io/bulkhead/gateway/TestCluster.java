@@ -34,6 +34,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import okhttp3.tls.Certificates;
@@ -101,7 +102,8 @@ final class TestCluster implements AutoCloseable {
         int index = gateways.size();
         String name = "gateway-" + index;
         List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(ADMIN_TOKEN)));
-        GatewayConfig config = new GatewayConfig(name, new Address(Address.LOOPBACK, 0), parentAddresses, tokens);
+        GatewayConfig config =
+                new GatewayConfig(name, new Address(Address.LOOPBACK, 0), parentAddresses, Map.of(), tokens);
         gateways.add(new Gateway(config, issueCredentials(Role.GATEWAY, name), clock, parentTimeout));
         await().atMost(TIMEOUT)
                 .until(() -> sendRequest(index, "", "GET", "/readyz", "").getStatus() == 200);

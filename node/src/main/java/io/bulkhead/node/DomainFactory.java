@@ -7,6 +7,8 @@ import io.bulkhead.controller.domain.DomainController;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
 
@@ -14,10 +16,13 @@ import io.bulkhead.replication.StoreContents;
 public interface DomainFactory {
     DomainFactory STANDARD = (inventory, store, environment, dataPlane) -> {
         DomainController controller = new DomainController(inventory, store, environment, dataPlane);
-        return new DomainLeader(controller, controller.getParentHandler());
+        return new DomainLeader(controller, controller.getParentHandler(), controller.getGatewayHandler());
     };
 
-    record DomainLeader(Controller controller, PeerHandler<ParentMessage, ChildMessage> parentHandler) {}
+    record DomainLeader(
+            Controller controller,
+            PeerHandler<ParentMessage, ChildMessage> parentHandler,
+            PeerHandler<InteriorRequest, InteriorReply> gatewayHandler) {}
 
     DomainLeader createLeader(
             DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane);

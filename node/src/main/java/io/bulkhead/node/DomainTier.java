@@ -15,6 +15,8 @@ import io.bulkhead.node.DomainFactory.DomainLeader;
 import io.bulkhead.openflow.server.OpenFlowServer;
 import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.transport.Address;
@@ -22,6 +24,7 @@ import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
 import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.Role;
 import io.bulkhead.transport.Transport;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -36,6 +39,9 @@ final class DomainTier implements Tier {
     /** The parent's leader welcomes every replica once, usually long before this one is elected. */
     private final PeerRouter<ParentMessage, ChildMessage> parents =
             new PeerRouter<>(ParentMessage::hasWelcome, name -> {});
+
+    private final PeerRouter<InteriorRequest, InteriorReply> gateways = new PeerRouter<>(message -> false, name -> {});
+    private final boolean sharesInterior;
 
     DomainTier(
             ControllerConfig config,
@@ -57,6 +63,15 @@ final class DomainTier implements Tier {
                                 .isSwitchOf(config.group())),
                 switches,
                 loop);
+        sharesInterior = config.sharesInterior();
+        transport.listen(
+                config.getListenAddress(Service.GATEWAYS),
+                new MessageProtocol<>(
+                        InteriorRequest.parser(),
+                        peer -> peer.role() == Role.GATEWAY,
+                        PeerLimits.CHILD,
+                        loop,
+                        gateways));
         var protocol = new MessageProtocol<>(
                 ParentMessage.parser(),
                 peer -> peer.isControllerOf(Identity.PARENT_GROUP),
@@ -75,12 +90,14 @@ final class DomainTier implements Tier {
         switches.setInventory(domain);
         DomainLeader leader = factory.createLeader(domain, store, environment, switches.openDataPlane());
         parents.attachHandler(leader.parentHandler());
+        gateways.attachHandler(sharesInterior ? leader.gatewayHandler() : new DecliningHandler());
         return leader.controller();
     }
 
     @Override
     public void endTerm() {
         parents.detachHandler();
+        gateways.detachHandler();
         switches.closeDataPlane();
     }
 

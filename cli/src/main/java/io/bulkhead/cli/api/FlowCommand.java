@@ -10,6 +10,8 @@ import picocli.CommandLine.Command;
             FlowGetCommand.class,
             FlowListCommand.class,
             FlowHistoryCommand.class,
+            FlowTraceCommand.class,
+            FlowReoptimizeCommand.class,
             FlowDeleteCommand.class,
             FlowImportCommand.class,
             FlowExportCommand.class,

@@ -52,6 +52,9 @@ final class FlowSpecOptions {
             description = "Domains that no path may enter.")
     private List<String> excludedDomains = new ArrayList<>();
 
+    @Option(names = "--pinned", description = "Never reroute the flow; only switch between its own two paths.")
+    private boolean isPinned;
+
     FlowSpec createSpec() {
         FlowSpec.Builder spec = FlowSpec.newBuilder()
                 .setId(id)
@@ -62,6 +65,7 @@ final class FlowSpecOptions {
                 .setBandwidthKbps(bandwidthKbps)
                 .setMaxLatencyUs(maxLatencyUs)
                 .setPriority(priority)
+                .setPinned(isPinned)
                 .addAllExcludeDomains(excludedDomains);
         diversity.forEach(kind -> spec.addDiversity(EnumNames.parseName(Diversity.class, "diversity", kind)));
         return FlowSpecs.validate(spec.build());

@@ -29,6 +29,7 @@ final class FlowText {
                 lines,
                 "diversity",
                 spec.getDiversityList().stream().map(EnumNames::formatName).collect(Collectors.joining(", ")));
+        addLine(lines, "pinned", spec.getPinned() ? "yes" : "");
         addLine(lines, "excludes", String.join(", ", spec.getExcludeDomainsList()));
         for (Flow.Path path : flow.paths()) {
             String links = path.boundaryLinks().isEmpty() ? "" : " over " + String.join(", ", path.boundaryLinks());

@@ -57,6 +57,9 @@ final class CommandProcessor {
     }
 
     private void applyChanges(Commands commands, long nowNs) {
+        if (commands.hasDrainedSrlgs()) {
+            context.drains.setSharedSrlgs(commands.getDrainedSrlgs().getSrlgsList());
+        }
         for (int index = 0; index < commands.getRemovedFlowsCount(); index++) {
             flows.removeFlow(commands.getRemovedFlows(index));
         }
@@ -74,6 +77,9 @@ final class CommandProcessor {
     private void answerReserve(Reserve reserve) {
         IngressFlow flow = flows.findFlow(reserve.getFlowKey());
         LegAnswer answer = context.holds.reserve(reserve, flow == null ? List.of() : flow.getReservations());
+        if (reserve.getDryRun()) {
+            context.holds.release(reserve.getFlowKey());
+        }
         context.reports.addReply(ReserveReply.newBuilder()
                 .setFlowKey(reserve.getFlowKey())
                 .setRequestId(reserve.getRequestId())

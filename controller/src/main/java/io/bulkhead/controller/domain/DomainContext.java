@@ -15,6 +15,7 @@ final class DomainContext {
     final LegTable legs;
     final HoldTable holds;
     final RouteTable routes;
+    final InteriorDrains drains;
 
     /** By switch. */
     final IdPool[] meterPools;
@@ -28,6 +29,7 @@ final class DomainContext {
         legs = new LegTable(interior, pipeline, dataPlane, environment);
         holds = new HoldTable(interior, legs);
         routes = new RouteTable(neighbours, reports);
+        drains = new InteriorDrains(this);
         meterPools = IdPool.createPools(interior.graph.getSwitchCount());
     }
 }

@@ -6,6 +6,8 @@ import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
 import java.util.Arrays;
@@ -27,6 +29,7 @@ public final class DomainController implements Controller {
     private final IngressUpdater updater;
     private final LocalRouter localRouter;
     private final ParentClient parent;
+    private final GatewayService gateways;
     private long cleanedAtNs;
 
     /** Restores the desired state of {@code dataPlane} from {@code store}, and then starts it. */
@@ -40,6 +43,8 @@ public final class DomainController implements Controller {
         localRouter = new LocalRouter(context, flows, updater, routingQueue);
         parent = new ParentClient(context, hops, flows, new CommandProcessor(context, hops, flows, updater));
         cleanedAtNs = environment.getTimeNs();
+        gateways = new GatewayService(context, flows);
+        context.drains.restore(store);
         context.legs.restore(store);
         hops.restore(store);
         flows.restore(store);
@@ -50,6 +55,10 @@ public final class DomainController implements Controller {
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
         return parent;
+    }
+
+    public PeerHandler<InteriorRequest, InteriorReply> getGatewayHandler() {
+        return gateways;
     }
 
     @Override
@@ -94,7 +103,7 @@ public final class DomainController implements Controller {
         context.routes.takeNewFailures().forEach(failures::removePathsOnRoute);
         failures.flushSwitchovers();
         if (isNetworkChanged) {
-            parent.markNetworkChanged(context.interior.updateRouter());
+            parent.markNetworkChanged(context.interior.updateRouter(context.interior.router));
             context.neighbours.updatePortStates(nowNs);
             routingQueue.retryRefusedFlows();
         }

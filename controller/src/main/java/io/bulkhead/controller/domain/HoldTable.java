@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,6 +107,10 @@ final class HoldTable {
         for (long flowKey : holds.keySet().toLongArray()) {
             release(flowKey);
         }
+    }
+
+    Stream<Leg> streamLegs() {
+        return heldLegs.values().stream();
     }
 
     int getHoldCount() {

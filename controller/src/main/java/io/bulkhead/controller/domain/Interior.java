@@ -11,6 +11,7 @@ import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.Reservation;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ final class Interior {
     private final Int2IntMap boundarySwitchPorts = new Int2IntOpenHashMap();
     private final Int2IntMap accessSwitchPorts = new Int2IntOpenHashMap();
     private final Map<String, AccessPort> endpoints = new HashMap<>();
+    private BitSet drainedLinks = new BitSet();
+    private BitSet drainedSwitches = new BitSet();
     private long reservedKbps;
     private long releaseCount;
     private int stalePathCount;
@@ -70,16 +73,23 @@ final class Interior {
         return index == 0 ? leg.getStartSwitch() : graph.getToSwitch(leg.getLink(index - 1));
     }
 
-    /** Copies the network's state to the router, and returns whether any element became usable. */
-    boolean updateRouter() {
+    /** No later search uses these elements. The legs on them go on forwarding. */
+    void setDrained(BitSet links, BitSet switches) {
+        drainedLinks = links;
+        drainedSwitches = switches;
+        network.markChanged();
+    }
+
+    /** Copies the network's state to {@code target}, and returns whether any element became usable. */
+    boolean updateRouter(InteriorRouter target) {
         boolean isImproved = false;
         for (SwitchEntry entry : inventory.getSwitchesList()) {
-            boolean isReady = network.isSwitchReady(entry.getNumber());
-            isImproved |= router.setSwitchUsable(entry.getNumber(), isReady) && isReady;
+            boolean isReady = network.isSwitchReady(entry.getNumber()) && !drainedSwitches.get(entry.getNumber());
+            isImproved |= target.setSwitchUsable(entry.getNumber(), isReady) && isReady;
         }
         for (InteriorLink link : inventory.getLinksList()) {
-            boolean isUsable = network.isLinkUsable(link.getNumber());
-            isImproved |= router.setLinkUsable(link.getNumber(), isUsable) && isUsable;
+            boolean isUsable = network.isLinkUsable(link.getNumber()) && !drainedLinks.get(link.getNumber());
+            isImproved |= target.setLinkUsable(link.getNumber(), isUsable) && isUsable;
         }
         return isImproved;
     }

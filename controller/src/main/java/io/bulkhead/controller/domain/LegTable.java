@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,6 +198,10 @@ final class LegTable {
         int switchNumber = segment.switchNumber;
         pipeline.addSwitchChange(() -> dataPlane.removeSegment(switchNumber, segment.label));
         pipeline.onSettled(switchNumber, () -> labelPools[switchNumber].release(segment.label));
+    }
+
+    Stream<Leg> streamLegs() {
+        return legs.values().stream().map(installed -> installed.leg);
     }
 
     int getLegCount() {

@@ -79,6 +79,9 @@ final class LocalRouter {
         FlowSpec spec = flow.getSpec();
         int destinationSwitch = Objects.requireNonNull(flow.destination).getSwitchNumber();
         String domainId = interior.inventory.getId();
+        if (spec.getPinned() && flow.pathsRevision == flow.request.getRevision()) {
+            return createRefusal(RefusalReason.PINNED, "the flow is pinned");
+        }
         if (spec.getExcludeDomainsList().contains(domainId)) {
             return createRefusal(RefusalReason.NO_PATH, "exclude_domains has " + domainId + ", the endpoints' domain");
         }

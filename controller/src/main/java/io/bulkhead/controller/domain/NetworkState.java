@@ -259,6 +259,19 @@ final class NetworkState {
         isChanged = true;
     }
 
+    /** Makes the next {@link #update} return true. */
+    void markChanged() {
+        isChanged = true;
+    }
+
+    String getSwitchId(int switchNumber) {
+        return get(switches, switchNumber).id;
+    }
+
+    String getLinkId(int linkNumber) {
+        return Objects.requireNonNull(links[linkNumber]).id;
+    }
+
     boolean hasStalePaths(int portNumber) {
         return get(ports, portNumber).stalePathCount > 0;
     }

@@ -161,6 +161,7 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
         hops.addHops(hello);
         Report.Builder report = hello.getReportBuilder();
         context.neighbours.addPortStatuses(report, true, nowNs);
+        context.drains.addDrainedLegs(report, true, nowNs);
         addNetworkChanges(report);
         context.routes.addFailedRoutes(report);
         flows.addStatuses(report);
@@ -180,6 +181,7 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
         }
         Report.Builder report = Report.newBuilder();
         context.neighbours.addPortStatuses(report, false, nowNs);
+        context.drains.addDrainedLegs(report, false, nowNs);
         if (isNetworkChanged) {
             addNetworkChanges(report);
         }

@@ -9,6 +9,7 @@ import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.TopologyView;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the children say of their ports and costs, cross-checked, and the view of it that searches use. */
@@ -52,6 +53,8 @@ final class AbstractNetwork {
     private final PortStatus[] ports;
 
     private final BitSet usableLinks = new BitSet();
+    private BitSet drainedLinks = new BitSet();
+    private BitSet drainedDomains = new BitSet();
     private @Nullable TopologyView view;
 
     AbstractNetwork(BoundaryTopology topology, Children children, TrustRegistry trust, RetryQueue retries, long nowNs) {
@@ -72,9 +75,37 @@ final class AbstractNetwork {
 
     TopologyView getView() {
         if (view == null) {
-            view = new TopologyView(topology, costs, usableLinks);
+            view = createView(new BitSet(), Map.of());
         }
         return view;
+    }
+
+    /** Returns the view that searches would have without {@code cutLinks}, and with other costs for some domains. */
+    TopologyView createView(BitSet cutLinks, Map<Integer, DomainCosts> costsByDomain) {
+        BitSet links = (BitSet) usableLinks.clone();
+        links.andNot(drainedLinks);
+        links.andNot(cutLinks);
+        @Nullable DomainCosts[] viewCosts = costs.clone();
+        costsByDomain.forEach((domain, domainCosts) -> viewCosts[domain] = domainCosts);
+        return new TopologyView(topology, viewCosts, links);
+    }
+
+    /** The caller must not change the arguments afterwards. */
+    void setDrained(BitSet links, BitSet domains) {
+        drainedLinks = links;
+        drainedDomains = domains;
+        view = null;
+        retries.onTopologyChanged();
+    }
+
+    /** Returns the union of {@code domains} and the drained ones, and changes neither. */
+    BitSet addDrainedDomains(BitSet domains) {
+        if (drainedDomains.isEmpty()) {
+            return domains;
+        }
+        BitSet union = (BitSet) domains.clone();
+        union.or(drainedDomains);
+        return union;
     }
 
     LinkStatus.State getLinkState(int link) {

@@ -64,6 +64,10 @@ final class Flow {
     @Nullable
     Strikes strikes;
 
+    /** Set by {@link Mover}; read through {@link #findMove}. */
+    @Nullable
+    Move move;
+
     // For RerouteTimeline.
     int timelineNumber;
     int passedPhases;
@@ -116,6 +120,12 @@ final class Flow {
             }
         }
         return reservedKbps;
+    }
+
+    /** Returns the move that the flow's update is for, unless a failure or a request has overridden it. */
+    @Nullable
+    Move findMove() {
+        return move != null && move.generation == generation ? move : null;
     }
 
     Strikes getOrCreateStrikes() {

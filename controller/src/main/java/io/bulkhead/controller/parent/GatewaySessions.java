@@ -26,6 +26,7 @@ final class GatewaySessions implements PeerHandler<GatewayMessage, LeaderMessage
     private final LogBatch batch;
     private final ChangeFeed feed;
     private final RequestHandler requests;
+    private final Operations operations;
     private final Supplier<Overview> overviews;
     private final Consumer<SetQuarantine> quarantines;
     private final AccessServices access;
@@ -38,12 +39,14 @@ final class GatewaySessions implements PeerHandler<GatewayMessage, LeaderMessage
             LogBatch batch,
             ChangeFeed feed,
             RequestHandler requests,
+            Operations operations,
             Supplier<Overview> overviews,
             Consumer<SetQuarantine> quarantines) {
         this.topology = topology;
         this.batch = batch;
         this.feed = feed;
         this.requests = requests;
+        this.operations = operations;
         this.overviews = overviews;
         this.quarantines = quarantines;
         term = environment.getLog().getTerm();
@@ -76,6 +79,13 @@ final class GatewaySessions implements PeerHandler<GatewayMessage, LeaderMessage
             feed.subscribe(connection, message.getSubscribe().getAfterSequence());
             return;
         }
+        if (message.hasQuery()) {
+            operations.executeQuery(
+                    message.getQuery(),
+                    result -> batch.runAfterCommit(() -> connection.send(
+                            result.setRequestId(message.getRequestId()).build())));
+            return;
+        }
         LeaderMessage reply = access.executeRequest(message, this::executeRequest).toBuilder()
                 .setRequestId(message.getRequestId())
                 .build();
@@ -98,6 +108,7 @@ final class GatewaySessions implements PeerHandler<GatewayMessage, LeaderMessage
             case SUBMIT -> reply.setSubmitReply(requests.handleSubmit(message.getSubmit()));
             case GET_SEQUENCE ->
                 reply.setSequenceReply(SequenceReply.newBuilder().setSequence(feed.getSequence()));
+            case COMMAND -> reply.setOutcome(operations.executeCommand(message.getCommand()));
             case GET_OVERVIEW -> reply.setOverview(overviews.get());
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
             default ->

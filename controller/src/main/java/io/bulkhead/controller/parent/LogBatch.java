@@ -15,6 +15,7 @@ final class LogBatch {
     static final int FLOW_TABLE = 0;
     static final int COUNTER_TABLE = 1;
     static final int TRUST_TABLE = 2;
+    static final int DRAIN_TABLE = 7;
 
     private final LeaderLog log;
     private List<Write> writes = new ArrayList<>();

@@ -64,6 +64,7 @@ public final class ParentController implements Controller {
     private final Planner planner;
     private final Reconciler reconciler;
     private final RouteMonitor monitor;
+    private final Operations operations;
     private final ReportHandler reports;
     private final ChildSessions childSessions;
     private final OverviewBuilder overviews;
@@ -97,15 +98,49 @@ public final class ParentController implements Controller {
         reconciler = new Reconciler(flows, children, queue, updates, committer, refusals);
         monitor = new RouteMonitor(environment, topology, children, trust, deadlines, failures, attribution);
         routes.addListener(monitor);
+        RequestHandler requests = new RequestHandler(topology, flows, counters, queue, batch);
+        operations = new Operations(
+                environment,
+                store,
+                topology,
+                batch,
+                children,
+                network,
+                ledger,
+                trust,
+                flows,
+                routes,
+                queue,
+                updates,
+                requests);
         reports = new ReportHandler(
-                flows, routes, network, trust, retries, updates, planner, installer, committer, failures, monitor);
+                flows,
+                routes,
+                network,
+                trust,
+                retries,
+                updates,
+                planner,
+                installer,
+                committer,
+                failures,
+                monitor,
+                operations);
         Synchronizer synchronizer = new Synchronizer(topology, batch, flows, routes, committer, failures);
         childSessions = new ChildSessions(
                 environment, topology, children, network, trust, updates, synchronizer, reports, nowNs);
         overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger);
-        RequestHandler requests = new RequestHandler(topology, flows, counters, queue, batch);
+
         gatewaySessions = new GatewaySessions(
-                environment, store, topology, batch, feed, requests, this::buildOverview, this::setQuarantine);
+                environment,
+                store,
+                topology,
+                batch,
+                feed,
+                requests,
+                operations,
+                this::buildOverview,
+                this::setQuarantine);
         restoreFlows(store, nowNs);
     }
 
@@ -195,6 +230,7 @@ public final class ParentController implements Controller {
         installer.repeatProbes(deadlines, nowNs);
         failures.publishSlowRepairs(nowNs);
         trust.refresh(nowNs);
+        operations.runTick(nowNs);
     }
 
     private Overview buildOverview() {

@@ -118,7 +118,7 @@ final class Planner {
 
     private void beginNegotiation(Update update, long nowNs) {
         Flow flow = update.flow;
-        BitSet avoidedDomains = trust.getQuarantined();
+        BitSet avoidedDomains = network.addDrainedDomains(trust.getQuarantined());
         BitSet lastResorts = trust.getLastResorts();
         BitSet avoidedLinks = NONE;
         if (flow.strikes != null && !flow.strikes.expire(trust, nowNs)) {
@@ -139,6 +139,10 @@ final class Planner {
         update.usesLastResorts |= lastResorts.isEmpty();
         update.isRestricted = flow.strikes != null;
         update.survivor = findSurvivor(flow);
+        Move move = flow.findMove();
+        if (move != null) {
+            move.configureUpdate(update);
+        }
         List<PathRecord> heldPaths = new ArrayList<>(flow.paths.size());
         for (Path path : flow.paths) {
             if (!path.isPlacedByChild()) {
@@ -179,7 +183,12 @@ final class Planner {
             sendRequests(update, ask, nowNs);
         } else if (step instanceof Step.Agreed agreed) {
             updates.recordPhase(update, RerouteTimeline.Phase.RESERVED, nowNs);
-            installer.prepare(update, agreed, nowNs);
+            Move move = update.flow.findMove();
+            if (move == null || move.acceptPaths(agreed.newPaths())) {
+                installer.prepare(update, agreed, nowNs);
+            } else {
+                updates.cancel(update);
+            }
         } else if (step instanceof Step.Refused refused) {
             updates.recordPhase(update, RerouteTimeline.Phase.REFUSED, nowNs);
             widenOrRefuse(update, refused, nowNs);

@@ -55,6 +55,9 @@ final class Reconciler {
         } else if (flow.isAwaitingIngress || (flow.isLocal() && !isRefusedByDomain(flow))) {
             queue.remove(flow);
             awaitSource(flow, nowNs);
+        } else if (flow.spec.getPinned() && flow.pathsRevision == flow.revision && flow.findMove() == null) {
+            queue.remove(flow);
+            refusals.publishPinned(flow);
         } else if (flow.retry == null) {
             queue.add(flow);
         }

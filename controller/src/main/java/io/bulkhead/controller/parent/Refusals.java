@@ -56,7 +56,26 @@ final class Refusals {
                 .setReason(RefusalReason.DOMAIN_UNAVAILABLE)
                 .setDetail("domain " + child.id + " " + problem)
                 .build();
-        flows.publishState(flow, FlowState.REFUSED, refusal);
+        recordRefusal(flow, refusal);
+    }
+
+    void publishPinned(Flow flow) {
+        Refusal refusal = Refusal.newBuilder()
+                .setReason(RefusalReason.PINNED)
+                .setDetail(
+                        "the flow is pinned and lacks a path; reoptimize it by name, or change it, to place it again")
+                .build();
+        recordRefusal(flow, refusal);
+    }
+
+    /** A move that fails leaves its flow as it was. */
+    private void recordRefusal(Flow flow, Refusal refusal) {
+        Move move = flow.findMove();
+        if (move == null) {
+            flows.publishState(flow, FlowState.REFUSED, refusal);
+        } else {
+            move.refusal = refusal;
+        }
     }
 
     /** Ends an update whose search found no paths. */
@@ -82,8 +101,9 @@ final class Refusals {
             return;
         }
         boolean isDegraded = !flow.paths.isEmpty() && flow.pathsRevision == flow.revision;
-        flows.publishState(
-                flow, FlowState.REFUSED, isDegraded ? toDiversityRefusal(refused.refusal()) : refused.refusal());
+        recordRefusal(
+                flow,
+                isDegraded && flow.findMove() == null ? toDiversityRefusal(refused.refusal()) : refused.refusal());
     }
 
     /** A flow that still forwards on one path lacks only its diversity, whatever kept the second path from it. */

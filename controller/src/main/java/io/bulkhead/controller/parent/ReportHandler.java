@@ -25,6 +25,7 @@ final class ReportHandler {
     private final Committer committer;
     private final FailureHandler failures;
     private final RouteMonitor monitor;
+    private final Operations operations;
     private long ignoredClaimCount;
 
     ReportHandler(
@@ -38,7 +39,8 @@ final class ReportHandler {
             Installer installer,
             Committer committer,
             FailureHandler failures,
-            RouteMonitor monitor) {
+            RouteMonitor monitor,
+            Operations operations) {
         this.flows = flows;
         this.routes = routes;
         this.network = network;
@@ -50,6 +52,7 @@ final class ReportHandler {
         this.committer = committer;
         this.failures = failures;
         this.monitor = monitor;
+        this.operations = operations;
     }
 
     long getIgnoredClaimCount() {
@@ -92,6 +95,7 @@ final class ReportHandler {
             installer.onProbeReceived(child, report.getReceivedProbes(index));
         }
         report.getCountersList().forEach(counters -> monitor.onCounters(child, counters));
+        operations.handleReport(child, report);
         if (report.getResourcesFreed()) {
             retries.onCapacityFreed();
         }

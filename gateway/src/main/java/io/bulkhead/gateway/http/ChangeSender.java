@@ -5,6 +5,9 @@ import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.OperationCommand;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.vertx.core.Future;
@@ -45,6 +48,18 @@ public final class ChangeSender {
     public Future<LeaderMessage> sendUnrepeatableChange(
             ApiRequest request, GatewayMessage.Builder message, AuditItem auditItem) {
         return sendMessage(message.setCaller(request.createCaller(generateKey()).setAuditItem(auditItem)));
+    }
+
+    /** Audits a change that goes to a domain. The request's hash is left out: it would reveal the element's ID. */
+    public Future<LeaderMessage> auditInteriorChange(ApiRequest request, AuditItem auditItem) {
+        return sendMessage(GatewayMessage.newBuilder()
+                .setCommand(OperationCommand.getDefaultInstance())
+                .setCaller(createCaller(request).clearRequestHash().setAuditItem(auditItem)));
+    }
+
+    /** Sends a query, which changes nothing and is not audited, and fails if the parent rejects it. */
+    public Future<OperationReply> sendQuery(OperationQuery.Builder query) {
+        return sendMessage(GatewayMessage.newBuilder().setQuery(query)).map(LeaderMessage::getOperationReply);
     }
 
     public static AuditItem createAuditItem(String action, String subject, String detail) {

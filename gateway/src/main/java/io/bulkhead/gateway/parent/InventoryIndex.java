@@ -50,6 +50,10 @@ public final class InventoryIndex {
         return getId(domainIds, number);
     }
 
+    public List<String> listAllDomainIds() {
+        return inventory.getDomainsList().stream().map(DomainEntry::getId).toList();
+    }
+
     public String getSrlgId(int number) {
         return getId(srlgIds, number);
     }

@@ -166,7 +166,7 @@ public final class FlowChanges {
     }
 
     /** {@code node} may omit the ID. */
-    private static FlowSpec parseSpec(String id, JsonNode node) {
+    static FlowSpec parseSpec(String id, JsonNode node) {
         if (node instanceof ObjectNode object && !object.hasNonNull("id")) {
             object.put("id", id);
         }

@@ -1,4 +1,4 @@
-import { getJson } from "./api.js";
+import { callApi, getJson } from "./api.js";
 import {
   createDefinitions,
   createElement,
@@ -9,7 +9,9 @@ import {
   formatPath,
   formatTime,
 } from "./dom.js";
-import { FORMS } from "./forms.js";
+import { FORMS, getDrainPath } from "./forms.js";
+
+const MAX_LISTED_FLOW_COUNT = 100;
 
 const createButtonRow = (...buttons) => createElement("div", { className: "buttons" }, ...buttons);
 const createList = (title, items) =>
@@ -32,6 +34,7 @@ async function describeFlow(id, topology, createFormButton) {
     ["Rules", `${formatCount(spec.bandwidth_kbps)} kbit/s within ${formatLatency(spec.max_latency_us)}`],
     ["Priority", String(spec.priority)],
     ["Diversity", spec.diversity.join(", ")],
+    ["Pinned", spec.pinned ? "yes" : ""],
     ["Excludes", spec.exclude_domains.join(", ")],
     ...flow.paths.map((item) => [item.role === "active" ? "Active" : "Standby", formatPath(item)]),
   ]);
@@ -65,7 +68,7 @@ function describeDomain(id, topology, createFormButton) {
   };
 }
 
-function describeLink(id, topology) {
+function describeLink(id, topology, createFormButton) {
   const link = topology.boundary_links.find((candidate) => candidate.id === id);
   const formatLoad = (from, to) =>
     `${Math.round((100 * from.reserved_kbps) / link.capacity_kbps)}% from ${from.domain} to ${to.domain}`;
@@ -76,10 +79,31 @@ function describeLink(id, topology) {
     ["Reserved", `${formatLoad(link.a, link.b)}; ${formatLoad(link.b, link.a)}`],
     ["SRLGs", link.srlgs.join(", ")],
   ]);
-  return { content: [definitions] };
+  return { content: [definitions, createButtonRow(createFormButton(FORMS.drain, { kind: "link", id }))] };
+}
+
+async function describeDrain(id, topology, createFormButton, { element }) {
+  const status = await callApi("GET", getDrainPath(element));
+  const blockedFlows = status.blocked_flows
+    .slice(0, MAX_LISTED_FLOW_COUNT)
+    .map((flow) => createElement("li", {}, flow.id, createHint(`${flow.reason}: ${flow.detail}`)));
+  return {
+    content: [
+      createDefinitions([
+        ["State", createStateLabel(status.state)],
+        ["Reason", status.drain.reason],
+        ["Moving", formatCount(status.moving_flow_count)],
+        ["Blocked", formatCount(status.blocked_flows.length)],
+        ["Unconfirmed", status.unconfirmed_domains.join(", ")],
+      ]),
+      createButtonRow(createFormButton(FORMS.undrain, element)),
+      ...createList("Flows that cannot move", blockedFlows),
+    ],
+  };
 }
 
 const KINDS = {
+  drain: { title: "Drain of", describe: describeDrain },
   flow: { title: "Flow", describe: describeFlow },
   domain: { title: "Domain", describe: describeDomain },
   link: { title: "Boundary link", describe: describeLink },
@@ -91,6 +115,6 @@ export async function describeSelection(selection, topology, createFormButton) {
     return { content: [createHint("Select a domain or link on the map, or a flow in the table.")] };
   }
   const { title, describe } = KINDS[selection.kind];
-  const { content, paths } = await describe(selection.id, topology, createFormButton);
+  const { content, paths } = await describe(selection.id, topology, createFormButton, selection);
   return { content: [createElement("h2", {}, `${title} ${selection.id}`), ...content], paths };
 }

@@ -5,9 +5,20 @@ const splitList = (text) => text.split(/[\s,|]+/).filter(Boolean);
 const getFlowPath = (id) => `/v1/flows/${encodeURIComponent(id)}`;
 const getQuarantinePath = (domain) => `/v1/domains/${encodeURIComponent(domain)}/quarantine`;
 
+const ELEMENT_FIELDS = [
+  { name: "kind", label: "Kind", options: ["link", "switch", "srlg", "domain"] },
+  { name: "id", label: "ID", required: true },
+  { name: "domain", label: "In domain", placeholder: "only for an interior element" },
+];
+
+export function getDrainPath({ kind, id, domain }) {
+  return `/v1/drains/${kind}/${encodeURIComponent(id)}${domain ? `?${new URLSearchParams({ domain })}` : ""}`;
+}
+
 /**
  * The console's forms. A field has the attributes of its input, and `parse` if its value is not text. `submit` gets the
- * values by name, and may return what to select next. A form with `isInHeader` has a button in the header.
+ * values by name, and may return what to select next, or null for nothing.
+ * A form with `isInHeader` has a button in the header.
  */
 export const FORMS = {
   requestFlow: {
@@ -24,6 +35,7 @@ export const FORMS = {
       { name: "priority", label: "Priority", type: "number", min: 0, max: 7, value: 0, parse: Number },
       { name: "diversity", label: "Diversity", placeholder: "link, node, srlg, domain", parse: splitList },
       { name: "exclude_domains", label: "Excluded domains", parse: splitList },
+      { name: "pinned", label: "Pinned", type: "checkbox" },
     ],
     async submit(spec) {
       await callApi("PUT", getFlowPath(spec.id), spec, { "If-None-Match": "*" });
@@ -36,6 +48,26 @@ export const FORMS = {
     fields: [{ name: "id", label: "ID", readOnly: true }],
     async submit({ id }) {
       await callApi("DELETE", getFlowPath(id));
+    },
+  },
+  drain: {
+    title: "Drain",
+    hint: "No new path uses the element, and its flows move without loss.",
+    isInHeader: true,
+    fields: [...ELEMENT_FIELDS, { name: "reason", label: "Reason", maxLength: 500 }],
+    async submit({ reason, ...element }) {
+      await callApi("PUT", getDrainPath(element), { reason });
+      return { kind: "drain", id: element.id, element };
+    },
+  },
+  undrain: {
+    title: "Undrain",
+    hint: "New paths may use the element again. Flows return when they are reoptimized.",
+    isInHeader: true,
+    fields: ELEMENT_FIELDS,
+    async submit(element) {
+      await callApi("DELETE", getDrainPath(element));
+      return null;
     },
   },
   quarantine: {

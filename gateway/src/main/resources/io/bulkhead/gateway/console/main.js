@@ -29,7 +29,7 @@ class Console {
   constructor(caller) {
     this.#canOperate = caller.role !== "viewer";
     this.#createFormButton = createFormButtonFactory(this.#canOperate, (selection) =>
-      this.#select(selection ?? this.#selection),
+      this.#select(selection === undefined ? this.#selection : selection),
     );
     const headerForms = Object.values(FORMS).filter((form) => form.isInHeader);
     document.getElementById("actions").append(...headerForms.map((form) => this.#createFormButton(form)));
@@ -67,7 +67,7 @@ class Console {
 
   #select(selection) {
     this.#selection = selection;
-    if (selection && selection.kind !== "flow") {
+    if (["domain", "link"].includes(selection?.kind)) {
       this.#table.setScope(selection);
     }
     this.#runTask(() => this.#refreshMap());

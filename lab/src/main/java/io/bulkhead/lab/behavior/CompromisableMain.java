@@ -24,7 +24,7 @@ public final class CompromisableMain {
         poller.start();
         ControllerProcess.run(directory, (inventory, store, environment, dataPlane) -> {
             LyingDomain domain = new LyingDomain(inventory, store, environment, dataPlane, lie::get);
-            return new DomainLeader(domain, domain);
+            return new DomainLeader(domain, domain, domain.getGatewayHandler());
         });
     }
 

@@ -10,6 +10,8 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
@@ -51,6 +53,10 @@ public final class LyingDomain implements Controller, PeerHandler<ParentMessage,
                 dataPlane, () -> lies.get().map(Lie::behavior).equals(Optional.of(Behavior.FALSE_ACK)));
         controller = new DomainController(inventory, store, environment, this.dataPlane);
         nextRepeatNs = environment.getTimeNs();
+    }
+
+    public PeerHandler<InteriorRequest, InteriorReply> getGatewayHandler() {
+        return controller.getGatewayHandler();
     }
 
     private boolean isBehaving(Behavior behavior) {

@@ -159,6 +159,11 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         }
     }
 
+    /** An operator has asked for flows to move. Until the next quiescence they may, but must still lose no packet. */
+    public void permitMoves() {
+        monitors.values().forEach(monitor -> monitor.isBystander = false);
+    }
+
     /** Returns the active path that the tables give a match that was requested. */
     public @Nullable Walk findActivePath(FlowSpec spec) {
         return getMonitor(spec).active;

@@ -15,6 +15,8 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.simulator.network.ControlConnection;
@@ -24,7 +26,10 @@ import io.bulkhead.simulator.runtime.Endpoint;
 import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
@@ -40,6 +45,7 @@ public final class Cluster {
     private final List<Group> groups = new ArrayList<>();
     private final List<Peer<ChildMessage, ParentMessage>> parentLeaders = new ArrayList<>();
     private final List<Peer<ParentMessage, ChildMessage>> domainLeaders = new ArrayList<>();
+    private final Map<String, Peer<InteriorRequest, InteriorReply>> gatewayHandlers = new HashMap<>();
     private Consumer<Message> parentInputListener = message -> {};
 
     public Cluster(Scheduler scheduler, Fabric fabric, DomainWrapper wrapper) {
@@ -77,6 +83,16 @@ public final class Cluster {
         listener.accept(parentInventory);
     }
 
+    /** Sends a gateway's request to a domain's latest leader, on a connection of its own. It is not retried. */
+    public void sendInteriorRequest(String domainId, InteriorRequest request, Consumer<InteriorReply> onReply) {
+        Peer<InteriorRequest, InteriorReply> server = Objects.requireNonNull(gatewayHandlers.get(domainId));
+        Endpoint.Pair<InteriorRequest, InteriorReply> ends =
+                Endpoint.connect(scheduler, operator.getHost(), server.host);
+        ends.client().setPeerReceiver(message -> server.handler.onMessage(ends.server(), message));
+        ends.server().setPeerReceiver(onReply);
+        ends.client().send(request);
+    }
+
     private Controller createParent(Leader leader, StoreContents store) {
         ParentController controller = new ParentController(parentInventory, store, leader);
         Peer<ChildMessage, ParentMessage> parent =
@@ -102,6 +118,7 @@ public final class Cluster {
             Peer<ParentMessage, ChildMessage> domain =
                     new Peer<>(host, id, wrapper.wrapParentHandler(id, controller.getParentHandler()));
             domainLeaders.add(domain);
+            gatewayHandlers.put(id, new Peer<>(host, id, controller.getGatewayHandler()));
             parentLeaders.forEach(parent -> scheduleConnect(domain, parent));
             return controller;
         };

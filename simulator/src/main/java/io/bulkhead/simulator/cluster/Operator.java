@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client and its gateway in one. It sends each flow's requests in order until they are acknowledged. */
@@ -49,6 +50,7 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
     private final Map<String, ArrayDeque<GatewayMessage>> requestsByFlow = new LinkedHashMap<>();
     private final Map<Long, String> flowIdsByRequest = new HashMap<>();
     private final Map<String, FlowRecord> records = new HashMap<>();
+    private final Map<Long, Consumer<LeaderMessage>> replyHandlers = new HashMap<>();
     private @Nullable Connection<GatewayMessage> leader;
     private @Nullable Overview overview;
     private long leaderTerm;
@@ -88,6 +90,12 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
         send(createRequest()
                 .setSetQuarantine(SetQuarantine.newBuilder().setDomain(domainId))
                 .build());
+    }
+
+    /** Sends any request to the parent's leader. It is not retried. */
+    public void sendRequest(GatewayMessage.Builder request, Consumer<LeaderMessage> onReply) {
+        replyHandlers.put(++lastRequestId, onReply);
+        send(request.setRequestId(lastRequestId).build());
     }
 
     /** Returns the flow's latest record in the change feed. */
@@ -138,7 +146,10 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
 
     @Override
     public void onMessage(Connection<GatewayMessage> connection, LeaderMessage message) {
-        if (message.hasLeadership() && message.getLeadership().getTerm() >= leaderTerm) {
+        Consumer<LeaderMessage> replyHandler = replyHandlers.remove(message.getRequestId());
+        if (replyHandler != null) {
+            replyHandler.accept(message);
+        } else if (message.hasLeadership() && message.getLeadership().getTerm() >= leaderTerm) {
             leaderTerm = message.getLeadership().getTerm();
             leader = connection;
             overview = null;

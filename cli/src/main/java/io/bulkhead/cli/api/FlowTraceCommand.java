@@ -1,0 +1,49 @@
+package io.bulkhead.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.model.FlowSpecs;
+import java.io.IOException;
+import java.util.Map;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "trace",
+        description = "Probe a flow's paths, and show their switches. Exits with 3 if it has none, or a probe is lost.")
+final class FlowTraceCommand extends ApiCommand {
+    @Parameters(paramLabel = "ID", description = "The flow's ID.")
+    private String id;
+
+    @Override
+    protected int execute(BulkheadClient client) throws IOException {
+        JsonNode trace = client.getJson("/v1/flows/" + FlowSpecs.validateId("id", id) + "/trace", Map.of());
+        JsonNode paths = trace.path("paths");
+        printResult(trace, () -> {
+            paths.forEach(this::printPath);
+            if (paths.isEmpty()) {
+                printLine("Flow " + id + " has no path");
+            }
+        });
+        boolean isLost =
+                paths.valueStream().anyMatch(path -> path.path("probe").asText().equals("lost"));
+        return paths.isEmpty() || isLost ? FlowPutCommand.REFUSED_EXIT_CODE : 0;
+    }
+
+    private void printPath(JsonNode path) {
+        printLine(path.path("role").asText() + ": probe "
+                + path.path("probe").asText().replace('_', ' '));
+        for (int index = 0; index < path.path("legs").size(); index++) {
+            if (index > 0) {
+                printLine("    over "
+                        + path.path("boundary_links").path(index - 1).asText());
+            }
+            JsonNode leg = path.path("legs").path(index);
+            String switches =
+                    leg.path("switches").valueStream().map(JsonNode::asText).collect(Collectors.joining(" > "));
+            printLine("  " + leg.path("domain").asText() + ": "
+                    + leg.path("problem").asText(switches));
+        }
+    }
+}

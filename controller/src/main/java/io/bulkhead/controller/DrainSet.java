@@ -1,0 +1,45 @@
+package io.bulkhead.controller;
+
+import io.bulkhead.protocol.Drain;
+import io.bulkhead.protocol.DrainList;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.SetDrain;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The drained elements of one group, in the order of their drains. */
+public final class DrainSet {
+    /** A group stores all its drains in one record. */
+    public static final int MAX_DRAIN_COUNT = 1_000;
+
+    private final Map<Element, Drain> drains = new LinkedHashMap<>();
+
+    public void addDrains(DrainList stored) {
+        stored.getDrainsList().forEach(drain -> drains.put(drain.getElement(), drain));
+    }
+
+    /** Returns false, and changes nothing, if the change would exceed {@link #MAX_DRAIN_COUNT}. */
+    public boolean applyChange(SetDrain change) {
+        Element element = change.getDrain().getElement();
+        if (!change.getDrained()) {
+            drains.remove(element);
+        } else if (drains.size() < MAX_DRAIN_COUNT) {
+            drains.putIfAbsent(element, change.getDrain());
+        }
+        return drains.containsKey(element) == change.getDrained();
+    }
+
+    public @Nullable Drain findDrain(Element element) {
+        return drains.get(element);
+    }
+
+    public Set<Element> getElements() {
+        return drains.keySet();
+    }
+
+    public DrainList.Builder createList() {
+        return DrainList.newBuilder().addAllDrains(drains.values());
+    }
+}

@@ -1,0 +1,100 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.Drain;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.LegDescription;
+import io.bulkhead.protocol.SetDrain;
+import io.bulkhead.routing.Leg;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the gateways' requests about this domain's interior, which must not pass through the parent. */
+final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
+
+    private final DomainContext context;
+    private final IngressTable flows;
+
+    GatewayService(DomainContext context, IngressTable flows) {
+        this.context = context;
+        this.flows = flows;
+    }
+
+    @Override
+    public void onConnected(Connection<InteriorReply> connection, String peerName) {
+        connection.send(InteriorReply.newBuilder().setIsLeader(true).build());
+    }
+
+    @Override
+    public void onMessage(Connection<InteriorReply> connection, InteriorRequest request) {
+        InteriorReply.Builder reply = InteriorReply.newBuilder().setRequestId(request.getRequestId());
+        // The commit makes a drain durable, and proves that this replica still leads.
+        Runnable sendReply = () -> context.environment.getLog().append(List.of(), () -> connection.send(reply.build()));
+        switch (request.getBodyCase()) {
+            case SET_DRAIN -> reply.setCode(setDrain(request.getSetDrain()));
+            case LIST_DRAINS ->
+                reply.addAllDrains(context.drains.getDrains().createList().getDrainsList());
+            case GET_FOOTPRINT -> addFootprint(request.getGetFootprint(), reply);
+            case DESCRIBE_LEGS -> request.getDescribeLegs().getIdsList().forEach(id -> reply.addLegs(describeLeg(id)));
+            case ASSESS_CUT -> {
+                InteriorCut cut = new InteriorCut(context.interior, flows, addFootprint(request.getAssessCut(), reply));
+                context.environment.runOnWorker(() -> cut.addConsequences(reply.getFootprintBuilder()), sendReply);
+                return;
+            }
+            case BODY_NOT_SET -> reply.setCode(InteriorReply.Code.DECLINED);
+        }
+        sendReply.run();
+    }
+
+    @Override
+    public void onDisconnected(Connection<InteriorReply> connection) {
+        // A connection has no state.
+    }
+
+    /** The parent's audit log cannot name the element, so this log does. */
+    private InteriorReply.Code setDrain(SetDrain change) {
+        InteriorReply.Code code = context.drains.setDrain(change);
+        Drain drain = change.getDrain();
+        LOGGER.info(
+                "{} of {} {} by {} with reason '{}': {}",
+                change.getDrained() ? "Drain" : "Undrain",
+                drain.getElement().getKind(),
+                drain.getElement().getId(),
+                drain.getActor(),
+                drain.getReason(),
+                code);
+        return code;
+    }
+
+    private InteriorSelection addFootprint(Element element, InteriorReply.Builder reply) {
+        InteriorSelection selection = new InteriorSelection(context.interior);
+        Drain drain = context.drains.getDrains().findDrain(element);
+        if (!selection.addElement(element) && drain == null) {
+            reply.setCode(InteriorReply.Code.NOT_FOUND);
+        } else if (drain != null) {
+            reply.addDrains(drain);
+        }
+        reply.setIsHeld(context.holds.streamLegs().anyMatch(selection::isCrossedBy))
+                .getFootprintBuilder()
+                .addAllLegIds(selection.findLegIds(context));
+        return selection;
+    }
+
+    private LegDescription describeLeg(long id) {
+        LegDescription.Builder description = LegDescription.newBuilder();
+        Leg leg = context.legs.findLeg(id);
+        NetworkState network = context.interior.network;
+        for (int index = 0; leg != null && index <= leg.getLinkCount(); index++) {
+            description.addSwitches(network.getSwitchId(context.interior.getSwitch(leg, index)));
+            if (index < leg.getLinkCount()) {
+                description.addLinks(network.getLinkId(leg.getLink(index) >> 1));
+            }
+        }
+        return description.build();
+    }
+}

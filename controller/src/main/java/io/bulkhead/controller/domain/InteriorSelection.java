@@ -1,0 +1,83 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.routing.Leg;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Links and switches of this domain that are drained, or that a what-if cuts. */
+final class InteriorSelection {
+    final BitSet links = new BitSet();
+    final BitSet switches = new BitSet();
+
+    private final Interior interior;
+
+    InteriorSelection(Interior interior) {
+        this.interior = interior;
+    }
+
+    /** Adds a switch, an interior link or the interior links of an SRLG. Returns whether the inventory has it. */
+    boolean addElement(Element element) {
+        DomainInventory inventory = interior.inventory;
+        String id = element.getId();
+        return switch (element.getKind()) {
+            case LINK -> addLinks(link -> link.getId().equals(id));
+            case SWITCH -> addSwitch(id);
+            case SRLG -> {
+                int privateSrlg = inventory.getPrivateSrlgsList().indexOf(id);
+                yield addLinks(link -> link.getPrivateSrlgsList().contains(privateSrlg))
+                        || inventory.getSharedSrlgsList().stream()
+                                .anyMatch(srlg -> srlg.getId().equals(id) && addSharedSrlg(srlg.getNumber()));
+            }
+            case DOMAIN, UNRECOGNIZED -> false;
+        };
+    }
+
+    boolean addSharedSrlg(int srlg) {
+        return addLinks(link -> link.getSharedSrlgsList().contains(srlg));
+    }
+
+    private boolean addLinks(Predicate<InteriorLink> filter) {
+        List<InteriorLink> matches =
+                interior.inventory.getLinksList().stream().filter(filter).toList();
+        matches.forEach(link -> links.set(link.getNumber()));
+        return !matches.isEmpty();
+    }
+
+    private boolean addSwitch(String id) {
+        for (SwitchEntry entry : interior.inventory.getSwitchesList()) {
+            if (entry.getId().equals(id)) {
+                switches.set(entry.getNumber());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean isCrossedBy(Leg leg) {
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            if (links.get(leg.getLink(index) >> 1) || switches.get(interior.getSwitch(leg, index + 1))) {
+                return true;
+            }
+        }
+        return switches.get(leg.getStartSwitch());
+    }
+
+    /** Returns the IDs of the installed and held legs that cross the selection, sorted. */
+    List<Long> findLegIds(DomainContext context) {
+        if (links.isEmpty() && switches.isEmpty()) {
+            return List.of();
+        }
+        return Stream.concat(context.legs.streamLegs(), context.holds.streamLegs())
+                .filter(this::isCrossedBy)
+                .map(Leg::getId)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+}

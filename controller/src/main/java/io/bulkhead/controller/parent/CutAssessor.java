@@ -1,0 +1,115 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.CutAssessment;
+import io.bulkhead.protocol.Footprint;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.Scope;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.DomainCosts;
+import io.bulkhead.routing.InvalidClaimException;
+import io.bulkhead.routing.Negotiation;
+import io.bulkhead.routing.Step;
+import io.bulkhead.routing.TopologyView;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Predicts what one cut would do to its flows. It searches the costs that the domains would advertise, which are lower
+ * bounds, and gives each flow all the free capacity. So it can miss a flow that would be refused.
+ */
+final class CutAssessor {
+    /** Keeps a worker free for real failures: one task of this size is queued at a time. */
+    private static final int FLOWS_PER_TASK = 256;
+
+    private record AffectedFlow(
+            long key, FlowSpec spec, List<PathRecord> paths, boolean hasSurvivor, boolean hasCutEndpoint) {}
+
+    private final Environment environment;
+    private final Selection cut;
+    private final List<AffectedFlow> affectedFlows = new ArrayList<>();
+    private final Int2ObjectMap<DomainCosts> costsByDomain = new Int2ObjectOpenHashMap<>();
+    private final LongSet strandedLocalFlows = new LongOpenHashSet();
+    private final LongSet degradedLocalFlows = new LongOpenHashSet();
+    private final CutAssessment.Builder assessment = CutAssessment.newBuilder();
+    private final BitSet avoidedDomains;
+    private final TopologyView view;
+    private final long[] residualsKbps;
+
+    /** @throws InvalidClaimException if the costs of a footprint are invalid */
+    CutAssessor(
+            Environment environment,
+            BoundaryTopology topology,
+            AbstractNetwork network,
+            BoundaryLedger ledger,
+            BitSet avoidedDomains,
+            Scope scope)
+            throws InvalidClaimException {
+        this.environment = environment;
+        cut = new Selection(topology);
+        cut.addScope(scope);
+        for (Footprint footprint : scope.getFootprintsList()) {
+            DomainEntry domain = topology.findDomain(footprint.getDomain());
+            if (domain != null && footprint.hasCosts()) {
+                costsByDomain.put(
+                        domain.getNumber(), DomainCosts.parse(topology, domain.getNumber(), footprint.getCosts()));
+                strandedLocalFlows.addAll(footprint.getStrandedFlowsList());
+                degradedLocalFlows.addAll(footprint.getDegradedFlowsList());
+            }
+        }
+        this.avoidedDomains = (BitSet) avoidedDomains.clone();
+        this.avoidedDomains.or(cut.domains);
+        view = network.createView(cut.links, costsByDomain);
+        residualsKbps = ledger.copyResidualsKbps();
+    }
+
+    void assessFlows(RouteTable routes, Children children, Consumer<CutAssessment> onResult) {
+        for (Flow flow : cut.findFlows(routes, children)) {
+            boolean hasCutEndpoint = cut.hasEndpointOf(flow);
+            int survivorCount = hasCutEndpoint ? 0 : cut.listAvoidingPaths(flow).size();
+            if (!flow.isDeleteRequested && survivorCount < flow.paths.size()) {
+                List<PathRecord> paths =
+                        flow.paths.stream().map(path -> path.record).toList();
+                affectedFlows.add(new AffectedFlow(flow.key, flow.spec, paths, survivorCount > 0, hasCutEndpoint));
+            }
+        }
+        assessFrom(0, onResult);
+    }
+
+    private void assessFrom(int startIndex, Consumer<CutAssessment> onResult) {
+        if (startIndex == affectedFlows.size()) {
+            onResult.accept(assessment.build());
+            return;
+        }
+        int endIndex = Math.min(affectedFlows.size(), startIndex + FLOWS_PER_TASK);
+        environment.runOnWorker(
+                () -> affectedFlows.subList(startIndex, endIndex).forEach(this::classifyFlow),
+                () -> assessFrom(endIndex, onResult));
+    }
+
+    private void classifyFlow(AffectedFlow flow) {
+        boolean isRoutable =
+                !flow.hasCutEndpoint() && !flow.spec().getPinned() && !strandedLocalFlows.contains(flow.key());
+        if (isRoutable && !degradedLocalFlows.contains(flow.key()) && hasCandidate(flow, false)) {
+            assessment.addReroutedFlows(flow.spec().getId());
+        } else if (flow.hasSurvivor() || (isRoutable && hasCandidate(flow, true))) {
+            assessment.addDegradedFlows(flow.spec().getId());
+        } else {
+            assessment.addStrandedFlows(flow.spec().getId());
+        }
+    }
+
+    private boolean hasCandidate(AffectedFlow flow, boolean isSinglePath) {
+        Negotiation.Options options =
+                new Negotiation.Options(flow.paths(), null, isSinglePath, avoidedDomains, new BitSet());
+        return new Negotiation(flow.spec(), options).advance(view, residualsKbps) instanceof Step.Ask;
+    }
+}

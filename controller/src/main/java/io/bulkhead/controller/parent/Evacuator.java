@@ -1,0 +1,141 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.BlockedFlow;
+import io.bulkhead.protocol.Drain;
+import io.bulkhead.protocol.DrainProgress;
+import io.bulkhead.protocol.Scope;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves flows off the drained elements. It scans for them periodically and keeps only soft state, so a new leader, or a
+ * path that was being installed when the drain began, needs no special case.
+ */
+final class Evacuator {
+    private static final long SCAN_INTERVAL_NS = 500 * Timing.MS;
+    private static final long MAX_RETRY_DELAY_NS = 16_000 * Timing.MS;
+
+    /** The first refusal may be due to the holds of other moves. */
+    private static final int BLOCKING_REFUSAL_COUNT = 2;
+
+    private record Failure(Refusal refusal, int count, long retryAtNs) {}
+
+    private final BoundaryTopology topology;
+    private final RouteTable routes;
+    private final Children children;
+    private final DrainTable drains;
+    private final Mover mover;
+    private final ArrayDeque<Flow> candidates = new ArrayDeque<>();
+    private final Map<Flow, Failure> failures = new HashMap<>();
+    private long nextScanNs;
+
+    Evacuator(
+            BoundaryTopology topology,
+            RouteTable routes,
+            Children children,
+            DrainTable drains,
+            Mover mover,
+            long nowNs) {
+        this.topology = topology;
+        this.routes = routes;
+        this.children = children;
+        this.drains = drains;
+        this.mover = mover;
+        nextScanNs = nowNs;
+    }
+
+    /** Has every flow tried again at once. */
+    void onDrainsChanged(long nowNs) {
+        failures.clear();
+        candidates.clear();
+        nextScanNs = nowNs;
+    }
+
+    void startMoves(long nowNs) {
+        if (candidates.isEmpty() && nowNs >= nextScanNs && mover.canStartMove()) {
+            nextScanNs = nowNs + SCAN_INTERVAL_NS;
+            drains.sendSharedSrlgs();
+            Set<Flow> found = drains.getSelection().findFlows(routes, children);
+            failures.keySet().retainAll(found);
+            candidates.addAll(found);
+        }
+        while (!candidates.isEmpty() && mover.canStartMove()) {
+            Flow flow = candidates.remove();
+            Failure failure = failures.get(flow);
+            if ((failure == null || nowNs >= failure.retryAtNs())
+                    && Mover.isIdle(flow)
+                    && flow.pathsRevision == flow.revision
+                    && !flow.spec.getPinned()
+                    && drains.getSelection().isCrossedByAny(flow.paths)) {
+                mover.startMove(
+                        Move.createEvacuation(flow, drains.getSelection()), nowNs, move -> recordResult(move, nowNs));
+            }
+        }
+    }
+
+    private void recordResult(Move move, long startNs) {
+        Failure previous = failures.remove(move.flow);
+        if (move.refusal != null && !move.hasNewPaths()) {
+            int count = previous == null ? 1 : previous.count() + 1;
+            long delayNs = Math.min(MAX_RETRY_DELAY_NS, SCAN_INTERVAL_NS << Math.min(count - 1, 8));
+            failures.put(move.flow, new Failure(move.refusal, count, startNs + delayNs));
+        }
+    }
+
+    /** Returns why {@link #startMoves} skips the flow, unless that is only for now. */
+    private static @Nullable Refusal findObstacle(Flow flow) {
+        if (flow.pathsRevision != flow.revision) {
+            // It forwards on the paths of an earlier revision, whose specification is gone.
+            return flow.state == FlowState.REFUSED ? flow.refusal : null;
+        }
+        return flow.spec.getPinned()
+                ? createRefusal(RefusalReason.PINNED, "the flow is pinned; reoptimize it by name to move it")
+                : null;
+    }
+
+    DrainProgress getProgress(Scope scope) {
+        DrainProgress.Builder progress = DrainProgress.newBuilder();
+        Selection selection = new Selection(topology);
+        selection.addScope(scope);
+        Drain drain = scope.hasElement() ? drains.findDrain(scope.getElement()) : null;
+        if (drain != null) {
+            progress.setDrain(drain);
+            int srlg = Selection.findSharedSrlg(topology, drain.getElement());
+            if (srlg >= 0) {
+                progress.addAllUnconfirmedDomains(drains.addSrlgLegs(srlg, selection));
+            }
+        }
+        for (Flow flow : selection.findFlows(routes, children)) {
+            Refusal refusal = findBlockingRefusal(flow, selection);
+            if (refusal == null) {
+                progress.setMovingFlowCount(progress.getMovingFlowCount() + 1);
+            } else {
+                progress.addBlockedFlows(
+                        BlockedFlow.newBuilder().setId(flow.spec.getId()).setRefusal(refusal));
+            }
+        }
+        return progress.build();
+    }
+
+    private @Nullable Refusal findBlockingRefusal(Flow flow, Selection selection) {
+        if (selection.hasEndpointOf(flow)) {
+            return createRefusal(RefusalReason.NO_PATH, "the flow has an endpoint in the domain");
+        }
+        if (flow.isDeleteRequested || !selection.isCrossedByAny(flow.paths)) {
+            return null;
+        }
+        Failure failure = failures.get(flow);
+        return failure != null && failure.count() >= BLOCKING_REFUSAL_COUNT ? failure.refusal() : findObstacle(flow);
+    }
+
+    private static Refusal createRefusal(RefusalReason reason, String detail) {
+        return Refusal.newBuilder().setReason(reason).setDetail(detail).build();
+    }
+}

@@ -1,0 +1,144 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.model.SharedSrlg;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.Footprint;
+import io.bulkhead.protocol.Scope;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+
+/** Boundary links, domains and legs that are drained, or that a what-if cuts. */
+final class Selection {
+    final BitSet links = new BitSet();
+    final BitSet domains = new BitSet();
+
+    private final BoundaryTopology topology;
+    private final Int2ObjectMap<LongSet> legsByDomain = new Int2ObjectOpenHashMap<>();
+
+    Selection(BoundaryTopology topology) {
+        this.topology = topology;
+    }
+
+    /** Returns the number of {@code element} if it is a shared SRLG, and otherwise -1. */
+    static int findSharedSrlg(BoundaryTopology topology, Element element) {
+        return topology.getInventory().getSharedSrlgsList().stream()
+                .filter(srlg ->
+                        element.getKind() == Element.Kind.SRLG && srlg.getId().equals(element.getId()))
+                .mapToInt(SharedSrlg::getNumber)
+                .findAny()
+                .orElse(-1);
+    }
+
+    /** Adds a domain, a boundary link or the boundary links of an SRLG. Returns whether the inventory has it. */
+    boolean addElement(Element element) {
+        DomainEntry domain = element.getKind() == Element.Kind.DOMAIN ? topology.findDomain(element.getId()) : null;
+        if (domain != null) {
+            domains.set(domain.getNumber());
+            return true;
+        }
+        int srlg = findSharedSrlg(topology, element);
+        boolean isKnown = srlg >= 0;
+        for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
+            boolean isNamed =
+                    element.getKind() == Element.Kind.LINK && link.getId().equals(element.getId());
+            if (isNamed || link.getSharedSrlgsList().contains(srlg)) {
+                links.set(link.getNumber());
+                isKnown = true;
+            }
+        }
+        return isKnown;
+    }
+
+    /** A leg ID counts only in {@code domain}, so that no domain can select a flow that does not cross it. */
+    void addLegs(int domain, List<Long> legIds) {
+        if (!legIds.isEmpty()) {
+            legsByDomain
+                    .computeIfAbsent(domain, unused -> new LongOpenHashSet())
+                    .addAll(legIds);
+        }
+    }
+
+    void addScope(Scope scope) {
+        if (scope.hasElement()) {
+            addElement(scope.getElement());
+        }
+        for (Footprint footprint : scope.getFootprintsList()) {
+            DomainEntry domain = topology.findDomain(footprint.getDomain());
+            if (domain != null) {
+                addLegs(domain.getNumber(), footprint.getLegIdsList());
+            }
+        }
+    }
+
+    boolean hasEndpointOf(Flow flow) {
+        return domains.get(flow.source.getDomain()) || domains.get(flow.destination.getDomain());
+    }
+
+    /** Returns whether {@code path} has a selected link or leg, or a selected domain in which it has no endpoint. */
+    boolean isCrossedBy(Path path) {
+        Route route = path.route;
+        for (int index = 0; route != null && index < route.links.length; index++) {
+            int domain = route.domains[index + 1];
+            if (links.get(route.getPort(index))
+                    || (domains.get(domain) && !path.flow.hasEndpointIn(domain))
+                    || hasLeg(domain, route.record.getLegIds(index))) {
+                return true;
+            }
+        }
+        return hasLeg(path.flow.source.getDomain(), path.record.getFirstLegId());
+    }
+
+    boolean isCrossedByAny(List<Path> paths) {
+        return paths.stream().anyMatch(this::isCrossedBy);
+    }
+
+    /** Returns the paths of {@code flow} that do not cross the selection. */
+    List<Path> listAvoidingPaths(Flow flow) {
+        return flow.paths.stream().filter(path -> !isCrossedBy(path)).toList();
+    }
+
+    private boolean hasLeg(int domain, long legId) {
+        LongSet legIds = legsByDomain.get(domain);
+        return legIds != null && legIds.contains(legId);
+    }
+
+    /** Returns the flows with a present, prepared or retiring path in the selection. It visits no other domain's. */
+    Set<Flow> findFlows(RouteTable routes, Children children) {
+        Set<Flow> found = new ObjectLinkedOpenHashSet<>();
+        for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
+            for (int directedLink = 2 * link.getNumber(); directedLink <= 2 * link.getNumber() + 1; directedLink++) {
+                int domain = topology.getToDomain(directedLink);
+                boolean selectsAll = links.get(link.getNumber()) || domains.get(domain);
+                if (selectsAll || legsByDomain.containsKey(domain)) {
+                    for (Route route : routes.copyRoutesOnLink(directedLink)) {
+                        if (selectsAll || hasLeg(domain, route.record.getLegIds(route.findLinkIndex(directedLink)))) {
+                            route.paths.forEach(path -> found.add(path.flow));
+                        }
+                    }
+                }
+            }
+        }
+        for (Child child : children.getAll()) {
+            if (domains.get(child.number) || legsByDomain.containsKey(child.number)) {
+                child.ingressFlows.stream().filter(this::usesIngress).forEach(found::add);
+            }
+        }
+        return found;
+    }
+
+    private boolean usesIngress(Flow flow) {
+        return (hasEndpointOf(flow) && !flow.paths.isEmpty())
+                || isCrossedByAny(flow.paths)
+                || isCrossedByAny(flow.offeredPaths)
+                || (flow.update != null && isCrossedByAny(flow.update.newPaths));
+    }
+}

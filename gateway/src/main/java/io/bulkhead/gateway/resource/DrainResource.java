@@ -1,0 +1,231 @@
+package io.bulkhead.gateway.resource;
+
+import io.bulkhead.gateway.domain.DomainLinks;
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.http.ProblemException;
+import io.bulkhead.gateway.http.RequestObject;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.AuditItem;
+import io.bulkhead.protocol.Drain;
+import io.bulkhead.protocol.DrainProgress;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.Footprint;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.OperationCommand;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.OperationReply;
+import io.bulkhead.protocol.Scope;
+import io.bulkhead.protocol.SetDrain;
+import io.vertx.core.Future;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Drains. One of an interior element goes to its domain; the parent audits only who changed which domain. */
+public final class DrainResource {
+    private enum State {
+        DRAINING,
+        /** Only flows that cannot move are left. */
+        BLOCKED,
+        DRAINED
+    }
+
+    private record DrainView(
+            Element.Kind kind, String id, @Nullable String domain, String reason, String actor, long createdAtMs) {
+        DrainView(Drain drain, @Nullable String domain) {
+            this(
+                    drain.getElement().getKind(),
+                    drain.getElement().getId(),
+                    domain,
+                    drain.getReason(),
+                    drain.getActor(),
+                    drain.getCreatedAtMs());
+        }
+    }
+
+    private record DrainListView(List<DrainView> drains, List<String> unansweredDomains) {}
+
+    private record BlockedFlowView(String id, RefusalReason reason, String detail) {}
+
+    private record StatusView(
+            DrainView drain,
+            State state,
+            int movingFlowCount,
+            List<BlockedFlowView> blockedFlows,
+            List<String> unconfirmedDomains) {}
+
+    private final ParentLink parent;
+    private final ChangeSender sender;
+    private final DomainLinks domains;
+    private final Clock clock;
+
+    public DrainResource(ParentLink parent, ChangeSender sender, DomainLinks domains, Clock clock) {
+        this.parent = parent;
+        this.sender = sender;
+        this.domains = domains;
+        this.clock = clock;
+    }
+
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("listDrains", this::listDrains);
+        router.bindOperation("getDrain", this::getDrain);
+        router.bindOperation("drainElement", this::drainElement);
+        router.bindOperation("undrainElement", request -> setDrain(request, false, ""));
+    }
+
+    private Future<?> drainElement(ApiRequest request) {
+        RequestObject body = request.parseObject("reason");
+        return setDrain(request, true, body.hasField("reason") ? body.getText("reason") : "");
+    }
+
+    private Future<?> setDrain(ApiRequest request, boolean isDrained, String reason) {
+        Target target = Target.parse(request, parent.getInventory());
+        SetDrain change = SetDrain.newBuilder()
+                .setDrained(isDrained)
+                .setDrain(Drain.newBuilder()
+                        .setElement(target.element())
+                        .setReason(reason)
+                        .setActor(request.getToken().getName())
+                        .setCreatedAtMs(clock.millis()))
+                .build();
+        String domain = target.domain();
+        Future<?> result = domain == null
+                ? setParentDrain(request, target, change)
+                : setInteriorDrain(request, target, domain, change);
+        return result.compose(unused -> request.getResponse().setStatusCode(204).end());
+    }
+
+    private Future<?> setParentDrain(ApiRequest request, Target target, SetDrain change) {
+        return checkParentElement(target)
+                .compose(unused -> sender.sendChange(
+                        request,
+                        GatewayMessage.newBuilder()
+                                .setCommand(OperationCommand.newBuilder().setSetDrain(change)),
+                        ChangeSender.createAuditItem(
+                                EnumNames.formatName(target.element().getKind()) + getActionSuffix(change),
+                                target.element().getId(),
+                                change.getDrain().getReason())));
+    }
+
+    /** A drained element may have left the inventory since. */
+    private Future<?> checkParentElement(Target target) {
+        if (target.isInInventory(parent.getInventory())) {
+            return Future.succeededFuture();
+        }
+        return fetchParentDrains()
+                .map(drains -> drains.stream()
+                        .filter(drain -> drain.getElement().equals(target.element()))
+                        .findAny()
+                        .orElseThrow(target::createNotFoundError));
+    }
+
+    /** The audit record comes first, so no drain lacks one. It omits the reason, which may name the element. */
+    private Future<?> setInteriorDrain(ApiRequest request, Target target, String domain, SetDrain change) {
+        AuditItem auditItem = ChangeSender.createAuditItem("interior" + getActionSuffix(change), domain, "");
+        return fetchFootprint(target, domain)
+                .compose(unused -> sender.auditInteriorChange(request, auditItem))
+                .compose(unused ->
+                        domains.sendRequest(domain, InteriorRequest.newBuilder().setSetDrain(change)))
+                .map(reply -> {
+                    if (reply.getCode() == InteriorReply.Code.TOO_MANY_DRAINS) {
+                        throw ProblemException.forField(400, "domain", domain, "has reached its limit of drains");
+                    }
+                    return target.requireFound(reply);
+                });
+    }
+
+    private static String getActionSuffix(SetDrain change) {
+        return change.getDrained() ? ".drain" : ".undrain";
+    }
+
+    private Future<?> getDrain(ApiRequest request) {
+        Target target = Target.parse(request, parent.getInventory());
+        String domain = target.domain();
+        Future<StatusView> status = domain == null ? fetchParentStatus(target) : fetchInteriorStatus(target, domain);
+        return status.compose(view -> request.sendLargeJson(() -> view));
+    }
+
+    private Future<StatusView> fetchParentStatus(Target target) {
+        return checkParentElement(target)
+                .compose(unused -> fetchProgress(Scope.newBuilder().setElement(target.element())))
+                .map(progress -> {
+                    requireDrained(target, progress.hasDrain());
+                    return createStatus(new DrainView(progress.getDrain(), null), progress, false);
+                });
+    }
+
+    private Future<StatusView> fetchInteriorStatus(Target target, String domain) {
+        return fetchFootprint(target, domain).compose(reply -> {
+            requireDrained(target, reply.getDrainsCount() > 0);
+            Footprint.Builder footprint = Footprint.newBuilder()
+                    .setDomain(domain)
+                    .addAllLegIds(reply.getFootprint().getLegIdsList());
+            return fetchProgress(Scope.newBuilder().addFootprints(footprint))
+                    .map(progress ->
+                            createStatus(new DrainView(reply.getDrains(0), domain), progress, reply.getIsHeld()));
+        });
+    }
+
+    private static void requireDrained(Target target, boolean isDrained) {
+        if (!isDrained) {
+            throw ProblemException.forField(404, "id", target.element().getId(), "is not drained");
+        }
+    }
+
+    private static StatusView createStatus(DrainView drain, DrainProgress progress, boolean isHeld) {
+        State state = progress.getBlockedFlowsCount() > 0 ? State.BLOCKED : State.DRAINED;
+        if (isHeld || progress.getMovingFlowCount() > 0 || progress.getUnconfirmedDomainsCount() > 0) {
+            state = State.DRAINING;
+        }
+        List<BlockedFlowView> blockedFlows = progress.getBlockedFlowsList().stream()
+                .map(flow -> new BlockedFlowView(
+                        flow.getId(),
+                        flow.getRefusal().getReason(),
+                        flow.getRefusal().getDetail()))
+                .sorted(Comparator.comparing(BlockedFlowView::id))
+                .toList();
+        return new StatusView(
+                drain, state, progress.getMovingFlowCount(), blockedFlows, progress.getUnconfirmedDomainsList());
+    }
+
+    private Future<?> listDrains(ApiRequest request) {
+        return fetchParentDrains().compose(parentDrains -> {
+            List<String> domainIds = parent.getInventory().listAllDomainIds();
+            return domains.broadcastRequest(
+                            domainIds, InteriorRequest.newBuilder().setListDrains(true))
+                    .compose(replies -> {
+                        List<DrainView> drains = new ArrayList<>();
+                        parentDrains.forEach(drain -> drains.add(new DrainView(drain, null)));
+                        replies.forEach((domain, reply) ->
+                                reply.getDrainsList().forEach(drain -> drains.add(new DrainView(drain, domain))));
+                        List<String> unanswered = domainIds.stream()
+                                .filter(domain -> !replies.containsKey(domain))
+                                .toList();
+                        return request.sendJson(200, new DrainListView(drains, unanswered));
+                    });
+        });
+    }
+
+    private Future<List<Drain>> fetchParentDrains() {
+        return sender.sendQuery(OperationQuery.newBuilder().setListDrains(true))
+                .map(reply -> reply.getDrains().getDrainsList());
+    }
+
+    private Future<InteriorReply> fetchFootprint(Target target, String domain) {
+        return domains.sendRequest(domain, InteriorRequest.newBuilder().setGetFootprint(target.element()))
+                .map(target::requireFound);
+    }
+
+    private Future<DrainProgress> fetchProgress(Scope.Builder scope) {
+        return sender.sendQuery(OperationQuery.newBuilder().setGetDrainProgress(scope))
+                .map(OperationReply::getDrainProgress);
+    }
+}

@@ -1,0 +1,80 @@
+package io.bulkhead.gateway.resource;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.http.RequestObject;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.OperationCommand;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.OperationReply;
+import io.bulkhead.protocol.Reoptimize;
+import io.vertx.core.Future;
+import java.util.List;
+
+/** Starts a reoptimization, and reports its progress. */
+public final class ReoptimizationResource {
+    private static final int MAX_NAMED_FLOW_COUNT = 5_000;
+
+    private record Progress(int remainingCount, int movedCount, int unchangedCount, int skippedCount, long term) {}
+
+    private final ParentLink parent;
+    private final ChangeSender sender;
+
+    public ReoptimizationResource(ParentLink parent, ChangeSender sender) {
+        this.parent = parent;
+        this.sender = sender;
+    }
+
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("reoptimizeFlows", this::reoptimizeFlows);
+        router.bindOperation("getReoptimization", request -> sendProgress(request, 200));
+    }
+
+    private Future<?> reoptimizeFlows(ApiRequest request) {
+        RequestObject body = request.parseObject("flows", "all");
+        if (body.getFlag("all") == body.hasField("flows")) {
+            throw body.createError("flows", "must be present unless all is true, and absent if it is");
+        }
+        List<String> ids = body.hasField("flows") ? parseFlowIds(body) : List.of();
+        return sender.sendChange(
+                        request,
+                        GatewayMessage.newBuilder()
+                                .setCommand(OperationCommand.newBuilder()
+                                        .setReoptimize(Reoptimize.newBuilder().addAllFlowIds(ids))),
+                        ChangeSender.createAuditItem(
+                                "flow.reoptimize",
+                                ids.size() == 1 ? ids.get(0) : "",
+                                ids.isEmpty() ? "all flows" : String.join(" ", ids)))
+                .compose(unused -> sendProgress(request, 202));
+    }
+
+    private static List<String> parseFlowIds(RequestObject body) {
+        JsonNode ids = body.getNode("flows");
+        if (!ids.isArray()
+                || ids.isEmpty()
+                || ids.size() > MAX_NAMED_FLOW_COUNT
+                || !ids.valueStream().allMatch(JsonNode::isTextual)) {
+            throw body.createError("flows", "must be an array of 1 to " + MAX_NAMED_FLOW_COUNT + " flow IDs");
+        }
+        return ids.valueStream()
+                .map(id -> FlowSpecs.validateId("flows", id.asText()))
+                .toList();
+    }
+
+    private Future<?> sendProgress(ApiRequest request, int status) {
+        return sender.sendQuery(OperationQuery.newBuilder().setGetReoptimization(true))
+                .map(OperationReply::getReoptimization)
+                .compose(progress -> request.sendJson(
+                        status,
+                        new Progress(
+                                progress.getRemainingCount(),
+                                progress.getMovedCount(),
+                                progress.getUnchangedCount(),
+                                progress.getSkippedCount(),
+                                parent.getTerm())));
+    }
+}

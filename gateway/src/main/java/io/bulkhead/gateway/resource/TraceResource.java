@@ -1,0 +1,100 @@
+package io.bulkhead.gateway.resource;
+
+import io.bulkhead.gateway.domain.DomainLinks;
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.LegDescription;
+import io.bulkhead.protocol.LegIds;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.OperationReply;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.ProbeResults;
+import io.bulkhead.protocol.ProbedPath;
+import io.vertx.core.Future;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Has the parent probe a flow's routes, and asks each domain for the switches of its legs. */
+public final class TraceResource {
+    private record Trace(String id, List<TracedPath> paths) {}
+
+    private record TracedPath(
+            String role, ProbedPath.Result probe, int latencyUs, List<String> boundaryLinks, List<TracedLeg> legs) {}
+
+    /** {@code problem} says why the lists are empty. */
+    private record TracedLeg(
+            String domain,
+            List<String> switches,
+            List<String> links,
+            @Nullable String problem) {}
+
+    private final ParentLink parent;
+    private final ChangeSender sender;
+    private final DomainLinks domains;
+
+    public TraceResource(ParentLink parent, ChangeSender sender, DomainLinks domains) {
+        this.parent = parent;
+        this.sender = sender;
+        this.domains = domains;
+    }
+
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("traceFlow", this::traceFlow);
+    }
+
+    private Future<?> traceFlow(ApiRequest request) {
+        String id = request.getPathId("id");
+        return sender.sendQuery(OperationQuery.newBuilder().setProbeFlow(id))
+                .map(OperationReply::getProbes)
+                .compose(probes -> collectResults(probes.getPathsCount(), index -> tracePath(probes, index)))
+                .compose(paths -> request.sendJson(200, new Trace(id, paths)));
+    }
+
+    private Future<TracedPath> tracePath(ProbeResults probes, int pathIndex) {
+        PathRecord path = probes.getPaths(pathIndex).getPath();
+        FlowView.Path view = FlowView.Path.create(
+                parent.getInventory(),
+                probes.getSource(),
+                pathIndex,
+                path.getRoute().getLinksList(),
+                path.getLatencyUs());
+        return collectResults(
+                        view.domains().size(),
+                        index -> traceLeg(
+                                view.domains().get(index),
+                                index == 0
+                                        ? path.getFirstLegId()
+                                        : path.getRoute().getLegIds(index - 1)))
+                .map(legs -> new TracedPath(
+                        view.role(),
+                        probes.getPaths(pathIndex).getResult(),
+                        view.latencyUs(),
+                        view.boundaryLinks(),
+                        legs));
+    }
+
+    private Future<TracedLeg> traceLeg(String domain, long legId) {
+        return domains.sendRequest(
+                        domain,
+                        InteriorRequest.newBuilder()
+                                .setDescribeLegs(LegIds.newBuilder().addIds(legId)))
+                .map(reply -> {
+                    LegDescription leg =
+                            reply.getLegsCount() == 0 ? LegDescription.getDefaultInstance() : reply.getLegs(0);
+                    String problem = leg.getSwitchesCount() == 0 ? "the leg is not installed" : null;
+                    return new TracedLeg(domain, leg.getSwitchesList(), leg.getLinksList(), problem);
+                })
+                .otherwise(failure -> new TracedLeg(domain, List.of(), List.of(), failure.getMessage()));
+    }
+
+    private static <T> Future<List<T>> collectResults(int count, IntFunction<Future<T>> operation) {
+        List<Future<T>> results = IntStream.range(0, count).mapToObj(operation).toList();
+        return Future.all(results)
+                .map(unused -> results.stream().map(Future::result).toList());
+    }
+}

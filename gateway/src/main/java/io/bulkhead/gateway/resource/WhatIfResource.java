@@ -1,0 +1,121 @@
+package io.bulkhead.gateway.resource;
+
+import io.bulkhead.gateway.domain.DomainLinks;
+import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.http.ApiRouter;
+import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.parent.InventoryIndex;
+import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.OperationReply;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.Placement;
+import io.bulkhead.protocol.Scope;
+import io.vertx.core.Future;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Predicts the result of a request or of a cut, and changes nothing. */
+public final class WhatIfResource {
+    private record PlacementView(
+            boolean placed,
+            List<FlowView.Path> paths,
+            @Nullable RefusalReason reason,
+            @Nullable String detail) {}
+
+    private record CutView(
+            List<String> reroutedFlows,
+            List<String> degradedFlows,
+            List<String> strandedFlows,
+            List<String> unansweredDomains) {}
+
+    private final ParentLink parent;
+    private final ChangeSender sender;
+    private final DomainLinks domains;
+
+    public WhatIfResource(ParentLink parent, ChangeSender sender, DomainLinks domains) {
+        this.parent = parent;
+        this.sender = sender;
+        this.domains = domains;
+    }
+
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("tryFlow", this::tryFlow);
+        router.bindOperation("assessCut", this::assessCut);
+    }
+
+    private Future<?> tryFlow(ApiRequest request) {
+        FlowSpec spec = FlowChanges.parseSpec(request.getPathId("id"), request.parseBody());
+        return sender.sendQuery(OperationQuery.newBuilder().setPlaceFlow(spec))
+                .compose(reply -> request.sendJson(200, describePlacement(spec, reply.getPlacement())));
+    }
+
+    private PlacementView describePlacement(FlowSpec spec, Placement placement) {
+        if (placement.hasRefusal()) {
+            return new PlacementView(
+                    false,
+                    List.of(),
+                    placement.getRefusal().getReason(),
+                    placement.getRefusal().getDetail());
+        }
+        List<FlowView.Path> paths = new ArrayList<>();
+        for (PathRecord path : placement.getPathsList()) {
+            paths.add(FlowView.Path.create(
+                    parent.getInventory(),
+                    spec.getSource(),
+                    paths.size(),
+                    path.getRoute().getLinksList(),
+                    path.getLatencyUs()));
+        }
+        return new PlacementView(true, paths, null, null);
+    }
+
+    private Future<?> assessCut(ApiRequest request) {
+        InventoryIndex inventory = parent.getInventory();
+        Target target = Target.parse(request, inventory);
+        InteriorRequest.Builder question = InteriorRequest.newBuilder().setAssessCut(target.element());
+        Scope.Builder scope = Scope.newBuilder();
+        String domain = target.domain();
+        if (domain != null) {
+            return domains.sendRequest(domain, question)
+                    .compose(reply -> sendAssessment(
+                            request, scope, Map.of(domain, target.requireFound(reply)), List.of(domain)));
+        }
+        target.requireInInventory(inventory);
+        // A shared SRLG can have interior links in any domain.
+        List<String> askedDomains =
+                target.element().getKind() == Element.Kind.SRLG ? inventory.listAllDomainIds() : List.of();
+        return domains.broadcastRequest(askedDomains, question)
+                .compose(replies -> sendAssessment(request, scope.setElement(target.element()), replies, askedDomains));
+    }
+
+    private Future<?> sendAssessment(
+            ApiRequest request, Scope.Builder scope, Map<String, InteriorReply> replies, List<String> askedDomains) {
+        replies.forEach((domain, reply) -> {
+            if (reply.getCode() == InteriorReply.Code.OK) {
+                scope.addFootprints(reply.getFootprint().toBuilder().setDomain(domain));
+            }
+        });
+        List<String> unanswered = askedDomains.stream()
+                .filter(domain -> !replies.containsKey(domain))
+                .toList();
+        return sender.sendQuery(OperationQuery.newBuilder().setAssessCut(scope))
+                .map(OperationReply::getCut)
+                .compose(cut -> request.sendLargeJson(() -> new CutView(
+                        sortIds(cut.getReroutedFlowsList()),
+                        sortIds(cut.getDegradedFlowsList()),
+                        sortIds(cut.getStrandedFlowsList()),
+                        unanswered)));
+    }
+
+    private static List<String> sortIds(List<String> ids) {
+        return ids.stream().sorted().toList();
+    }
+}

@@ -1,0 +1,130 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.protocol.CutAssessment;
+import io.bulkhead.protocol.Drain;
+import io.bulkhead.protocol.DrainProgress;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.Footprint;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.OperationCommand;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.OperationReply;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.ReoptimizationProgress;
+import io.bulkhead.protocol.Reoptimize;
+import io.bulkhead.protocol.Scope;
+import io.bulkhead.protocol.SetDrain;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Does what a gateway does for each operation, and runs the simulation until the reply. */
+record OperationsClient(Simulation simulation) {
+    private static final long TIMEOUT_NS = 30 * SECOND_NS;
+
+    /** @param domain null for an element of the parent's inventory */
+    record Target(Element.Kind kind, String id, @Nullable String domain) {
+        Element toElement() {
+            return Element.newBuilder().setKind(kind).setId(id).build();
+        }
+    }
+
+    void setDrain(Target target, boolean isDrained) {
+        SetDrain change = SetDrain.newBuilder()
+                .setDrain(Drain.newBuilder().setElement(target.toElement()))
+                .setDrained(isDrained)
+                .build();
+        if (isDrained) {
+            simulation.checker().permitMoves();
+        }
+        if (target.domain() == null) {
+            sendCommand(OperationCommand.newBuilder().setSetDrain(change));
+        } else {
+            askDomain(target.domain(), InteriorRequest.newBuilder().setSetDrain(change));
+        }
+    }
+
+    DrainProgress waitUntilDrained(Target target) {
+        return pollUntil(
+                () -> sendQuery(OperationQuery.newBuilder().setGetDrainProgress(createScope(target)))
+                        .getDrainProgress(),
+                progress -> progress.getMovingFlowCount() == 0 && progress.getUnconfirmedDomainsCount() == 0);
+    }
+
+    ReoptimizationProgress reoptimizeFlows(String... ids) {
+        simulation.checker().permitMoves();
+        sendCommand(OperationCommand.newBuilder()
+                .setReoptimize(Reoptimize.newBuilder().addAllFlowIds(List.of(ids))));
+        return pollUntil(
+                () -> sendQuery(OperationQuery.newBuilder().setGetReoptimization(true))
+                        .getReoptimization(),
+                progress -> progress.getRemainingCount() == 0);
+    }
+
+    CutAssessment assessCut(Target target) {
+        return sendQuery(OperationQuery.newBuilder().setAssessCut(createScope(target)))
+                .getCut();
+    }
+
+    OperationReply sendQuery(OperationQuery.Builder query) {
+        return askParent(GatewayMessage.newBuilder().setQuery(query)).getOperationReply();
+    }
+
+    InteriorReply askDomain(String domain, InteriorRequest.Builder request) {
+        InteriorReply reply =
+                waitForReply(onReply -> simulation.cluster().sendInteriorRequest(domain, request.build(), onReply));
+        assertThat(reply.getCode()).isEqualTo(InteriorReply.Code.OK);
+        return reply;
+    }
+
+    private Scope createScope(Target target) {
+        if (target.domain() == null) {
+            return Scope.newBuilder().setElement(target.toElement()).build();
+        }
+        Footprint footprint = askDomain(
+                        target.domain(), InteriorRequest.newBuilder().setAssessCut(target.toElement()))
+                .getFootprint();
+        return Scope.newBuilder()
+                .addFootprints(footprint.toBuilder().setDomain(target.domain()))
+                .build();
+    }
+
+    private void sendCommand(OperationCommand.Builder command) {
+        askParent(GatewayMessage.newBuilder().setCommand(command));
+    }
+
+    private LeaderMessage askParent(GatewayMessage.Builder request) {
+        LeaderMessage reply = waitForReply(onReply -> simulation.getOperator().sendRequest(request, onReply));
+        assertThat(reply.getOutcome().getCode()).as(reply.toString()).isEqualTo(Outcome.Code.ACCEPTED);
+        return reply;
+    }
+
+    private <T> T waitForReply(Consumer<Consumer<T>> sender) {
+        List<T> replies = new ArrayList<>();
+        sender.accept(replies::add);
+        return pollUntil(() -> replies, received -> !received.isEmpty()).get(0);
+    }
+
+    private <T> T pollUntil(Supplier<T> reader, Predicate<T> condition) {
+        long deadlineNs = simulation.scheduler().getNowNs() + TIMEOUT_NS;
+        T value = reader.get();
+        while (!condition.test(value)) {
+            assertThat(simulation.scheduler().getNowNs())
+                    .as("the time at which the value is still %s", value)
+                    .isLessThan(deadlineNs);
+            simulation.scheduler().runFor(5 * MILLISECOND_NS);
+            value = reader.get();
+        }
+        return value;
+    }
+}
