@@ -98,6 +98,41 @@ final class ApiCommandsIT {
     }
 
     @Test
+    void drainsInteriorLinkWithoutNamingItToParent() {
+        runApiCommand(0, "flow put ring --port 7 --max-latency-us 50000" + PUT_OPTIONS);
+        assertThat(runApiCommand(0, "flow trace ring"))
+                .containsSubsequence("probe delivered", "west-1", "lease-w1", "carrier-1", "east-1");
+        assertThat(runApiCommand(3, "what-if cut domain carrier")).contains("stranded  ring");
+        assertThat(runApiCommand(0, "what-if cut link lease-w1"))
+                .contains("degraded  phasors")
+                .doesNotContain("  ring");
+        assertThat(runApiCommand(3, "what-if flow f3 --port 8 --max-latency-us 900" + PUT_OPTIONS))
+                .contains("least latency is 1 ms");
+
+        assertThat(runApiCommand(3, "drain start link lease-w1"))
+                .containsPattern("phasors +no_diverse_path")
+                .doesNotContain("ring");
+        assertThat(runApiCommand(0, "flow trace ring")).contains("west-1 > west-2");
+        assertThat(runApiCommand(3, "what-if cut switch west-2 --domain west")).contains("stranded  ring");
+        runApiCommand(0, "drain end link lease-w1");
+
+        assertThat(runApiCommand(1, "drain start link west-ring-1")).contains("set domain");
+        assertThat(runApiCommand(1, "drain start link west-ring-1 --domain east"))
+                .contains("not an interior link");
+        assertThat(runApiCommand(3, "drain start link west-ring-1 --domain west --reason west-ring-1-splice"))
+                .contains("phasors");
+        assertThat(runApiCommand(0, "flow trace ring")).doesNotContain("west-2");
+        assertThat(runApiCommand(0, "drain list")).containsPattern("link +west-ring-1 +west .* admin");
+        runApiCommand(0, "drain end link west-ring-1 --domain west");
+
+        assertThat(runApiCommand(0, "flow reoptimize ring")).contains("0 moved, 1 unchanged");
+        assertThat(runApiCommand(0, "audit"))
+                .contains("link.drain", "interior.drain", "flow.reoptimize")
+                .doesNotContain("west-ring-1", "west-2");
+        runApiCommand(0, "flow delete ring");
+    }
+
+    @Test
     void createsAndRevokesToken() {
         assertThat(runApiCommand(0, "token create dashboard --role viewer --lifetime 8h")
                         .strip())

@@ -96,6 +96,11 @@ public final class LabRun implements AutoCloseable {
 
     /** Starts the cluster, plays the scenario and writes the evidence. The cluster runs until {@link #close}. */
     public void playScenario(LabDirectory directory, SwitchKind switchKind) throws IOException, InterruptedException {
+        playScenario(directory, switchKind, Procedure.NONE);
+    }
+
+    void playScenario(LabDirectory directory, SwitchKind switchKind, Procedure procedure)
+            throws IOException, InterruptedException {
         directory.checkNetwork(workload.network());
         Cluster started = new Cluster(directory, null, output.getLogDirectory(), compromisableDomains);
         cluster = started;
@@ -105,7 +110,7 @@ public final class LabRun implements AutoCloseable {
         try (monitor) {
             started.start(switchKind, progress);
             started.waitUntilReady(progress);
-            new ScenarioPlayer(started, injector, scenario, progress).play(workload.flows(), output);
+            new ScenarioPlayer(started, injector, scenario, progress).play(workload.flows(), procedure, output);
         }
         peakResidentBytes = monitor.getPeakResidentBytes();
         try {

@@ -40,7 +40,8 @@ final class ScenarioPlayer {
         dataPlane = cluster.getDataPlane();
     }
 
-    void play(List<FlowSpec> flows, OutputDirectory output) throws IOException, InterruptedException {
+    void play(List<FlowSpec> flows, Procedure procedure, OutputDirectory output)
+            throws IOException, InterruptedException {
         try (Operator operator = new Operator(cluster, progress)) {
             dataPlane.putFlows(flows);
             operator.loadFlows(flows);
@@ -56,6 +57,7 @@ final class ScenarioPlayer {
                             scenario.changes().size(),
                             scenario.events().size(),
                             scenario.durationMs()));
+            procedure.execute(cluster);
             List<EventRecord> events = playTimeline(operator, timeZeroNs);
 
             // The tables' evidence must cover every state that the listing shows.
