@@ -173,6 +173,8 @@ final class DeploymentTest {
                         "controller-north-1",
                         "controller-north-2",
                         "controller-north-3",
+                        "gateway-1",
+                        "gateway-2",
                         "switches-north");
         assertThat(deployment
                         .getProcess("controller-north-1")
