@@ -24,9 +24,6 @@ final class OvsInstance implements AutoCloseable {
 
     private static final int COMMAND_TIMEOUT_SECONDS = 120;
 
-    /** As in Open vSwitch's own start-up script: a daemon that waits for a core drops packets and BFD sessions. */
-    private static final String NICENESS = "-10";
-
     /**
      * A port's only queue is its socket's buffer, for which Open vSwitch has no setting. The kernel's default holds about
      * 270 packets, and overflows while the daemon's one thread handles a reroute.
@@ -35,6 +32,7 @@ final class OvsInstance implements AutoCloseable {
 
     private final Path directory;
     private final NetworkNamespace namespace;
+    private final int niceness;
 
     /** Shortens socket paths, which are limited to 107 bytes. */
     private final int directoryDescriptor;
@@ -42,7 +40,8 @@ final class OvsInstance implements AutoCloseable {
     private final Process database;
     private Process switchDaemon;
 
-    OvsInstance(Path directory, NetworkNamespace namespace) throws IOException {
+    OvsInstance(Path directory, NetworkNamespace namespace, int niceness) throws IOException {
+        this.niceness = niceness;
         this.directory = Files.createDirectories(directory).toAbsolutePath();
         this.namespace = namespace;
         Path databaseFile = this.directory.resolve("conf.db");
@@ -93,8 +92,8 @@ final class OvsInstance implements AutoCloseable {
     }
 
     private Process startDaemon(String program, String... arguments) throws IOException {
-        List<String> command =
-                namespace.wrapCommand("nice", "-n", NICENESS, "setpriv", "--pdeathsig=KILL", program, "-vsyslog:off");
+        List<String> command = namespace.wrapCommand(
+                "nice", "-n", Integer.toString(niceness), "setpriv", "--pdeathsig=KILL", program, "-vsyslog:off");
         command.addAll(List.of(arguments));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -168,7 +168,7 @@ final class OvsTopology implements AutoCloseable {
                     .resolve(network.domains().get(index).id());
             NetworkNamespace namespace = NetworkNamespace.create();
             domainNamespaces.add(namespace);
-            instances.add(new OvsInstance(domainDirectory, namespace));
+            instances.add(new OvsInstance(domainDirectory, namespace, chooseNiceness()));
             Files.createSymbolicLink(domainDirectory.resolve("netns"), namespace.getPath());
         }
         Path hostDirectory = Files.createDirectories(directory.resolve("hosts"));
@@ -177,6 +177,17 @@ final class OvsTopology implements AutoCloseable {
             hostNamespaces.add(namespace);
             Files.createSymbolicLink(hostDirectory.resolve(endpoint.id()), namespace.getPath());
         }
+    }
+
+    /**
+     * A daemon that waits for a core drops packets and BFD sessions, so Open vSwitch's own start-up script uses -10. Even
+     * light traffic keeps a daemon busy, though, so on a small machine that would starve the controllers.
+     */
+    private int chooseNiceness() {
+        return Runtime.getRuntime().availableProcessors()
+                        >= 2 * network.domains().size()
+                ? -10
+                : 0;
     }
 
     private void createInterfaces(int domainIndex) throws IOException {
