@@ -63,5 +63,8 @@ domain's confirmations by 3 to 4 s.
   sockets.
 - With the larger buffers and a load average of 200, a daemon fell behind for seconds instead, and BFD took healthy links
   down. Each daemon needs a core of its own.
+- Running the daemons at niceness -10, as Open vSwitch's start-up script does, starved the controllers on 4 cores: probes
+  alone keep a daemon busy, and 4 of 1,500 flows were installed. At niceness 0 on the same cores, 1,496 were in the end.
+  The lab now raises the priority only with two cores per domain.
 - Writing the evidence and stopping took 66 s, because the kernel sleeps to close each packet socket. Closing them
   concurrently made it 13 s.
