@@ -563,6 +563,14 @@ components:
           description: If not empty, the flow gets two paths that share no link, and nothing of the kinds listed.
           items: {type: string, enum: [link, node, srlg, domain]}
         exclude_domains: {type: array, maxItems: 256, items: {type: string}}
+        bidirectional:
+          type: boolean
+          default: false
+          description: Also carry the replies, whose source port is `port`, on the same links.
+        diversity_group:
+          type: string
+          pattern: "^([A-Za-z0-9][A-Za-z0-9._-]{0,63})?$"
+          description: Up to 8 flows with the same group share no link, no SRLG, and no switch but end switches.
         pinned: {type: boolean, default: false, description: "Never rerouted, only switched between its own two paths."}
 
     FlowState: {type: string, enum: [pending, installed, refused, deleted]}

@@ -41,9 +41,11 @@ final class FlowCsv {
     static void writeFlows(Writer writer, Iterable<FlowSpec> specs) throws IOException {
         CSVPrinter printer = new CSVPrinter(
                 writer, CSVFormat.RFC4180.builder().setRecordSeparator('\n').get());
-        printer.printRecord(FlowField.ALL.stream().map(FlowField::getName));
+        List<FlowField> columns =
+                FlowField.ALL.stream().filter(field -> field.needsColumn(specs)).toList();
+        printer.printRecord(columns.stream().map(FlowField::getName));
         for (FlowSpec spec : specs) {
-            printer.printRecord(FlowField.ALL.stream()
+            printer.printRecord(columns.stream()
                     .map(field -> field.getValues(spec).stream()
                             .map(FlowField::formatValue)
                             .collect(Collectors.joining("|"))));

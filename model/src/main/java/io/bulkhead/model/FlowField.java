@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,13 @@ record FlowField(FieldDescriptor descriptor) {
 
     boolean isRequired() {
         return REQUIRED_NAMES.contains(getName());
+    }
+
+    /** The rules after {@code exclude_domains} are rare, and get a CSV column only if one of {@code specs} has them. */
+    boolean needsColumn(Iterable<FlowSpec> specs) {
+        return descriptor.getNumber() <= FlowSpec.EXCLUDE_DOMAINS_FIELD_NUMBER
+                || StreamSupport.stream(specs.spliterator(), false)
+                        .anyMatch(spec -> spec.getAllFields().containsKey(descriptor));
     }
 
     /** Sets this field from {@code text}, or appends to it if it is a list. */

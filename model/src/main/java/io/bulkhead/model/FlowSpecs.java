@@ -50,6 +50,9 @@ public final class FlowSpecs {
                     "must have at most " + MAX_EXCLUDED_DOMAIN_COUNT + " entries");
         }
         spec.getExcludeDomainsList().forEach(domain -> validateId("exclude_domains", domain));
+        if (!spec.getDiversityGroup().isEmpty()) {
+            validateId("diversity_group", spec.getDiversityGroup());
+        }
 
         if (isStrictlyIncreasing(spec.getDiversityList()) && isStrictlyIncreasing(spec.getExcludeDomainsList())) {
             return spec;

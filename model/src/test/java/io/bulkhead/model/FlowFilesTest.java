@@ -128,11 +128,20 @@ class FlowFilesTest {
                         .setProtocol(IpProtocol.TCP)
                         .clearPriority()
                         .clearDiversity()
+                        .setBidirectional(true)
+                        .setDiversityGroup("line-7")
                         .build());
 
         FlowFiles.writeFlows(directory.resolve(name), specs);
 
         assertThat(FlowFiles.readFlows(directory.resolve(name))).isEqualTo(specs);
+    }
+
+    @Test
+    void writesNoColumnForUnusedRules(@TempDir Path directory) throws IOException {
+        FlowFiles.writeFlows(directory.resolve("flows.csv"), List.of(SPEC));
+
+        assertThat(directory.resolve("flows.csv")).hasContent(HEADER + ROW);
     }
 
     private static FlowSheet parseSheet(String text, Format format) throws IOException {

@@ -32,7 +32,12 @@ public interface DataPlane {
      */
     record LegStart(int routeLabel, int endpoint, int segmentLabel, int outPort) {}
 
-    record FlowMatch(int sourceEndpoint, int destinationIp, IpProtocol protocol, int port) {}
+    /** {@code port} is the destination port unless {@code isSourcePort}. A destination port's match wins. */
+    record FlowMatch(int sourceEndpoint, int destinationIp, IpProtocol protocol, int port, boolean isSourcePort) {
+        public FlowMatch(int sourceEndpoint, int destinationIp, IpProtocol protocol, int port) {
+            this(sourceEndpoint, destinationIp, protocol, port, false);
+        }
+    }
 
     /** {@code version} becomes the entry's cookie. */
     record IngressEntry(long version, LegStart start) {}

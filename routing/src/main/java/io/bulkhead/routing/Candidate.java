@@ -195,17 +195,17 @@ final class Candidate {
         return latencyUs;
     }
 
-    /** Returns the held paths in order of latency. */
-    List<PathRecord> createRecords() {
-        PathRecord first = createRecord(0);
+    /** Returns the held paths in order of latency, from the destination to the source if {@code isReversed}. */
+    List<PathRecord> createRecords(boolean isReversed) {
+        PathRecord first = createRecord(0, isReversed);
         if (paths.size() == 1) {
             return List.of(first);
         }
-        PathRecord second = createRecord(1);
+        PathRecord second = createRecord(1, isReversed);
         return first.getLatencyUs() <= second.getLatencyUs() ? List.of(first, second) : List.of(second, first);
     }
 
-    private PathRecord createRecord(int pathIndex) {
+    private PathRecord createRecord(int pathIndex, boolean isReversed) {
         AbstractPath path = paths.get(pathIndex);
         HeldLeg[] legs = new HeldLeg[path.getLegCount()];
         int[] srlgs = path.getBoundarySrlgs();
@@ -219,11 +219,17 @@ final class Candidate {
         PathRecord.Builder record = PathRecord.newBuilder()
                 .setBandwidthKbps(demand.spec().getBandwidthKbps())
                 .setLatencyUs(computeHeldLatencyUs(pathIndex))
-                .setFirstLegId(legs[0].getId());
+                .setFirstLegId(isReversed ? legs[legs.length - 1].getReverseId() : legs[0].getId());
         for (int srlg : srlgs) {
             record.addSharedSrlgs(srlg);
         }
-        if (path.links.length > 0) {
+        if (path.links.length > 0 && isReversed) {
+            RouteRecord.Builder route = RouteRecord.newBuilder().setEndpoint(demand.sourceEndpoint());
+            for (int index = path.links.length - 1; index >= 0; index--) {
+                route.addLinks(path.links[index] ^ 1).addLegIds(legs[index].getReverseId());
+            }
+            record.setRoute(route);
+        } else if (path.links.length > 0) {
             RouteRecord.Builder route = RouteRecord.newBuilder().setEndpoint(demand.destinationEndpoint());
             for (int index = 0; index < path.links.length; index++) {
                 route.addLinks(path.links[index]).addLegIds(legs[index + 1].getId());

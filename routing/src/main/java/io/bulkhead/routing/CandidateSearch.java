@@ -17,14 +17,18 @@ final class CandidateSearch {
     private final Demand demand;
     private final Options options;
     private final Findings findings;
+    private final boolean hasGroupPaths;
 
     /** What the operator ruled out. */
     private final PathConstraints requiredConstraints;
 
+    /** {@link #requiredConstraints} if the flow were in no diversity group. */
+    private final PathConstraints ungroupedConstraints;
+
     private boolean capacityLimited;
     private boolean truncated;
 
-    CandidateSearch(Demand demand, Options options, Findings findings) {
+    CandidateSearch(Demand demand, Options options, RelatedPaths related, Findings findings) {
         this.demand = demand;
         this.options = options;
         this.findings = findings;
@@ -35,7 +39,10 @@ final class CandidateSearch {
                 constraints = constraints.withoutDomain(domain.getNumber());
             }
         }
-        requiredConstraints = constraints;
+        ungroupedConstraints = constraints;
+        hasGroupPaths = !related.groupPaths().isEmpty();
+        requiredConstraints =
+                hasGroupPaths ? RelatedPathRules.avoidGroup(constraints, related.groupPaths()) : constraints;
     }
 
     boolean needsPair() {
@@ -144,7 +151,8 @@ final class CandidateSearch {
         if (findings.inconclusive) {
             return refuseFlow(RefusalReason.SEARCH_LIMIT, "a domain rejected legs without proof that it has none");
         }
-        return new Step.Refused(explainConstraints(view, hasCapacity), capacityLimited);
+        return new Step.Refused(
+                hasGroupPaths ? explainGroup(view) : explainConstraints(view, hasCapacity), capacityLimited);
     }
 
     /** Returns a refusal if paths may exist through a domain that is unavailable, avoided or dropped. */
@@ -171,6 +179,16 @@ final class CandidateSearch {
             }
         }
         return null;
+    }
+
+    /** The corrections depend on the group's paths, so only the advertised costs can show another cause. */
+    private Refusal explainGroup(TopologyView view) {
+        AbstractPath shortest = new AbstractPathFinder(demand, view, link -> true)
+                .findPath(ungroupedConstraints.withoutDomains(options.avoidedDomains()), Latency.UNBOUNDED, null);
+        int leastLatencyUs = shortest == null ? Latency.UNREACHABLE : shortest.latencyUs;
+        return leastLatencyUs > demand.boundUs()
+                ? Refusals.explainNoSinglePath(demand.spec(), leastLatencyUs)
+                : Refusals.explainGroup(demand.spec(), needsPair(), capacityLimited);
     }
 
     private Refusal explainConstraints(TopologyView view, IntPredicate hasCapacity) {

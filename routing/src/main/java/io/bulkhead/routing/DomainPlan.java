@@ -120,7 +120,7 @@ final class DomainPlan {
     }
 
     private void checkLeg(Side side, int leg, HeldLeg heldLeg) throws InvalidClaimException {
-        if (heldLeg.getId() == 0) {
+        if (heldLeg.getId() == 0 || (demand.spec().getBidirectional() && heldLeg.getReverseId() == 0)) {
             throw new InvalidClaimException(MALFORMED, "leg ID is 0");
         }
         if (leg > 0 && leg < side.path.links.length) {

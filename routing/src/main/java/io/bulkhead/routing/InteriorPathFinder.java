@@ -15,6 +15,7 @@ final class InteriorPathFinder {
     private final int[] zeroRemainingUs;
     private long bandwidthKbps;
     private boolean capacityLimited;
+    private long @Nullable [] reverseResidualsKbps;
 
     InteriorPathFinder(InteriorGraph graph, InteriorState state, CapacityLedger ledger) {
         this.graph = graph;
@@ -33,6 +34,11 @@ final class InteriorPathFinder {
     /** Returns whether a search since {@link #startFlow} skipped a useful link for its residual capacity. */
     boolean isCapacityLimited() {
         return capacityLimited;
+    }
+
+    /** Unless {@code residuals} is null, the following searches also need the bandwidth in a link's opposite direction. */
+    void setReverseResidualsKbps(long @Nullable [] residuals) {
+        reverseResidualsKbps = residuals;
     }
 
     /** Sets what the following searches avoid. */
@@ -112,7 +118,8 @@ final class InteriorPathFinder {
         if (avoidedRisks.containsHop(directedLink, next)) {
             return false;
         }
-        if (residualsKbps[directedLink] < bandwidthKbps) {
+        if (residualsKbps[directedLink] < bandwidthKbps
+                || (reverseResidualsKbps != null && reverseResidualsKbps[directedLink ^ 1] < bandwidthKbps)) {
             capacityLimited = true;
             return false;
         }

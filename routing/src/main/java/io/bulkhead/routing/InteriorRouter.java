@@ -17,6 +17,7 @@ public final class InteriorRouter {
     private final InteriorGraph graph;
     private final InteriorState state;
     private final CapacityLedger ledger;
+    private final InteriorPathFinder finder;
     private final RequestSolver requestSolver;
     private final LocalFlowSolver localFlowSolver;
 
@@ -24,7 +25,7 @@ public final class InteriorRouter {
         this.graph = graph;
         state = new InteriorState(graph);
         ledger = new CapacityLedger(graph);
-        InteriorPathFinder finder = new InteriorPathFinder(graph, state, ledger);
+        finder = new InteriorPathFinder(graph, state, ledger);
         InteriorRisks risks = new InteriorRisks(graph);
         requestSolver = new RequestSolver(graph, finder, risks);
         localFlowSolver = new LocalFlowSolver(graph, state, finder, risks);
@@ -68,12 +69,27 @@ public final class InteriorRouter {
     public LegOffer answerRequest(LegRequest request, List<Reservation> credits, LongFunction<@Nullable Leg> findLeg) {
         List<Reservation> allCredits =
                 request.getCreditsCount() == 0 ? credits : mergeCredits(request, credits, findLeg);
+        if (request.getBidirectional()) {
+            finder.setReverseResidualsKbps(computeReverseResidualsKbps(request, findLeg));
+        }
         applyCredits(allCredits, 1);
         try {
             return requestSolver.solveRequest(request, findLeg);
         } finally {
             applyCredits(allCredits, -1);
+            finder.setReverseResidualsKbps(null);
         }
+    }
+
+    private long[] computeReverseResidualsKbps(LegRequest request, LongFunction<@Nullable Leg> findLeg) {
+        long[] residualsKbps = ledger.residualsKbps.clone();
+        for (LegCredit credit : request.getReverseCreditsList()) {
+            Leg leg = findLeg.apply(credit.getLegId());
+            for (int link : leg == null ? IntSets.EMPTY : leg.links) {
+                residualsKbps[link] += Integer.toUnsignedLong(credit.getBandwidthKbps());
+            }
+        }
+        return residualsKbps;
     }
 
     /**

@@ -30,12 +30,18 @@ public final class Negotiation {
 
     private final FlowSpec spec;
     private final Options options;
+    private final RelatedPaths related;
     private @Nullable Planner planner;
 
     /** The flow's endpoints must be in the inventory. */
     public Negotiation(FlowSpec spec, Options options) {
+        this(spec, options, RelatedPaths.NONE);
+    }
+
+    public Negotiation(FlowSpec spec, Options options, RelatedPaths related) {
         this.spec = spec;
         this.options = options;
+        this.related = related;
     }
 
     /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
@@ -48,7 +54,7 @@ public final class Negotiation {
     /** {@code residualKbps} is by directed boundary link. The links of the last Ask count as held if it was answered. */
     public Step advance(TopologyView view, long[] residualKbps) {
         if (planner == null) {
-            planner = new Planner(Demand.resolveSpec(view.topology, spec), options);
+            planner = new Planner(Demand.resolveSpec(view.topology, spec), options, related);
         }
         return planner.advance(view, residualKbps);
     }

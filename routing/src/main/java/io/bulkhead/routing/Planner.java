@@ -38,6 +38,7 @@ final class Planner {
 
     private final Demand demand;
     private final Options options;
+    private final RelatedPaths related;
     private final CandidateSearch search;
     private final Findings findings = new Findings();
 
@@ -50,10 +51,11 @@ final class Planner {
     private int answeredCount;
     private boolean isCandidateCompliant;
 
-    Planner(Demand demand, Options options) {
+    Planner(Demand demand, Options options, RelatedPaths related) {
         this.demand = demand;
         this.options = options;
-        search = new CandidateSearch(demand, options, findings);
+        this.related = related;
+        search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
     }
 
@@ -113,7 +115,10 @@ final class Planner {
     }
 
     private Step createAgreement(Candidate held) {
-        return new Step.Agreed(held.createRecords(), survivor != null);
+        return new Step.Agreed(
+                held.createRecords(false),
+                demand.spec().getBidirectional() ? held.createRecords(true) : List.of(),
+                survivor != null);
     }
 
     /** Returns the final step, or null after adding what the answers show to the findings. */
@@ -169,14 +174,18 @@ final class Planner {
 
     private IntPredicate createCapacityTest(long[] residualKbps, int[] heldLinks) {
         long bandwidthKbps = demand.bandwidthKbps();
+        if (demand.spec().getBidirectional()) {
+            return RelatedPathRules.createBidirectionalCapacityTest(
+                    bandwidthKbps, residualKbps, heldLinks, options.heldPaths(), related.reversePaths());
+        }
         return link -> residualKbps[link] >= bandwidthKbps
                 || Ints.contains(heldLinks, link)
-                || residualKbps[link] + computeCreditKbps(link) >= bandwidthKbps;
+                || residualKbps[link] + sumCreditsKbps(options.heldPaths(), link) >= bandwidthKbps;
     }
 
-    private long computeCreditKbps(int directedLink) {
+    static long sumCreditsKbps(List<PathRecord> paths, int directedLink) {
         long creditKbps = 0;
-        for (PathRecord path : options.heldPaths()) {
+        for (PathRecord path : paths) {
             if (path.getRoute().getLinksList().contains(directedLink)) {
                 creditKbps += Integer.toUnsignedLong(path.getBandwidthKbps());
             }
@@ -211,6 +220,7 @@ final class Planner {
                 .setBandwidthKbps(demand.spec().getBandwidthKbps())
                 .setNodeDisjoint(demand.rules().node())
                 .setSrlgDisjoint(demand.rules().srlg())
+                .setBidirectional(demand.spec().getBidirectional())
                 .setNeedsAllRows(getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
         if (survivor != null) {
             visitLegs(survivor, plan.domain, request::addFixedLegIds);
@@ -222,16 +232,23 @@ final class Planner {
                     legId -> request.addCredits(
                             LegCredit.newBuilder().setLegId(legId).setBandwidthKbps(path.getBandwidthKbps())));
         }
+        RelatedPathRules.addLegs(request, demand, related, plan.domain);
         return new Step.DomainRequest(plan.domain, plan.createRequest(request));
     }
 
     private void visitLegs(PathRecord path, int domain, LongConsumer visitor) {
-        if (domain == demand.sourceDomain()) {
+        visitLegs(demand.topology(), demand.sourceDomain(), path, domain, visitor);
+    }
+
+    /** Visits the IDs of the legs in {@code domain} of a path that starts in {@code sourceDomain}. */
+    static void visitLegs(
+            BoundaryTopology topology, int sourceDomain, PathRecord path, int domain, LongConsumer visitor) {
+        if (domain == sourceDomain) {
             visitor.accept(path.getFirstLegId());
         }
         RouteRecord route = path.getRoute();
         for (int index = 0; index < route.getLinksCount(); index++) {
-            if (demand.topology().getToDomain(route.getLinks(index)) == domain) {
+            if (topology.getToDomain(route.getLinks(index)) == domain) {
                 visitor.accept(route.getLegIds(index));
             }
         }

@@ -32,6 +32,15 @@ final class Refusals {
                         + " are within the bound; " + describeLatency(spec, leastLatencyUs));
     }
 
+    static Refusal explainGroup(FlowSpec spec, boolean needsPair, boolean capacityLimited) {
+        return createRefusal(
+                RefusalReason.NO_DIVERSE_PATH,
+                (needsPair ? "no pair of paths with " + DiversityRules.formatDiversity(spec) + " diversity" : "no path")
+                        + " within " + formatBound(spec)
+                        + (capacityLimited ? " has " + formatBandwidth(spec) + " of free capacity and" : "")
+                        + " is disjoint from the other members of diversity_group " + spec.getDiversityGroup());
+    }
+
     static Refusal createRefusal(RefusalReason reason, String detail) {
         return Refusal.newBuilder().setReason(reason).setDetail(detail).build();
     }

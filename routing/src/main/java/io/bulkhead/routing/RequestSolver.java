@@ -6,6 +6,7 @@ import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.SideRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +41,18 @@ final class RequestSolver {
         }
         SideRequest firstSide = request.getSides(0);
         finder.startFlow(Integer.toUnsignedLong(request.getBandwidthKbps()));
-        risks.startFlow(
-                request.getNodeDisjoint(),
-                request.getSrlgDisjoint(),
-                findEndpointSwitch(firstSide.getTerminals(0)),
-                findEndpointSwitch(firstSide.getTerminals(firstSide.getTerminalsCount() - 1)));
+        int sourceSwitch = findEndpointSwitch(firstSide.getTerminals(0));
+        int destinationSwitch = findEndpointSwitch(firstSide.getTerminals(firstSide.getTerminalsCount() - 1));
         RiskList fixedRisks = RiskList.EMPTY;
+        for (int index = 0; index < request.getGroupLegIdsCount(); index++) {
+            Leg groupLeg = findLeg.apply(request.getGroupLegIds(index));
+            if (groupLeg == null) {
+                return NO_LEG_AT_ALL;
+            }
+            risks.startFlow(true, true, sourceSwitch, destinationSwitch);
+            fixedRisks = risks.addLegRisks(fixedRisks, groupLeg);
+        }
+        risks.startFlow(request.getNodeDisjoint(), request.getSrlgDisjoint(), sourceSwitch, destinationSwitch);
         for (int index = 0; index < request.getFixedLegIdsCount(); index++) {
             Leg fixedLeg = findLeg.apply(request.getFixedLegIds(index));
             if (fixedLeg == null) {
@@ -98,6 +105,7 @@ final class RequestSolver {
     private LegOffer createOffer(LegRequest request, LegSearch search) {
         LegAnswer.Builder answer = LegAnswer.newBuilder();
         List<Leg> legs = new ArrayList<>(2);
+        List<Leg> reverseLegs = request.getBidirectional() ? new ArrayList<>(2) : List.of();
         List<SidePaths> bestPaths = search.getBestPaths();
         for (int side = 0; side < bestPaths.size(); side++) {
             SidePaths paths = bestPaths.get(side);
@@ -108,20 +116,35 @@ final class RequestSolver {
                         paths.legLinks()[index],
                         Terminal.isEndpoint(exit) ? Leg.NO_EXIT_PORT : Terminal.getNumber(exit));
                 legs.add(leg);
-                answer.addLegs(describeLeg(leg));
+                HeldLeg.Builder heldLeg = describeLeg(leg);
+                if (request.getBidirectional()) {
+                    Leg reverseLeg = reverseLeg(leg, request.getSides(side).getTerminals(2 * index));
+                    reverseLegs.add(reverseLeg);
+                    heldLeg.setReverseId(reverseLeg.getId());
+                }
+                answer.addLegs(heldLeg);
             }
         }
         if (!search.isWithinTargets()) {
             answer.setCorrection(new CorrectionBuilder(graph, finder, request, search.getLeaves()).buildCorrection());
         }
-        return new LegOffer(answer.build(), legs);
+        return new LegOffer(answer.build(), legs, reverseLegs);
     }
 
-    private HeldLeg describeLeg(Leg leg) {
+    private Leg reverseLeg(Leg leg, int entryTerminal) {
+        int[] links = new int[leg.links.length];
+        Arrays.setAll(links, index -> leg.links[links.length - 1 - index] ^ 1);
+        return graph.createLeg(
+                leg.getEndSwitch(),
+                links,
+                Terminal.isEndpoint(entryTerminal) ? Leg.NO_EXIT_PORT : Terminal.getNumber(entryTerminal));
+    }
+
+    private HeldLeg.Builder describeLeg(Leg leg) {
         HeldLeg.Builder message = HeldLeg.newBuilder().setId(leg.getId()).setLatencyUs(leg.getLatencyUs());
         for (int srlg : graph.getSharedSrlgs(leg)) {
             message.addSharedSrlgs(srlg);
         }
-        return message.build();
+        return message;
     }
 }

@@ -13,7 +13,8 @@ public sealed interface Step {
      * {@code domains}, send the requests, and advance again once all are answered. If the links no longer fit,
      * advance again without answers.
      *
-     * @param directedLinks the boundary links of the candidate's new paths
+     * @param directedLinks the boundary links of the candidate's new paths; a bidirectional flow also holds their
+     *     opposite directions
      * @param requests never empty; at most one for each domain
      * @param domains the numbers of the domains on the candidate's new paths
      */
@@ -26,9 +27,10 @@ public sealed interface Step {
      * The links and domains of the last Ask hold exactly {@code newPaths}.
      *
      * @param newPaths in order of latency, with version and route label 0
+     * @param reversePaths for a bidirectional flow, each of {@code newPaths} reversed; otherwise empty
      * @param keepsSurvivor the one new path is the partner of the survivor
      */
-    record Agreed(List<PathRecord> newPaths, boolean keepsSurvivor) implements Step {}
+    record Agreed(List<PathRecord> newPaths, List<PathRecord> reversePaths, boolean keepsSurvivor) implements Step {}
 
     /** The flow has no compliant paths. If {@code capacityLimited}, more capacity might change that. */
     record Refused(Refusal refusal, boolean capacityLimited) implements Step {}

@@ -2,6 +2,7 @@ package io.bulkhead.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.DomainInventory;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A parent and its domains in one thread, which follow the reservation protocol with no messages or logs. */
@@ -44,8 +46,19 @@ final class SimulatedNetwork {
     private final long[] boundaryResidualsKbps;
     private @Nullable TopologyView view;
 
+    /** What the next negotiation must take into account. */
+    RelatedPaths relatedPaths = RelatedPaths.NONE;
+
     /** {@code paths} are all that the flow should have, a kept survivor first; they are not reserved yet. */
-    record Outcome(List<FlatPath> paths, @Nullable Refusal refusal, int roundCount) {}
+    record Outcome(
+            List<FlatPath> paths,
+            List<FlatPath> reversePaths,
+            @Nullable Refusal refusal,
+            int roundCount) {
+        Outcome(List<FlatPath> paths, @Nullable Refusal refusal, int roundCount) {
+            this(paths, List.of(), refusal, roundCount);
+        }
+    }
 
     SimulatedNetwork(Network network) {
         this.network = network;
@@ -153,8 +166,9 @@ final class SimulatedNetwork {
                         survivor == null ? null : survivor.record(),
                         singlePath,
                         avoidedDomains,
-                        new BitSet()));
-        Holds holds = new Holds(spec.getBandwidthKbps());
+                        new BitSet()),
+                relatedPaths);
+        Holds holds = new Holds(spec.getBandwidthKbps(), spec.getBidirectional());
         int roundCount = 0;
         Step step = negotiation.advance(getView(), boundaryResidualsKbps);
         for (; step instanceof Step.Ask ask; roundCount++) {
@@ -174,13 +188,23 @@ final class SimulatedNetwork {
             paths.add(Objects.requireNonNull(survivor));
         }
         List<Long> agreedLegIds = new ArrayList<>();
-        for (PathRecord record : agreed.newPaths()) {
+        for (PathRecord record : Iterables.concat(agreed.newPaths(), agreed.reversePaths())) {
             agreedLegIds.add(record.getFirstLegId());
             agreedLegIds.addAll(record.getRoute().getLegIdsList());
         }
         assertThat(heldLegIds).as("legs held at the agreement").containsExactlyInAnyOrderElementsOf(agreedLegIds);
         agreed.newPaths().forEach(record -> paths.add(flattenPath(spec, record)));
-        return new Outcome(paths, null, roundCount);
+        List<FlatPath> reversePaths = agreed.reversePaths().stream()
+                .map(record -> flattenPath(swapEndpoints(spec), record))
+                .toList();
+        return new Outcome(paths, reversePaths, null, roundCount);
+    }
+
+    static FlowSpec swapEndpoints(FlowSpec spec) {
+        return spec.toBuilder()
+                .setSource(spec.getDestination())
+                .setDestination(spec.getSource())
+                .build();
     }
 
     /** Reserves the path's bandwidth if {@code sign} is 1, and releases it if it is -1. */
@@ -256,15 +280,19 @@ final class SimulatedNetwork {
     /** What the parent and the domains hold for one negotiation. */
     private final class Holds {
         private final long bandwidthKbps;
+        private final boolean isBidirectional;
         private final Map<Integer, List<Leg>> legsByDomain = new HashMap<>();
         private int[] links = {};
 
-        Holds(long bandwidthKbps) {
+        Holds(long bandwidthKbps, boolean isBidirectional) {
+            this.isBidirectional = isBidirectional;
             this.bandwidthKbps = bandwidthKbps;
         }
 
         void applyAsk(Step.Ask ask, Negotiation negotiation) {
-            replaceLinks(ask.directedLinks());
+            replaceLinks(Arrays.stream(ask.directedLinks())
+                    .flatMap(link -> isBidirectional ? IntStream.of(link, link ^ 1) : IntStream.of(link))
+                    .toArray());
             for (int domain : List.copyOf(legsByDomain.keySet())) {
                 if (!ask.domains().get(domain)) {
                     replaceLegs(domain, List.of());
@@ -274,8 +302,9 @@ final class SimulatedNetwork {
                 SimulatedDomain domain = domains.get(request.domain());
                 replaceLegs(request.domain(), List.of());
                 LegOffer offer = domain.router.answerRequest(request.request(), List.of(), domain.legs::get);
-                offer.legs().forEach(leg -> domain.legs.put(leg.getId(), leg));
-                replaceLegs(request.domain(), offer.legs());
+                List<Leg> legs = Lists.newArrayList(Iterables.concat(offer.legs(), offer.reverseLegs()));
+                legs.forEach(leg -> domain.legs.put(leg.getId(), leg));
+                replaceLegs(request.domain(), legs);
                 negotiation.addAnswer(request.domain(), answerFilter.apply(request.domain(), offer.answer()));
             }
         }

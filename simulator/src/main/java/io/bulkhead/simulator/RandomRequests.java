@@ -14,12 +14,16 @@ import java.util.List;
 final class RandomRequests {
     private static final List<Integer> BANDWIDTHS_KBPS = List.of(1_000, 1_000, 2_000, 4_000);
 
+    /** Each group is named by this many draws, so it never exceeds the parent's limit. */
+    private static final int DRAWS_PER_GROUP = 4;
+
     private final Scheduler scheduler;
     private final Network network;
     private final Operator operator;
     private final List<FlowSpec> flows = new ArrayList<>();
     private final List<FlowSpec> deletedFlows = new ArrayList<>();
     private int lastPort;
+    private int groupDrawCount;
 
     RandomRequests(Simulation simulation) {
         scheduler = simulation.scheduler();
@@ -42,7 +46,11 @@ final class RandomRequests {
             switch (choice) {
                 case 3, 4 -> deleteFlow(spec);
                 case 5 -> putFlow(drawMatch(spec.toBuilder()));
-                case 6, 7 -> putFlow(spec.toBuilder().setBandwidthKbps(scheduler.drawElement(BANDWIDTHS_KBPS)));
+                case 6 ->
+                    putFlow(spec.toBuilder()
+                            .setBidirectional(spec.getBidirectional() ^ scheduler.drawChance(0.3))
+                            .setPriority(scheduler.getRandom().nextInt(8)));
+                case 7, 8 -> putFlow(spec.toBuilder().setBandwidthKbps(scheduler.drawElement(BANDWIDTHS_KBPS)));
                 default -> putFlow(drawRules(spec.toBuilder()));
             }
         }
@@ -72,6 +80,7 @@ final class RandomRequests {
                 .setDestination(
                         endpoints.get((sourceIndex + offset) % endpoints.size()).id())
                 .setProtocol(scheduler.drawChance(0.5) ? IpProtocol.UDP : IpProtocol.TCP)
+                .setBidirectional(scheduler.drawChance(0.25))
                 .setPort(++lastPort);
     }
 
@@ -80,6 +89,7 @@ final class RandomRequests {
                 .setMaxLatencyUs(scheduler.getRandom().nextInt(1, 9) * RandomNetwork.MAX_LINK_LATENCY_US)
                 .setPriority(scheduler.getRandom().nextInt(8))
                 .clearDiversity()
+                .setDiversityGroup(scheduler.drawChance(0.25) ? "group-" + groupDrawCount++ / DRAWS_PER_GROUP : "")
                 .clearExcludeDomains();
         for (Diversity diversity : List.of(Diversity.LINK, Diversity.NODE, Diversity.SRLG, Diversity.DOMAIN)) {
             if (scheduler.drawChance(0.2)) {

@@ -52,6 +52,15 @@ final class FlowSpecOptions {
             description = "Domains that no path may enter.")
     private List<String> excludedDomains = new ArrayList<>();
 
+    @Option(names = "--bidirectional", description = "Also carry the replies, on the same links.")
+    private boolean isBidirectional;
+
+    @Option(
+            names = "--diversity-group",
+            paramLabel = "NAME",
+            description = "Share no link, SRLG or transit switch with the other flows of this group.")
+    private String diversityGroup = "";
+
     @Option(names = "--pinned", description = "Never reroute the flow; only switch between its own two paths.")
     private boolean isPinned;
 
@@ -65,6 +74,8 @@ final class FlowSpecOptions {
                 .setBandwidthKbps(bandwidthKbps)
                 .setMaxLatencyUs(maxLatencyUs)
                 .setPriority(priority)
+                .setBidirectional(isBidirectional)
+                .setDiversityGroup(diversityGroup)
                 .setPinned(isPinned)
                 .addAllExcludeDomains(excludedDomains);
         diversity.forEach(kind -> spec.addDiversity(EnumNames.parseName(Diversity.class, "diversity", kind)));

@@ -21,7 +21,11 @@ final class FlowText {
         addLine(lines, "revision", flow.revision() + ", last change " + Instant.ofEpochMilli(flow.changedAtMs()));
         addLine(lines, "state", EnumNames.formatName(flow.state()) + (flow.forwarding() ? ", forwarding" : ""));
         addLine(lines, "reason", flow.reason() == null ? "" : formatReason(flow) + ": " + flow.detail());
-        addLine(lines, "match", spec.getSource() + " > " + spec.getDestination() + " " + formatPort(spec));
+        addLine(
+                lines,
+                "match",
+                spec.getSource() + (spec.getBidirectional() ? " <> " : " > ") + spec.getDestination() + " "
+                        + formatPort(spec));
         addLine(lines, "bandwidth", spec.getBandwidthKbps() + " kbit/s");
         addLine(lines, "max latency", formatLatency(spec.getMaxLatencyUs()));
         addLine(lines, "priority", Integer.toString(spec.getPriority()));
@@ -29,6 +33,7 @@ final class FlowText {
                 lines,
                 "diversity",
                 spec.getDiversityList().stream().map(EnumNames::formatName).collect(Collectors.joining(", ")));
+        addLine(lines, "group", spec.getDiversityGroup());
         addLine(lines, "pinned", spec.getPinned() ? "yes" : "");
         addLine(lines, "excludes", String.join(", ", spec.getExcludeDomainsList()));
         for (Flow.Path path : flow.paths()) {

@@ -40,21 +40,31 @@ final class HoldTable {
     /** Replaces the flow's hold. {@code credits} are the paths that the flow has at its ingress here. */
     LegAnswer reserve(Reserve reserve, List<Reservation> credits) {
         release(reserve.getFlowKey());
+        if (reserve.getRequest().getBidirectional()) {
+            release(reserve.getReverseFlowKey());
+        }
         requestCount++;
         LegOffer offer = findOffer(reserve, credits);
         if (offer.legs().isEmpty()) {
             rejectionCount++;
             return offer.answer();
         }
-        Hold hold = new Hold(offer.legs(), reserve.getRequest().getBandwidthKbps());
-        holds.put(reserve.getFlowKey(), hold);
+        int bandwidthKbps = reserve.getRequest().getBandwidthKbps();
+        addHold(reserve.getFlowKey(), new Hold(offer.legs(), bandwidthKbps));
+        if (!offer.reverseLegs().isEmpty()) {
+            addHold(reserve.getReverseFlowKey(), new Hold(offer.reverseLegs(), bandwidthKbps));
+        }
+        return offer.answer();
+    }
+
+    private void addHold(long flowKey, Hold hold) {
+        holds.put(flowKey, hold);
         for (Leg leg : hold.legs()) {
             interior.reserve(leg, hold.bandwidthKbps());
             if (holdCounts.addTo(leg.getId(), 1) == 0) {
                 heldLegs.put(leg.getId(), leg);
             }
         }
-        return offer.answer();
     }
 
     private LegOffer findOffer(Reserve reserve, List<Reservation> credits) {

@@ -87,14 +87,19 @@ final class IngressTable {
                 .setFlowKey(ingress.getFlowKey())
                 .setSpec(ingress.getSpec())
                 .setDestinationIp(ingress.getDestinationIp())
+                .setReverse(ingress.getReverse())
                 .build();
         return addFlow(request, source, meterPools[source.getSwitchNumber()].allocate());
     }
 
     private IngressFlow addFlow(Ingress request, AccessPort source, int meterId) {
         FlowSpec spec = request.getSpec();
-        FlowMatch match =
-                new FlowMatch(source.getNumber(), request.getDestinationIp(), spec.getProtocol(), spec.getPort());
+        FlowMatch match = new FlowMatch(
+                source.getNumber(),
+                request.getDestinationIp(),
+                spec.getProtocol(),
+                spec.getPort(),
+                request.getReverse());
         // The parent gives a match to one flow at a time, so an earlier owner is obsolete.
         IngressFlow earlierOwner = flowsByMatch.get(match);
         if (earlierOwner != null) {

@@ -79,10 +79,28 @@ final class ActiveUpdates {
     }
 
     void releaseHold(Update update, int domain) {
+        releaseHold(update.flow, domain);
+        if (update.flow.reverse != null) {
+            releaseHold(update.flow.reverse, domain);
+        }
+    }
+
+    /** Releases what the hops replace. The domain of a direction's ingress keeps that hold until the commit. */
+    void releaseHopHolds(Update update, int domain) {
+        Flow flow = update.flow;
+        if (domain != flow.source.getDomain()) {
+            releaseHold(flow, domain);
+        }
+        if (flow.reverse != null && domain != flow.destination.getDomain()) {
+            releaseHold(flow.reverse, domain);
+        }
+    }
+
+    private void releaseHold(Flow direction, int domain) {
         retries.onHoldsReleased();
         Session session = children.findSession(domain);
         if (session != null) {
-            session.getOutbox().addReleasedHolds(update.flow.key);
+            session.getOutbox().addReleasedHolds(direction.key);
         }
     }
 }

@@ -11,6 +11,7 @@ import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.PathRecord;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Steps 4 and 5 of an update, and all other dealings with a flow's ingress. Every command is logged before it is sent,
@@ -46,15 +47,45 @@ final class Committer {
     void offerPaths(Update update) {
         Flow flow = update.flow;
         flows.timeline.recordPhase(flow, RerouteTimeline.Phase.VERIFIED, environment.getTimeNs());
-        flow.offeredPaths = update.newPaths;
-        Ingress.Builder ingress = beginEpoch(flow);
-        if (update.survivor != null) {
-            ingress.addPaths(toIngressPath(update.survivor).setFirstLegId(0));
+        Flow reverse = flow.reverse;
+        if (reverse == null) {
+            offerPaths(flow, update.survivor, update.newPaths);
+            return;
         }
-        for (Path path : update.newPaths) {
+        // Both offers are in one record, so they become durable together.
+        int pathCount = update.newPaths.size() / 2;
+        Path reverseSurvivor =
+                update.survivor == null ? null : Path.findVersion(reverse.paths, update.survivor.record.getVersion());
+        offerPaths(flow, update.survivor, List.copyOf(update.newPaths.subList(0, pathCount)));
+        offerPaths(reverse, reverseSurvivor, List.copyOf(update.newPaths.subList(pathCount, 2 * pathCount)));
+    }
+
+    private void offerPaths(Flow flow, @Nullable Path survivor, List<Path> newPaths) {
+        flow.offeredPaths = newPaths;
+        Ingress.Builder ingress = beginEpoch(flow);
+        if (survivor != null) {
+            ingress.addPaths(toIngressPath(survivor).setFirstLegId(0));
+        }
+        for (Path path : newPaths) {
             ingress.addPaths(toIngressPath(path));
         }
         sendAfterCommit(flow, ingress.build());
+    }
+
+    /**
+     * Takes from {@code direction} a path that {@code opposite} has lost, so that both select the path that they have
+     * left. An ingress that disobeys is not asked again: the next update replaces all paths.
+     */
+    void alignPaths(Flow direction, Flow opposite) {
+        List<Path> commonPaths = FlowRules.findCommonPaths(direction, opposite);
+        if (!direction.isAligning && commonPaths.size() == 1 && direction.paths.size() == 2) {
+            Ingress.Builder ingress = beginEpoch(direction).setRevision(direction.pathsRevision);
+            direction.isAligning = true;
+            sendAfterCommit(
+                    direction,
+                    ingress.addPaths(toIngressPath(commonPaths.get(0)).setFirstLegId(0))
+                            .build());
+        }
     }
 
     /** Hands the present revision of a local flow to its domain. */
@@ -67,14 +98,16 @@ final class Committer {
         flow.epoch++;
         flow.offeredRevision = flow.revision;
         flow.isAwaitingIngress = true;
-        flows.markDirty(flow);
+        flow.isAligning = false;
+        flows.markDirty(flow.owner);
         return Ingress.newBuilder()
                 .setFlowKey(flow.key)
                 .setEpoch(flow.epoch)
                 .setRevision(flow.revision)
                 .setSpec(flow.spec)
                 .setDestinationIp(flow.destination.getIp())
-                .setDelegated(flow.isLocal());
+                .setReverse(flow != flow.owner)
+                .setDelegated(flow.isDelegated());
     }
 
     private static IngressPath.Builder toIngressPath(Path path) {
@@ -110,11 +143,14 @@ final class Committer {
     /** The ingress has confirmed that its switch no longer forwards the flow. */
     void completeRemoval(Flow flow) {
         if (flow.isDeleteRequested && flow.state != FlowState.DELETED) {
+            flow.isRemoved = true;
             flow.paths.forEach(this::retire);
             flow.offeredPaths.forEach(this::retire);
             flow.paths = List.of();
             flow.offeredPaths = List.of();
-            flows.completeDelete(flow);
+            if (flow.owner.getDirections().stream().allMatch(direction -> direction.isRemoved)) {
+                flows.completeDelete(flow.owner);
+            }
         }
     }
 
@@ -124,7 +160,8 @@ final class Committer {
         flow.offeredPaths = List.of();
         flow.offeredRevision = 0;
         flow.isAwaitingIngress = false;
-        flows.markDirty(flow);
+        flow.isAligning = false;
+        flows.markDirty(flow.owner);
         retries.onCapacityFreed();
     }
 
@@ -155,22 +192,23 @@ final class Committer {
         if (answersOffer) {
             resolveOffer(flow, nowNs);
         }
-        if (flow.isLocal() && !flow.isAwaitingIngress) {
+        if (flow.isDelegated() && !flow.isAwaitingIngress) {
             // A domain that keeps a version which the parent has given up sees no need to route the flow.
             Refusal domainRefusal =
                     status.hasRefusal() || hasForgottenInteriorPath(status, livePaths) ? status.getRefusal() : null;
             isChanged |= (domainRefusal == null) != (flow.domainRefusal == null);
             flow.domainRefusal = domainRefusal;
         }
+        Flow owner = flow.owner;
         if (isLost) {
-            failures.onPathLost(flow, nowNs);
+            failures.onPathLost(owner, nowNs);
         } else if (isChanged) {
-            flows.invalidate(flow);
+            flows.invalidate(owner);
         } else {
-            flows.schedule(flow);
+            flows.schedule(owner);
         }
-        if (isChanged && (isReplaced || flow.state != FlowState.INSTALLED || flow.isCompliant())) {
-            flows.publish(flow);
+        if (isChanged && (isReplaced || owner.state != FlowState.INSTALLED || owner.isCompliant())) {
+            flows.publish(owner);
         }
     }
 
@@ -218,9 +256,9 @@ final class Committer {
         flow.isAwaitingIngress = false;
         // The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
         if (isRejected) {
-            flows.markDirty(flow);
-            if (flow.failedUpdateCount++ > 0) {
-                retries.add(flow, Retry.Condition.NONE, retries.getVersions(), nowNs);
+            flows.markDirty(flow.owner);
+            if (flow.owner.failedUpdateCount++ > 0) {
+                retries.add(flow.owner, Retry.Condition.NONE, retries.getVersions(), nowNs);
             }
         }
     }

@@ -11,6 +11,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.InvalidClaimException;
 import io.bulkhead.routing.Negotiation;
+import io.bulkhead.routing.RelatedPaths;
 import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -31,7 +32,12 @@ final class CutAssessor {
     private static final int FLOWS_PER_TASK = 256;
 
     private record AffectedFlow(
-            long key, FlowSpec spec, List<PathRecord> paths, boolean hasSurvivor, boolean hasCutEndpoint) {}
+            long key,
+            FlowSpec spec,
+            List<PathRecord> paths,
+            RelatedPaths relatedPaths,
+            boolean hasSurvivor,
+            boolean hasCutEndpoint) {}
 
     private final Environment environment;
     private final Selection cut;
@@ -78,7 +84,13 @@ final class CutAssessor {
             if (!flow.isDeleteRequested && survivorCount < flow.paths.size()) {
                 List<PathRecord> paths =
                         flow.paths.stream().map(path -> path.record).toList();
-                affectedFlows.add(new AffectedFlow(flow.key, flow.spec, paths, survivorCount > 0, hasCutEndpoint));
+                affectedFlows.add(new AffectedFlow(
+                        flow.key,
+                        flow.spec,
+                        paths,
+                        FlowRules.getRelatedPaths(flow),
+                        survivorCount > 0,
+                        hasCutEndpoint));
             }
         }
         assessFrom(0, onResult);
@@ -110,6 +122,7 @@ final class CutAssessor {
     private boolean hasCandidate(AffectedFlow flow, boolean isSinglePath) {
         Negotiation.Options options =
                 new Negotiation.Options(flow.paths(), null, isSinglePath, avoidedDomains, new BitSet());
-        return new Negotiation(flow.spec(), options).advance(view, residualsKbps) instanceof Step.Ask;
+        return new Negotiation(flow.spec(), options, flow.relatedPaths()).advance(view, residualsKbps)
+                instanceof Step.Ask;
     }
 }

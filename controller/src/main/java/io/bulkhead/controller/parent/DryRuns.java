@@ -10,6 +10,7 @@ import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.Negotiation;
+import io.bulkhead.routing.RelatedPaths;
 import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -30,6 +31,7 @@ final class DryRuns {
         final long key;
         final FlowSpec spec;
         final List<PathRecord> heldPaths;
+        final RelatedPaths relatedPaths;
         final Consumer<Placement> onResult;
         final BitSet awaitedDomains = new BitSet();
         Negotiation negotiation;
@@ -48,18 +50,22 @@ final class DryRuns {
                 long key,
                 FlowSpec spec,
                 List<PathRecord> heldPaths,
+                RelatedPaths relatedPaths,
                 BitSet avoidedDomains,
                 Consumer<Placement> onResult) {
             this.key = key;
             this.spec = spec;
             this.heldPaths = heldPaths;
+            this.relatedPaths = relatedPaths;
             this.onResult = onResult;
             negotiation = createNegotiation(avoidedDomains);
         }
 
         Negotiation createNegotiation(BitSet avoidedDomains) {
             return new Negotiation(
-                    spec, new Negotiation.Options(heldPaths, null, pairRefusal != null, avoidedDomains, new BitSet()));
+                    spec,
+                    new Negotiation.Options(heldPaths, null, pairRefusal != null, avoidedDomains, new BitSet()),
+                    relatedPaths);
         }
     }
 
@@ -92,12 +98,13 @@ final class DryRuns {
     }
 
     /** {@code spec} is valid. If it would replace {@code stored}, it may use that flow's reservations. */
-    void startRun(FlowSpec spec, @Nullable Flow stored, Consumer<Placement> onResult) {
+    void startRun(FlowSpec spec, @Nullable Flow stored, @Nullable DiversityGroup group, Consumer<Placement> onResult) {
         List<PathRecord> heldPaths = new ArrayList<>();
         if (stored != null && stored.spec.getSource().equals(spec.getSource())) {
             stored.paths.forEach(path -> heldPaths.add(path.record));
         }
-        DryRun run = new DryRun(nextKey++, spec, heldPaths, avoidedDomains.get(), onResult);
+        DryRun run = new DryRun(
+                nextKey++, spec, heldPaths, FlowRules.getRelatedPaths(stored, group), avoidedDomains.get(), onResult);
         runs.put(run.key, run);
         searchPaths(run);
     }

@@ -109,9 +109,10 @@ final class FailureHandler {
         for (Path path : List.copyOf(route.paths)) {
             routes.releasePath(path);
             Flow flow = path.flow;
-            if (flow.paths.contains(path) || flow.offeredPaths.contains(path)) {
-                flow.paths = Path.filterIntact(flow.paths);
-                flow.offeredPaths = Path.filterIntact(flow.offeredPaths);
+            Flow direction = path.direction;
+            if (direction.paths.contains(path) || direction.offeredPaths.contains(path)) {
+                direction.paths = Path.filterIntact(direction.paths);
+                direction.offeredPaths = Path.filterIntact(direction.offeredPaths);
                 onPathLost(flow, nowNs);
             } else if (flow.update != null && flow.update.newPaths.contains(path)) {
                 flows.invalidate(flow);

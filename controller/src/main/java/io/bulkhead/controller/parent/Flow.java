@@ -14,6 +14,23 @@ final class Flow {
     final long key;
     final EndpointEntry source;
     final EndpointEntry destination;
+
+    /** This flow, or the bidirectional flow whose {@link #reverse} this is. */
+    final Flow owner;
+
+    /**
+     * The reverse direction of a bidirectional flow that is not deleted. It has its own key, ingress and paths; its state,
+     * its update and its record are those of its {@link #owner}.
+     */
+    @Nullable
+    Flow reverse;
+
+    @Nullable
+    DiversityGroup group;
+
+    /** The revision that joined {@link #group}. */
+    long groupRevision;
+
     FlowSpec spec;
     long revision;
     boolean isDeleteRequested;
@@ -41,6 +58,12 @@ final class Flow {
 
     /** An Ingress or a removal is unanswered. Nothing else is sent meanwhile, so a flow never has a third version. */
     boolean isAwaitingIngress;
+
+    /** The outstanding or last Ingress only dropped a path that the opposite direction lacks. */
+    boolean isAligning;
+
+    /** The ingress has confirmed the delete. */
+    boolean isRemoved;
 
     /** Why the flow's own domain could not route it; null if it could, or has not answered yet. */
     @Nullable
@@ -83,9 +106,37 @@ final class Flow {
         this.spec = spec;
         this.source = source;
         this.destination = destination;
+        owner = this;
     }
 
-    /** A local flow is routed by its own domain, and by the parent only when that fails. */
+    /** Creates the reverse direction of {@code owner}. */
+    Flow(long key, Flow owner) {
+        this.key = key;
+        this.owner = owner;
+        spec = owner.spec;
+        source = owner.destination;
+        destination = owner.source;
+    }
+
+    /** Returns this flow and its reverse direction, if it has one. */
+    List<Flow> getDirections() {
+        return reverse == null ? List.of(this) : List.of(this, reverse);
+    }
+
+    /** Returns a direction whose ingress has not answered, or null. */
+    @Nullable
+    Flow findAwaitedDirection() {
+        if (isAwaitingIngress) {
+            return this;
+        }
+        return reverse != null && reverse.isAwaitingIngress ? reverse : null;
+    }
+
+    /** A delegated flow is routed by its own domain, and by the parent only when that fails. */
+    boolean isDelegated() {
+        return isLocal() && !spec.getBidirectional() && group == null;
+    }
+
     boolean isLocal() {
         return source.getDomain() == destination.getDomain();
     }
@@ -99,15 +150,29 @@ final class Flow {
     }
 
     boolean isCompliant() {
-        if (pathsRevision != revision || paths.isEmpty()) {
+        if (pathsRevision != revision || paths.isEmpty() || !isAligned()) {
             return false;
         }
         // Only the domain knows whether both endpoints are on one switch, where one path is enough.
         return !isDiverse() || paths.size() == 2 || (paths.get(0).isPlacedByChild() && domainRefusal == null);
     }
 
-    /** Returns whether the flow had paths and has lost them all. */
+    /** Returns whether every direction has had paths for the present revision. */
+    boolean wasPlaced() {
+        return pathsRevision == revision && (reverse == null || reverse.pathsRevision == revision);
+    }
+
+    /** Returns false if the directions of a bidirectional flow differ in their paths. */
+    boolean isAligned() {
+        return reverse == null || FlowRules.areAligned(this, reverse);
+    }
+
+    /** Returns whether the flow had paths and has lost them all, or all that both its directions had. */
     boolean isDisconnected() {
+        if (reverse != null) {
+            return (pathsRevision != 0 || reverse.pathsRevision != 0)
+                    && FlowRules.findCommonPaths(this, reverse).isEmpty();
+        }
         return paths.isEmpty() && pathsRevision != 0;
     }
 
@@ -148,7 +213,11 @@ final class Flow {
                 .setSuperseded(isSuperseded)
                 .setEpoch(epoch)
                 .setPathsRevision(pathsRevision)
-                .setOfferedRevision(offeredRevision);
+                .setOfferedRevision(offeredRevision)
+                .setGroupRevision(groupRevision);
+        if (reverse != null) {
+            record.setReverse(FlowRules.toReverseRecord(reverse));
+        }
         if (refusal != null) {
             record.setRefusal(refusal);
         }
@@ -170,5 +239,6 @@ final class Flow {
         epoch = record.getEpoch();
         pathsRevision = record.getPathsRevision();
         offeredRevision = record.getOfferedRevision();
+        groupRevision = record.getGroupRevision();
     }
 }

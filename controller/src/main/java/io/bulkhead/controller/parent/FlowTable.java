@@ -39,6 +39,7 @@ final class FlowTable {
     }
 
     final RerouteTimeline timeline;
+    final DiversityGroups groups = new DiversityGroups(this);
 
     private final Environment environment;
     private final Counters counters;
@@ -92,12 +93,26 @@ final class FlowTable {
         } else {
             children.getSource(flow).ingressFlows.add(flow);
         }
+        Flow reverse = flow.reverse;
+        if (reverse != null) {
+            flowsByKey.put(reverse.key, reverse);
+            children.getSource(reverse).ingressFlows.add(reverse);
+            if (!flow.isDeleteRequested) {
+                // A flow the other way on the same port would overlap the replies, so that match is taken too.
+                flowsByMatch.put(new Match(reverse), flow);
+            }
+        }
     }
 
     /** Frees the flow's match for other flows. */
     void requestDelete(Flow flow) {
         flow.isDeleteRequested = true;
         flowsByMatch.remove(new Match(flow), flow);
+        if (flow.reverse != null) {
+            flow.reverse.isDeleteRequested = true;
+            flowsByMatch.remove(new Match(flow.reverse), flow);
+        }
+        groups.updateMembership(flow);
         invalidate(flow);
         markDirty(flow);
     }
@@ -114,6 +129,11 @@ final class FlowTable {
 
     void completeDelete(Flow flow) {
         children.getSource(flow).ingressFlows.remove(flow);
+        if (flow.reverse != null) {
+            children.getSource(flow.reverse).ingressFlows.remove(flow.reverse);
+            flowsByKey.remove(flow.reverse.key);
+            flow.reverse = null;
+        }
         publishState(flow, FlowState.DELETED, null);
         if (flow.isSuperseded) {
             forget(flow);

@@ -71,8 +71,14 @@ final class Installer {
         update.negotiation = null;
         IntArrayList hopDomains = new IntArrayList();
         for (PathRecord record : agreed.newPaths()) {
-            Path path = routes.createPath(update.flow, record, nowNs);
-            update.newPaths.add(path);
+            update.newPaths.add(routes.createPath(update.flow, record, nowNs));
+        }
+        Flow reverse = update.flow.reverse;
+        for (int index = 0; reverse != null && index < agreed.reversePaths().size(); index++) {
+            long version = update.newPaths.get(index).record.getVersion();
+            update.newPaths.add(routes.createPath(reverse, agreed.reversePaths().get(index), version, nowNs));
+        }
+        for (Path path : update.newPaths) {
             for (int index = 1; path.route != null && index < path.route.domains.length; index++) {
                 if (!hopDomains.contains(path.route.domains[index])) {
                     hopDomains.add(path.route.domains[index]);
@@ -89,9 +95,7 @@ final class Installer {
 
     /** The hops travel in the same Commands as the release, so the domain never sees the capacity as free. */
     private void awaitHops(Update update, int domain) {
-        if (domain != update.flow.source.getDomain()) {
-            updates.releaseHold(update, domain);
-        }
+        updates.releaseHopHolds(update, domain);
         // The end of a session ends the updates that hold anything in it.
         Objects.requireNonNull(children.findSession(domain)).runWhenApplied(() -> {
             if (update.phase == Update.Phase.PREPARING && update.awaited.addAcknowledgement(domain)) {

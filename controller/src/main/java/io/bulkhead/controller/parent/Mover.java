@@ -39,7 +39,9 @@ final class Mover {
     }
 
     private static boolean isUpdating(Flow flow) {
-        return flow.update != null || flow.queueIndex != PlanningQueue.NOT_QUEUED || flow.isAwaitingIngress;
+        return flow.update != null
+                || flow.queueIndex != PlanningQueue.NOT_QUEUED
+                || flow.findAwaitedDirection() != null;
     }
 
     boolean canStartMove() {

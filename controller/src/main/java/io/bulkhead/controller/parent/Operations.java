@@ -155,7 +155,11 @@ final class Operations {
                 .build();
         Outcome outcome = requests.handleSubmit(validation).getOutcomes(0);
         if (outcome.getCode() == Outcome.Code.ACCEPTED) {
-            dryRuns.startRun(FlowSpecs.validate(spec), flows.findById(spec.getId()), onResult);
+            dryRuns.startRun(
+                    FlowSpecs.validate(spec),
+                    flows.findById(spec.getId()),
+                    flows.groups.findGroup(spec.getDiversityGroup()),
+                    onResult);
         }
         return outcome;
     }

@@ -162,7 +162,12 @@ public final class ParentController implements Controller {
             flow.offeredPaths = restorePaths(flow, record.getOfferedPathsList(), nowNs);
             // Until the source's Hello shows whether it has the last Ingress.
             flow.isAwaitingIngress = flow.epoch > 0;
+            if (record.hasReverse()) {
+                FlowRules.restoreReverse(
+                        flow, record.getReverse(), (reverse, paths) -> restorePaths(reverse, paths, nowNs));
+            }
             flows.add(flow);
+            flows.groups.updateMembership(flow);
             if (flow.state == FlowState.PENDING) {
                 flows.schedule(flow);
             }

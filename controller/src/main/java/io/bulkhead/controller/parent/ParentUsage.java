@@ -25,6 +25,8 @@ public final class ParentUsage {
                 addEndpoint(usage, topology.getEndpoint(record.getSpec().getDestination()));
                 addPaths(usage, topology, record.getPathsList());
                 addPaths(usage, topology, record.getOfferedPathsList());
+                addPaths(usage, topology, record.getReverse().getPathsList());
+                addPaths(usage, topology, record.getReverse().getOfferedPathsList());
             }
         }
         return usage;

@@ -10,13 +10,18 @@ final class Path {
     private static final long CHILD_VERSION_BIT = 1L << 62;
 
     final Flow flow;
+
+    /** {@link #flow}, or its reverse direction. */
+    final Flow direction;
+
     final PathRecord record;
 
     /** Null if the path stays inside its source domain. */
     final @Nullable Route route;
 
-    Path(Flow flow, PathRecord record, @Nullable Route route) {
-        this.flow = flow;
+    Path(Flow direction, PathRecord record, @Nullable Route route) {
+        this.direction = direction;
+        flow = direction.owner;
         this.record = record;
         this.route = route;
     }

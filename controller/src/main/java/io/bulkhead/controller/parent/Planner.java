@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent;
 
+import com.google.common.primitives.Ints;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
@@ -75,6 +76,7 @@ final class Planner {
 
     /** Starts updates for the most urgent flows, and returns whether more could start. */
     boolean startUpdates(long nowNs) {
+        queue.restoreDeferredFlows();
         for (int count = 0; count < MAX_STARTS_PER_STEP; count++) {
             Flow flow = updates.getCount() < MAX_ACTIVE_UPDATE_COUNT ? queue.poll() : null;
             if (flow == null) {
@@ -152,13 +154,14 @@ final class Planner {
         PathRecord survivor = update.survivor == null ? null : update.survivor.record;
         update.negotiation = new Negotiation(
                 flow.spec,
-                new Negotiation.Options(heldPaths, survivor, update.isSinglePath, avoidedDomains, avoidedLinks));
+                new Negotiation.Options(heldPaths, survivor, update.isSinglePath, avoidedDomains, avoidedLinks),
+                FlowRules.getRelatedPaths(flow));
         queueSearch(update);
     }
 
     /** Returns the one path that a diverse flow has left, if it is worth finding a partner for. */
     private static @Nullable Path findSurvivor(Flow flow) {
-        if (!flow.isDiverse() || flow.paths.size() != 1 || flow.pathsRevision != flow.revision) {
+        if (!flow.isDiverse() || flow.paths.size() != 1 || flow.pathsRevision != flow.revision || !flow.isAligned()) {
             return null;
         }
         Path path = flow.paths.get(0);
@@ -200,9 +203,12 @@ final class Planner {
 
     private void sendRequests(Update update, Step.Ask ask, long nowNs) {
         ledger.release(update.heldLinks, update.bandwidthKbps);
-        boolean isAdmitted = ledger.canAdmit(update.flow, ask.directedLinks(), update.bandwidthKbps);
+        Flow reverse = update.flow.reverse;
+        int[] links = ask.directedLinks();
+        boolean isAdmitted = ledger.canAdmit(update.flow, links, update.bandwidthKbps)
+                && (reverse == null || ledger.canAdmit(reverse, FlowRules.reverseLinks(links), update.bandwidthKbps));
         if (isAdmitted) {
-            update.heldLinks = ask.directedLinks();
+            update.heldLinks = reverse == null ? links : Ints.concat(links, FlowRules.reverseLinks(links));
         }
         ledger.reserve(update.heldLinks, update.bandwidthKbps);
         if (!isAdmitted) {
@@ -232,6 +238,7 @@ final class Planner {
                     .getOutbox()
                     .addReserves(Reserve.newBuilder()
                             .setFlowKey(update.flow.key)
+                            .setReverseFlowKey(reverse == null ? 0 : reverse.key)
                             .setRequestId(update.requestId)
                             .setRequest(request.request()));
         }

@@ -22,6 +22,9 @@ final class PlanningQueue {
     private final List<ArrayDeque<Flow>> queues = new ArrayList<>();
     private int size;
 
+    /** Queued flows that {@link #poll} passed over, because another member of their diversity group had an update. */
+    private final List<Flow> deferredFlows = new ArrayList<>();
+
     PlanningQueue() {
         for (int index = 0; index < Urgency.values().length * PRIORITY_COUNT; index++) {
             queues.add(new ArrayDeque<>());
@@ -50,12 +53,25 @@ final class PlanningQueue {
         }
     }
 
+    /** Lets {@link #poll} consider again the flows that it passed over. */
+    void restoreDeferredFlows() {
+        for (int index = deferredFlows.size() - 1; index >= 0; index--) {
+            Flow flow = deferredFlows.get(index);
+            if (flow.queueIndex != NOT_QUEUED) {
+                queues.get(flow.queueIndex).addFirst(flow);
+            }
+        }
+        deferredFlows.clear();
+    }
+
     @Nullable
     Flow poll() {
         for (int index = 0; index < queues.size(); index++) {
             ArrayDeque<Flow> queue = queues.get(index);
             for (Flow flow = queue.poll(); flow != null; flow = queue.poll()) {
-                if (flow.queueIndex == index) {
+                if (flow.queueIndex == index && flow.group != null && flow.group.hasActiveUpdate()) {
+                    deferredFlows.add(flow);
+                } else if (flow.queueIndex == index) {
                     remove(flow);
                     return flow;
                 }

@@ -36,26 +36,34 @@ final class Reconciler {
     }
 
     private void reconcile(Flow flow, long nowNs) {
+        if (flow.group != null) {
+            flows.groups.checkPaths(flow.group);
+        }
         if (flow.update != null) {
             if (flow.update.generation == flow.generation) {
                 return;
             }
             updates.cancel(flow.update);
         }
+        Flow reverse = flow.reverse;
+        if (reverse != null && !flow.isDeleteRequested && flow.findAwaitedDirection() == null) {
+            committer.alignPaths(flow, reverse);
+            committer.alignPaths(reverse, flow);
+        }
         if (flow.isDeleteRequested) {
             queue.remove(flow);
             if (flow.state != FlowState.DELETED) {
-                committer.remove(flow);
+                flow.getDirections().forEach(committer::remove);
             }
         } else if (flow.isCompliant()) {
             queue.remove(flow);
             flow.compliantSinceNs = nowNs;
             flows.timeline.recordPhase(flow, RerouteTimeline.Phase.COMMITTED, nowNs);
             flows.publishState(flow, FlowState.INSTALLED, null);
-        } else if (flow.isAwaitingIngress || (flow.isLocal() && !isRefusedByDomain(flow))) {
+        } else if (flow.findAwaitedDirection() != null || (flow.isDelegated() && !isRefusedByDomain(flow))) {
             queue.remove(flow);
             awaitSource(flow, nowNs);
-        } else if (flow.spec.getPinned() && flow.pathsRevision == flow.revision && flow.findMove() == null) {
+        } else if (flow.spec.getPinned() && flow.wasPlaced() && flow.findMove() == null) {
             queue.remove(flow);
             refusals.publishPinned(flow);
         } else if (flow.retry == null) {
@@ -68,7 +76,8 @@ final class Reconciler {
     }
 
     private void awaitSource(Flow flow, long nowNs) {
-        boolean needsDelegation = !flow.isAwaitingIngress && flow.offeredRevision != flow.revision;
+        boolean needsDelegation =
+                flow.isDelegated() && !flow.isAwaitingIngress && flow.offeredRevision != flow.revision;
         if (needsDelegation && children.getSource(flow).session != null) {
             committer.delegate(flow);
         }
@@ -79,8 +88,11 @@ final class Reconciler {
     private void expireWait(Wait wait) {
         Flow flow = wait.flow();
         boolean isUnchanged = flow.generation == wait.generation() && flow.epoch == wait.epoch();
-        if (isUnchanged && !flow.isCompliant() && (flow.isAwaitingIngress || !isRefusedByDomain(flow))) {
-            refusals.publishUnavailable(flow, children.getSource(flow), "has not answered");
+        Flow awaited = flow.findAwaitedDirection();
+        if (isUnchanged
+                && !flow.isCompliant()
+                && (awaited != null || (flow.isDelegated() && !isRefusedByDomain(flow)))) {
+            refusals.publishUnavailable(flow, children.getSource(awaited == null ? flow : awaited), "has not answered");
         }
     }
 }

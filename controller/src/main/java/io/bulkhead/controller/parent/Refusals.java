@@ -100,7 +100,7 @@ final class Refusals {
         if (isPremature) {
             return;
         }
-        boolean isDegraded = !flow.paths.isEmpty() && flow.pathsRevision == flow.revision;
+        boolean isDegraded = !flow.isDisconnected() && flow.pathsRevision == flow.revision;
         recordRefusal(
                 flow,
                 isDegraded && flow.findMove() == null ? toDiversityRefusal(refused.refusal()) : refused.refusal());

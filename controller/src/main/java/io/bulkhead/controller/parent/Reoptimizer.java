@@ -43,6 +43,7 @@ final class Reoptimizer {
         if (named.isEmpty()) {
             otherFlows.clear();
             children.getAll().forEach(child -> otherFlows.addAll(child.ingressFlows));
+            otherFlows.removeIf(flow -> flow != flow.owner);
         }
         return Outcome.getDefaultInstance();
     }

@@ -77,18 +77,26 @@ final class RequestHandler {
         }
         Flow sameMatch = flows.findByMatch(new FlowTable.Match(source, destination, spec));
         if (sameMatch != null && sameMatch != live) {
-            String detail = "flow " + sameMatch.spec.getId() + " has the same source, destination, protocol and port";
-            return buildError(Outcome.Code.DUPLICATE_MATCH, "port", Integer.toString(spec.getPort()), detail);
+            return buildDuplicate(spec, sameMatch);
         }
+        Flow oppositeMatch =
+                spec.getBidirectional() ? flows.findByMatch(new FlowTable.Match(destination, source, spec)) : null;
+        if (oppositeMatch != null && oppositeMatch != live) {
+            return buildDuplicate(spec, oppositeMatch);
+        }
+        flows.groups.checkMemberCount(spec.getDiversityGroup(), live);
         if (isDryRun) {
             return buildAcceptance(0);
         }
         Flow flow = sameMatch;
-        if (flow == null) {
+        if (flow == null || !flow.source.equals(source) || flow.spec.getBidirectional() != spec.getBidirectional()) {
             if (stored != null) {
                 flows.supersede(stored);
             }
             flow = new Flow(counters.issueKey(), spec, source, destination);
+            if (spec.getBidirectional()) {
+                flow.reverse = new Flow(counters.issueKey(), flow);
+            }
             flows.add(flow);
         }
         flow.spec = spec;
@@ -115,6 +123,10 @@ final class RequestHandler {
 
     private Outcome acceptRevision(Flow flow) {
         flow.revision = counters.issueRevision();
+        FlowRules.copyRequestToReverse(flow);
+        if (flows.groups.updateMembership(flow)) {
+            flow.groupRevision = flow.revision;
+        }
         flow.cause = ChangeCause.REQUEST;
         flow.failedUpdateCount = 0;
         flows.publishState(flow, FlowState.PENDING, null);
@@ -139,6 +151,14 @@ final class RequestHandler {
         String detail = flow == null ? "the flow does not exist" : "the flow is at revision " + flow.revision;
         return buildError(
                 Outcome.Code.REVISION_MISMATCH, "revision", Long.toString(change.getExpectedRevision()), detail);
+    }
+
+    private static Outcome buildDuplicate(FlowSpec spec, Flow other) {
+        String detail = "flow " + other.spec.getId()
+                + (other.spec.getSource().equals(spec.getSource())
+                        ? " has the same source, destination, protocol and port"
+                        : " has the same protocol and port in the opposite direction, and one of the two flows is bidirectional");
+        return buildError(Outcome.Code.DUPLICATE_MATCH, "port", Integer.toString(spec.getPort()), detail);
     }
 
     private static Outcome buildAcceptance(long revision) {

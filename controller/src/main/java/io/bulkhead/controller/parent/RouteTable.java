@@ -78,7 +78,11 @@ final class RouteTable {
 
     /** Reserves a path that a negotiation agreed, and gives it a version and a route. */
     Path createPath(Flow flow, PathRecord agreed, long nowNs) {
-        PathRecord.Builder record = agreed.toBuilder().setVersion(counters.issueKey());
+        return createPath(flow, agreed, counters.issueKey(), nowNs);
+    }
+
+    Path createPath(Flow flow, PathRecord agreed, long version, long nowNs) {
+        PathRecord.Builder record = agreed.toBuilder().setVersion(version);
         if (!agreed.hasRoute()) {
             return new Path(flow, record.build(), null);
         }

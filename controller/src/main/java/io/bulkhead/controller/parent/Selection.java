@@ -129,7 +129,7 @@ final class Selection {
         }
         for (Child child : children.getAll()) {
             if (domains.get(child.number) || legsByDomain.containsKey(child.number)) {
-                child.ingressFlows.stream().filter(this::usesIngress).forEach(found::add);
+                child.ingressFlows.stream().filter(this::usesIngress).forEach(flow -> found.add(flow.owner));
             }
         }
         return found;

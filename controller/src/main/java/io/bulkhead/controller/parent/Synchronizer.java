@@ -78,7 +78,7 @@ final class Synchronizer {
             }
         }
         // Deletions first: a newer flow may have the match of a deleted one.
-        child.ingressFlows.stream().filter(flow -> flow.isDeleteRequested).forEach(flows::schedule);
+        child.ingressFlows.stream().filter(flow -> flow.isDeleteRequested).forEach(flow -> flows.schedule(flow.owner));
         for (Flow flow : child.ingressFlows) {
             IngressStatus status = statuses.getOrDefault(flow.key, IngressStatus.getDefaultInstance());
             if (flow.isDeleteRequested) {
@@ -93,7 +93,7 @@ final class Synchronizer {
                 committer.onStatus(flow, status, nowNs);
             }
             reportFailedRoutes(flow, status, session);
-            flows.invalidate(flow);
+            flows.invalidate(flow.owner);
         }
     }
 

@@ -102,7 +102,7 @@ public final class EventStreams implements FlowMirror.Listener {
                 json.writeNumberField("revision", flow.getRevision());
                 json.writeStringField("state", EnumNames.formatName(flow.getState()));
                 json.writeStringField("reason", reason == null ? null : EnumNames.formatName(reason));
-                json.writeBooleanField("forwarding", flow.getPathsCount() > 0);
+                json.writeBooleanField("forwarding", FlowView.isForwarding(flow));
                 json.writeStringField("cause", EnumNames.formatName(flow.getCause()));
                 json.writeEndObject();
                 json.writeRaw("\n\n");

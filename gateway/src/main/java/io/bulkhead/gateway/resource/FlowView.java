@@ -48,9 +48,15 @@ record FlowView(
                 flow.getState(),
                 reason,
                 reason == null ? null : flow.getRefusal().getDetail(),
-                !paths.isEmpty(),
+                isForwarding(flow),
                 paths,
                 flow.getChangedAtMs());
+    }
+
+    /** A bidirectional flow forwards only if both its directions do. */
+    static boolean isForwarding(FlowRecord flow) {
+        return flow.getPathsCount() > 0
+                && (!flow.hasReverse() || flow.getReverse().getPathsCount() > 0);
     }
 
     static @Nullable RefusalReason findReason(FlowRecord flow) {

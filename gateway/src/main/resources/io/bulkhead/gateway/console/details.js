@@ -36,6 +36,8 @@ async function describeFlow(id, topology, createFormButton) {
     ["Diversity", spec.diversity.join(", ")],
     ["Pinned", spec.pinned ? "yes" : ""],
     ["Excludes", spec.exclude_domains.join(", ")],
+    ["Diversity group", spec.diversity_group ?? ""],
+    ["Bidirectional", spec.bidirectional ? "yes" : ""],
     ...flow.paths.map((item) => [item.role === "active" ? "Active" : "Standby", formatPath(item)]),
   ]);
   return {

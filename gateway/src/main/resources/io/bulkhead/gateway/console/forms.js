@@ -35,6 +35,8 @@ export const FORMS = {
       { name: "priority", label: "Priority", type: "number", min: 0, max: 7, value: 0, parse: Number },
       { name: "diversity", label: "Diversity", placeholder: "link, node, srlg, domain", parse: splitList },
       { name: "exclude_domains", label: "Excluded domains", parse: splitList },
+      { name: "diversity_group", label: "Diversity group" },
+      { name: "bidirectional", label: "Bidirectional", type: "checkbox" },
       { name: "pinned", label: "Pinned", type: "checkbox" },
     ],
     async submit(spec) {

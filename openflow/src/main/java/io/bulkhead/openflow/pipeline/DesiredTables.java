@@ -188,9 +188,10 @@ public final class DesiredTables {
         }
     }
 
-    /** From the top: 13 bits of source, 32 of destination IP, 16 of port, the protocol, and the standby bit. */
+    /** From the top: isSourcePort, 12 bits of source, 32 of IP, 16 of port, the protocol, and the standby bit. */
     private long getIngressKey(FlowMatch match) {
         return INGRESS_KEYS
+                | (match.isSourcePort() ? 1L << 62 : 0)
                 | (long) layout.getEndpointIndex(match.sourceEndpoint()) << 50
                 | Integer.toUnsignedLong(match.destinationIp()) << 18
                 | (long) match.port() << 2

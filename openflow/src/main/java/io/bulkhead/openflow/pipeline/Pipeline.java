@@ -37,6 +37,9 @@ final class Pipeline {
     private static final int STANDBY_PRIORITY = 200;
     private static final int ACTIVE_PRIORITY = 201;
 
+    /** A packet can match one flow by its source port and another by its destination port, so priorities differ. */
+    private static final int SOURCE_PORT_PRIORITY_OFFSET = -2;
+
     private static final int IPV4 = 0x0800;
     private static final int ARP = 0x0806;
     private static final int MPLS = Frames.MPLS_ETHER_TYPE;
@@ -53,7 +56,9 @@ final class Pipeline {
     }
 
     static boolean isActiveIngress(byte[] entry) {
-        return FlowMods.getTable(entry) == PORT_TABLE && FlowMods.getPriority(entry) == ACTIVE_PRIORITY;
+        int priority = FlowMods.getPriority(entry);
+        return FlowMods.getTable(entry) == PORT_TABLE
+                && (priority == ACTIVE_PRIORITY || priority == ACTIVE_PRIORITY + SOURCE_PORT_PRIORITY_OFFSET);
     }
 
     static boolean isSegment(byte[] entry) {
@@ -121,13 +126,13 @@ final class Pipeline {
     byte[] compileIngress(FlowMatch match, boolean isActive, long meterId, IngressEntry path) {
         AccessPort source = layout.getEndpoint(match.sourceEndpoint());
         boolean isUdp = match.protocol() == IpProtocol.UDP;
-        EntryWriter entry = new EntryWriter(PORT_TABLE, isActive ? ACTIVE_PRIORITY : STANDBY_PRIORITY, path.version())
+        EntryWriter entry = new EntryWriter(PORT_TABLE, getIngressPriority(match, isActive), path.version())
                 .match(Field.IN_PORT, source.getSwitchPort())
                 .match(Field.ETH_TYPE, IPV4)
                 .match(Field.IP_PROTO, isUdp ? UDP : TCP)
                 .match(Field.IPV4_SRC, source.getIp())
                 .match(Field.IPV4_DST, match.destinationIp())
-                .match(isUdp ? Field.UDP_DST : Field.TCP_DST, match.port())
+                .match(getPortField(match), match.port())
                 .applyMeter(meterId);
         LegStart start = path.start();
         if (endsHere(start)) {
@@ -138,6 +143,18 @@ final class Pipeline {
                 .setField(Field.MPLS_TC, Frames.DATA_TRAFFIC_CLASS)
                 .setLabelTtl(Frames.INITIAL_TTL);
         return startLeg(entry, start);
+    }
+
+    private static int getIngressPriority(FlowMatch match, boolean isActive) {
+        return (isActive ? ACTIVE_PRIORITY : STANDBY_PRIORITY)
+                + (match.isSourcePort() ? SOURCE_PORT_PRIORITY_OFFSET : 0);
+    }
+
+    private static Field getPortField(FlowMatch match) {
+        if (match.protocol() == IpProtocol.UDP) {
+            return match.isSourcePort() ? Field.UDP_SRC : Field.UDP_DST;
+        }
+        return match.isSourcePort() ? Field.TCP_SRC : Field.TCP_DST;
     }
 
     private static void compileBoundaryPort(int port, int index, Consumer<byte[]> entries, Consumer<byte[]> meters) {

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the inventory attaches to the ports of one switch. */
 public final class SwitchLayout {
-    /** The keys of {@link DesiredTables} have 13 bits for an endpoint's index. */
-    private static final int MAX_ENDPOINT_COUNT = 1 << 13;
+    /** The keys of {@link DesiredTables} have 12 bits for an endpoint's index. */
+    private static final int MAX_ENDPOINT_COUNT = 1 << 12;
 
     private final SwitchEntry entry;
     private final IntList ports = new IntArrayList();

@@ -23,6 +23,7 @@ import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -100,6 +101,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         }
         if (isPathChanged) {
             checkActiveLoad();
+            FlowRuleChecks.checkGroups(monitors.values());
         }
     }
 
@@ -138,7 +140,9 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
             monitor.isBystander &= !monitor.history.equals(history);
         }
         if (spec != null) {
-            monitors.computeIfAbsent(FlowKey.of(spec), key -> new FlowMonitor(scheduler, fabric, key, history));
+            for (FlowKey key : FlowKey.listKeys(spec)) {
+                monitors.computeIfAbsent(key, absent -> new FlowMonitor(scheduler, fabric, key, history));
+            }
         }
     }
 
@@ -177,6 +181,13 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
 
     public long getTableChangeCount() {
         return tableChangeCount;
+    }
+
+    /** Returns the monitor of each direction, the forward one first. */
+    List<FlowMonitor> listMonitors(FlowSpec spec) {
+        return FlowKey.listKeys(spec).stream()
+                .map(key -> Objects.requireNonNull(monitors.get(key)))
+                .toList();
     }
 
     FlowMonitor getMonitor(FlowSpec spec) {

@@ -206,6 +206,12 @@ final class FlowMonitor {
         return getVersion(walk).bandwidthKbps;
     }
 
+    /** Returns the diversity group that the path must have been placed for, or an empty string if none or if it is excused. */
+    String getGroup(Walk walk) {
+        String group = history.getGroupSince(getVersion(walk).oldestRequestIndex);
+        return group.isEmpty() || isExcused(walk) ? "" : group;
+    }
+
     private Version getVersion(Walk walk) {
         return Objects.requireNonNull(versions.get(walk.version()));
     }

@@ -27,6 +27,8 @@ import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Walk;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -199,15 +201,22 @@ public final class QuiescenceChecker {
     }
 
     private void checkPaths() {
+        List<FlowMonitor> installedMonitors = new ArrayList<>();
         for (FlowMonitor monitor : checker.getMonitors()) {
             FlowSpec spec = monitor.history.getLatestSpec();
             boolean isInstalled = operator.findState(monitor.history.flowId) == FlowState.INSTALLED;
-            if (spec != null && isInstalled && FlowKey.of(spec).equals(monitor.key)) {
+            boolean isRequested = spec != null && FlowKey.listKeys(spec).contains(monitor.key);
+            if (spec != null && isRequested && monitor.key.isReply()) {
+                FlowRuleChecks.checkCoRouting(checker.getMonitor(spec), monitor, isInstalled);
+            }
+            if (spec != null && isInstalled && isRequested) {
                 checkCompliance(monitor, spec);
+                installedMonitors.add(monitor);
             } else if (monitor.active != null && (spec == null || isInstalled)) {
                 throw new Violation(DURABILITY, "a withdrawn match of flow " + monitor.history.flowId + " has a path");
             }
         }
+        FlowRuleChecks.checkInstalledGroups(installedMonitors);
         long[] residualsKbps = computeResiduals(null, true);
         for (Wire wire : fabric.getWires()) {
             if (residualsKbps[wire.index()] < 0) {
@@ -218,7 +227,14 @@ public final class QuiescenceChecker {
     }
 
     private void checkCompliance(FlowMonitor monitor, FlowSpec spec) {
-        PathRules rules = new PathRules(fabric, spec);
+        PathRules rules = new PathRules(
+                fabric,
+                monitor.key.isReply()
+                        ? spec.toBuilder()
+                                .setSource(spec.getDestination())
+                                .setDestination(spec.getSource())
+                                .build()
+                        : spec);
         Walk active = monitor.active;
         Walk standby = monitor.standby;
         boolean isCompliant = active != null
@@ -227,7 +243,7 @@ public final class QuiescenceChecker {
                         ? standby != null
                                 && isCompliant(rules, standby)
                                 && rules.areDiverse(active.wires(), standby.wires())
-                        : standby == null);
+                        : standby == null || standby.wires().isEmpty());
         if (!isCompliant) {
             throw new Violation(
                     COMPLIANCE, "flow %s is installed with %s and standby %s".formatted(spec.getId(), active, standby));
@@ -256,6 +272,18 @@ public final class QuiescenceChecker {
         return residualsKbps;
     }
 
+    /** Returns the capacity that a path of {@code spec} can use on each wire, under its flow rules. */
+    private long[] computeUsableResiduals(FlowSpec spec) {
+        List<FlowMonitor> directions = checker.listMonitors(spec);
+        long[] residualsKbps = computeResiduals(directions.get(0), false);
+        if (directions.size() == 2) {
+            long[] reverseKbps = computeResiduals(directions.get(1), false);
+            Arrays.setAll(residualsKbps, wire -> Math.min(residualsKbps[wire], reverseKbps[wire ^ 1]));
+        }
+        FlowRuleChecks.excludeGroupWires(residualsKbps, spec, fabric, checker.getMonitors());
+        return residualsKbps;
+    }
+
     private void checkRefusals() {
         for (RequestHistory history : checker.getHistories()) {
             FlowSpec spec = history.getLatestSpec();
@@ -266,7 +294,7 @@ public final class QuiescenceChecker {
             RefusalReason reason = record.getRefusal().getReason();
             List<List<Wire>> witness = reason == RefusalReason.SEARCH_LIMIT
                     ? null
-                    : new PathRules(fabric, spec).findWitness(computeResiduals(checker.getMonitor(spec), false));
+                    : new PathRules(fabric, spec).findWitness(computeUsableResiduals(spec));
             if (witness != null) {
                 throw new Violation(
                         COMPLETENESS,

@@ -94,9 +94,26 @@ final class RequestHistory {
 
     /** Returns whether a request at or after {@code fromIndex} deletes the flow or gives it another match. */
     boolean isWithdrawnSince(FlowKey key, int fromIndex) {
-        return requests.subList(fromIndex, requests.size()).stream()
-                .anyMatch(request ->
-                        request.spec == null || !FlowKey.of(request.spec).equals(key));
+        FlowSpec first = requests.get(fromIndex).spec;
+        return first == null
+                || requests.subList(fromIndex, requests.size()).stream()
+                        .anyMatch(request -> request.spec == null
+                                || request.spec.getBidirectional() != first.getBidirectional()
+                                || !FlowKey.listKeys(request.spec).contains(key));
+    }
+
+    /** Returns the diversity group that every request at or after {@code fromIndex} names, or an empty string. */
+    String getGroupSince(int fromIndex) {
+        String group = getGroup(requests.get(fromIndex));
+        return group.isEmpty()
+                        || requests.subList(fromIndex, requests.size()).stream()
+                                .allMatch(request -> getGroup(request).equals(group))
+                ? group
+                : "";
+    }
+
+    private static String getGroup(Request request) {
+        return request.spec == null ? "" : request.spec.getDiversityGroup();
     }
 
     /** Returns the most bandwidth that a present path of the flow can have. */
@@ -112,7 +129,9 @@ final class RequestHistory {
         int minKbps = 0;
         for (Request request : requests.subList(fromIndex, requests.size())) {
             FlowSpec spec = request.spec;
-            if (spec != null && FlowKey.of(spec).equals(key) && (minKbps == 0 || spec.getBandwidthKbps() < minKbps)) {
+            if (spec != null
+                    && FlowKey.listKeys(spec).contains(key)
+                    && (minKbps == 0 || spec.getBandwidthKbps() < minKbps)) {
                 minKbps = spec.getBandwidthKbps();
             }
         }

@@ -14,6 +14,8 @@ public final class Violation extends AssertionError {
         COMPLETENESS,
         ABSTRACTION,
         COMPLIANCE,
+        GROUP_DIVERSITY,
+        CO_ROUTING,
         NO_LEAK,
         QUIESCENCE
     }

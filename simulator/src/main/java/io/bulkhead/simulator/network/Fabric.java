@@ -31,6 +31,7 @@ public final class Fabric {
         void onTableChange(SwitchNode node);
     }
 
+    private static final int CLIENT_PORT = 30_000;
     private static final int FRAME_LENGTH = 64;
 
     private final Scheduler scheduler;
@@ -210,7 +211,10 @@ public final class Fabric {
                 .put((byte) 64)
                 .put((byte) (flow.protocol() == IpProtocol.UDP ? 17 : 6))
                 .putShort((short) 0);
-        bytes.putInt(source.ip()).putInt(destination.ip()).putShort((short) 1).putShort((short) flow.port());
+        bytes.putInt(source.ip())
+                .putInt(destination.ip())
+                .putShort((short) (flow.isReply() ? flow.port() : CLIENT_PORT))
+                .putShort((short) (flow.isReply() ? CLIENT_PORT : flow.port()));
         return new Frame(bytes.array());
     }
 

@@ -1,0 +1,87 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.routing.RelatedPaths;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What the rules {@code bidirectional} and {@code diversity_group} add to the handling of a flow. */
+final class FlowRules {
+    private FlowRules() {}
+
+    /** Returns the paths, other than the flow's own, that a search for it depends on. */
+    static RelatedPaths getRelatedPaths(Flow flow) {
+        return flow.reverse == null && flow.group == null ? RelatedPaths.NONE : getRelatedPaths(flow, flow.group);
+    }
+
+    /** The same for a request in {@code group}, which would replace {@code stored}. */
+    static RelatedPaths getRelatedPaths(@Nullable Flow stored, @Nullable DiversityGroup group) {
+        List<Path> reversePaths = stored == null || stored.reverse == null ? List.of() : stored.reverse.paths;
+        return new RelatedPaths(
+                reversePaths.stream().map(path -> path.record).toList(),
+                group == null ? List.of() : group.collectPathsToAvoid(stored));
+    }
+
+    /** Gives the reverse direction of {@code flow}, if it has one, the flow's request with the endpoints swapped. */
+    static void copyRequestToReverse(Flow flow) {
+        Flow reverse = flow.reverse;
+        if (reverse != null) {
+            FlowSpec spec = flow.spec;
+            reverse.spec = spec.toBuilder()
+                    .setSource(spec.getDestination())
+                    .setDestination(spec.getSource())
+                    .build();
+            reverse.revision = flow.revision;
+            reverse.isDeleteRequested = flow.isDeleteRequested;
+        }
+    }
+
+    /** Returns the opposite direction of each of {@code directedLinks}. */
+    static int[] reverseLinks(int[] directedLinks) {
+        return Arrays.stream(directedLinks).map(link -> link ^ 1).toArray();
+    }
+
+    /** Returns whether both directions have the same paths, and have selected the same one. */
+    static boolean areAligned(Flow forward, Flow reverse) {
+        return listVersions(forward).equals(listVersions(reverse));
+    }
+
+    /** Returns the paths of {@code direction} that {@code opposite} has too. */
+    static List<Path> findCommonPaths(Flow direction, Flow opposite) {
+        List<Long> versions = listVersions(opposite);
+        return direction.paths.stream()
+                .filter(path -> versions.contains(path.record.getVersion()))
+                .toList();
+    }
+
+    private static List<Long> listVersions(Flow direction) {
+        return direction.paths.stream().map(path -> path.record.getVersion()).toList();
+    }
+
+    static FlowRecord toReverseRecord(Flow reverse) {
+        FlowRecord.Builder record = FlowRecord.newBuilder()
+                .setKey(reverse.key)
+                .setEpoch(reverse.epoch)
+                .setPathsRevision(reverse.pathsRevision)
+                .setOfferedRevision(reverse.offeredRevision);
+        reverse.paths.forEach(path -> record.addPaths(path.record));
+        reverse.offeredPaths.forEach(path -> record.addOfferedPaths(path.record));
+        return record.build();
+    }
+
+    /** Gives {@code flow} the reverse direction that {@link #toReverseRecord} saved. */
+    static void restoreReverse(
+            Flow flow, FlowRecord record, BiFunction<Flow, List<PathRecord>, List<Path>> restorePaths) {
+        Flow reverse = new Flow(record.getKey(), flow);
+        reverse.restoreFields(record);
+        reverse.paths = restorePaths.apply(reverse, record.getPathsList());
+        reverse.offeredPaths = restorePaths.apply(reverse, record.getOfferedPathsList());
+        reverse.isAwaitingIngress = reverse.epoch > 0;
+        flow.reverse = reverse;
+        copyRequestToReverse(flow);
+    }
+}

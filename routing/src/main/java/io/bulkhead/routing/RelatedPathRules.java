@@ -1,0 +1,63 @@
+package io.bulkhead.routing;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.protocol.LegCredit;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.routing.RelatedPaths.GroupPath;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** What {@link RelatedPaths} add to the searches and the requests of a negotiation. */
+final class RelatedPathRules {
+    private RelatedPathRules() {}
+
+    /** Returns {@code constraints} without the boundary links and the shared SRLGs of {@code groupPaths}. */
+    static PathConstraints avoidGroup(PathConstraints constraints, List<GroupPath> groupPaths) {
+        PathConstraints result = constraints;
+        for (GroupPath path : groupPaths) {
+            BitSet links = new BitSet();
+            path.record().getRoute().getLinksList().forEach(link -> links.set(link >> 1));
+            result = result.withoutLinks(links)
+                    .withoutSrlgs(Ints.toArray(path.record().getSharedSrlgsList()));
+        }
+        return result;
+    }
+
+    /**
+     * Returns whether a directed link has the bandwidth in both directions. Each direction of the flow is credited with
+     * its own reservations only.
+     *
+     * @param heldLinks the links that the negotiation holds, in both directions
+     */
+    static IntPredicate createBidirectionalCapacityTest(
+            long bandwidthKbps,
+            long[] residualKbps,
+            int[] heldLinks,
+            List<PathRecord> forwardPaths,
+            List<PathRecord> reversePaths) {
+        return link -> {
+            long requiredKbps = Ints.contains(heldLinks, link ^ 1) ? 0 : bandwidthKbps;
+            return Ints.contains(heldLinks, link)
+                    || (residualKbps[link] + Planner.sumCreditsKbps(forwardPaths, link) >= requiredKbps
+                            && residualKbps[link ^ 1] + Planner.sumCreditsKbps(reversePaths, link ^ 1) >= requiredKbps);
+        };
+    }
+
+    /** Adds the legs that {@code related} has in {@code domain} to that domain's request. */
+    static void addLegs(LegRequest.Builder request, Demand demand, RelatedPaths related, int domain) {
+        for (PathRecord path : related.reversePaths()) {
+            Planner.visitLegs(
+                    demand.topology(),
+                    demand.destinationDomain(),
+                    path,
+                    domain,
+                    legId -> request.addReverseCredits(
+                            LegCredit.newBuilder().setLegId(legId).setBandwidthKbps(path.getBandwidthKbps())));
+        }
+        for (GroupPath path : related.groupPaths()) {
+            Planner.visitLegs(demand.topology(), path.sourceDomain(), path.record(), domain, request::addGroupLegIds);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.bulkhead.simulator.check;
+
+import static io.bulkhead.simulator.check.Violation.Invariant.CO_ROUTING;
+import static io.bulkhead.simulator.check.Violation.Invariant.GROUP_DIVERSITY;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.network.Wire;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The invariants of {@code bidirectional} and {@code diversity_group}, on the paths that the switches' tables give. */
+final class FlowRuleChecks {
+    private record MemberPath(String flowId, String group, Walk walk) {}
+
+    private FlowRuleChecks() {}
+
+    /** At every instant, healthy paths of two members share no link or SRLG, and no switch but an end switch. */
+    static void checkGroups(Collection<FlowMonitor> monitors) {
+        List<MemberPath> paths = new ArrayList<>();
+        for (FlowMonitor monitor : monitors) {
+            for (Walk walk : monitor.getWalks()) {
+                String group = monitor.getGroup(walk);
+                if (!group.isEmpty()) {
+                    paths.add(new MemberPath(monitor.history.flowId, group, walk));
+                }
+            }
+        }
+        checkPairs(paths);
+    }
+
+    /** At quiescence, no earlier failure excuses the paths of {@code installedMonitors}. */
+    static void checkInstalledGroups(List<FlowMonitor> installedMonitors) {
+        List<MemberPath> paths = new ArrayList<>();
+        for (FlowMonitor monitor : installedMonitors) {
+            String group = getLatestGroup(monitor);
+            for (Walk walk : monitor.getWalks()) {
+                if (!group.isEmpty() && !walk.crossesCompromisedDomain()) {
+                    paths.add(new MemberPath(monitor.history.flowId, group, walk));
+                }
+            }
+        }
+        checkPairs(paths);
+    }
+
+    private static void checkPairs(List<MemberPath> paths) {
+        for (int index = 0; index < paths.size(); index++) {
+            MemberPath first = paths.get(index);
+            for (MemberPath second : paths.subList(0, index)) {
+                if (first.group.equals(second.group)
+                        && !first.flowId.equals(second.flowId)
+                        && !Collections.disjoint(collectTransitRisks(first.walk), collectTransitRisks(second.walk))) {
+                    throw new Violation(GROUP_DIVERSITY, first + " shares a risk with " + second);
+                }
+            }
+        }
+    }
+
+    /**
+     * At quiescence, the directions of an installed flow have the same links in the same roles. Those of a refused flow
+     * have selected the same path if they have one in common.
+     */
+    static void checkCoRouting(FlowMonitor forward, FlowMonitor reverse, boolean isInstalled) {
+        List<Long> forwardVersions = Lists.transform(forward.getWalks(), Walk::version);
+        List<Long> reverseVersions = Lists.transform(reverse.getWalks(), Walk::version);
+        if (!isInstalled && Collections.disjoint(forwardVersions, reverseVersions)) {
+            return;
+        }
+        List<List<Integer>> expected = Lists.transform(
+                forward.getWalks(), walk -> Lists.reverse(Lists.transform(walk.wires(), wire -> wire.index() ^ 1)));
+        List<List<Integer>> actual =
+                Lists.transform(reverse.getWalks(), walk -> Lists.transform(walk.wires(), Wire::index));
+        if (!actual.equals(expected)) {
+            throw new Violation(
+                    CO_ROUTING,
+                    "flow %s has %s forward and %s in reverse"
+                            .formatted(forward.history.flowId, forward.getWalks(), reverse.getWalks()));
+        }
+    }
+
+    /** Takes all capacity from the wires that would make a path of {@code spec} share a risk with its group. */
+    static void excludeGroupWires(
+            long[] residualsKbps, FlowSpec spec, Fabric fabric, Collection<FlowMonitor> monitors) {
+        Set<String> risks = new HashSet<>();
+        for (FlowMonitor monitor : monitors) {
+            if (!spec.getDiversityGroup().isEmpty()
+                    && getLatestGroup(monitor).equals(spec.getDiversityGroup())
+                    && !monitor.history.flowId.equals(spec.getId())) {
+                for (Walk walk : monitor.getWalks()) {
+                    risks.add(getSwitchRisk(walk.ingress()));
+                    walk.wires().forEach(wire -> risks.addAll(collectRisks(wire)));
+                }
+            }
+        }
+        risks.remove(getSwitchRisk(fabric.getEndpointSwitch(spec.getSource())));
+        risks.remove(getSwitchRisk(fabric.getEndpointSwitch(spec.getDestination())));
+        for (Wire wire : fabric.getWires()) {
+            if (!Collections.disjoint(risks, collectRisks(wire))) {
+                residualsKbps[wire.index()] = 0;
+            }
+        }
+    }
+
+    private static String getLatestGroup(FlowMonitor monitor) {
+        FlowSpec spec = monitor.history.getLatestSpec();
+        return spec == null ? "" : spec.getDiversityGroup();
+    }
+
+    private static Set<String> collectTransitRisks(Walk walk) {
+        Set<String> risks = new HashSet<>();
+        walk.wires().forEach(wire -> risks.addAll(collectRisks(wire)));
+        if (!walk.wires().isEmpty()) {
+            risks.remove(getSwitchRisk(walk.wires().get(walk.wires().size() - 1).to()));
+        }
+        return risks;
+    }
+
+    private static Set<String> collectRisks(Wire wire) {
+        Set<String> risks = Sets.newHashSet("link " + wire.link().id(), getSwitchRisk(wire.to()));
+        wire.link().srlgs().forEach(srlg -> risks.add("srlg " + srlg));
+        return risks;
+    }
+
+    private static String getSwitchRisk(SwitchNode node) {
+        return "switch " + node;
+    }
+}
