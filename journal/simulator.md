@@ -12,7 +12,7 @@ and cannot be replayed when they do.
 - **Table walks plus a few packets.** Each table change rewalks the flows that cross that switch. That cannot see a packet in
   flight, so each flow also sends one just before its ingress switch changes: the packet that a short drain would lose.
 - **A subset of the faults per seed, and gaps drawn on a logarithmic scale**, so that faults land between an update's steps.
-- **Polling for quiescence** instead of a fixed wait, which keeps a seed at about 30 ms of CPU (4,000 seeds, warm-up included).
+- **Polling for quiescence** instead of a fixed wait, which keeps a seed at about 16 ms of CPU.
 
 ## What it found
 
@@ -30,7 +30,10 @@ The controllers' unit tests passed throughout.
 | 3 in 47,000 | FailStatic | A fault of the check. A disconnected switch saw only the net effect of a move and a failure. The check now excuses that case. |
 | 1 in 100,000 | Completeness | Repeated switch reboots had damped links for 30 s. The limit is now 6.4 s. |
 | 1 in 100,000 | FailStatic | A new path failed between its adoption and its programming, and the healthy old one was removed. The move is now rolled back. |
-| 1 in 20,000 | an exception | A port number with its highest bit set overflowed into a valid one. |
+| 1 in 75,000 | an exception | A port number with its highest bit set overflowed into a valid one. |
+| 1 in 75,000 | NoOverload | A fault of the check. It counted the full rate beyond an unused hop that was metered at 1 kbit/s. |
+
+With these fixes, seeds 1 to 100,000 all passed at commit 87e668c, in 8.6 minutes on 4 threads (16 ms of CPU each).
 
 ## What it is not good for
 
