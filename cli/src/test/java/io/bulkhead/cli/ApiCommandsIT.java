@@ -21,8 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** An operator's commands against a lab of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class ApiCommandsIT {
-    private static final String PUT_OPTIONS =
-            " --source pmu --destination pdc --protocol udp --bandwidth-kbps 64 --wait 60s";
+    private static final String SPEC_OPTIONS = " --source pmu --destination pdc --protocol udp --bandwidth-kbps 64";
+    private static final String PUT_OPTIONS = SPEC_OPTIONS + " --wait 60s";
 
     private Path root;
 
@@ -106,7 +106,7 @@ final class ApiCommandsIT {
         assertThat(runApiCommand(0, "what-if cut link lease-w1"))
                 .contains("degraded  phasors")
                 .doesNotContain("  ring");
-        assertThat(runApiCommand(3, "what-if flow f3 --port 8 --max-latency-us 900" + PUT_OPTIONS))
+        assertThat(runApiCommand(3, "what-if flow f3 --port 8 --max-latency-us 900" + SPEC_OPTIONS))
                 .contains("least latency is 1 ms");
 
         assertThat(runApiCommand(3, "drain start link lease-w1"))

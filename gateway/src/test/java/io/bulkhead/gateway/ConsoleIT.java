@@ -128,6 +128,19 @@ class ConsoleIT extends GatewayTestBase {
     }
 
     @Test
+    void drainsLinkAndListsBlockedFlow() {
+        signIn(ADMIN_TOKEN);
+        clickButton("Drain");
+        findElement("dialog [name=id]").sendKeys("west-core\n");
+        awaitText("#details", "blocked");
+        awaitText("#details", "relay-1");
+
+        clickElement(By.cssSelector("#details button"));
+        findElement("dialog .primary").click();
+        awaitText("#details", "Select a domain");
+    }
+
+    @Test
     void showsProgressAndAcknowledgesAlarmWhoseTextStaysText() {
         cluster.parent.updateOverview(overview -> overview.setActiveUpdateCount(40_000)
                 .addAlarmsBuilder()

@@ -1,11 +1,14 @@
 package io.bulkhead.gateway;
 
+import io.bulkhead.controller.DrainSet;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.access.AccessServices;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowRecord;
@@ -13,6 +16,8 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Leadership;
 import io.bulkhead.protocol.LinkStatus;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.SetQuarantine;
@@ -39,6 +44,7 @@ import java.util.random.RandomGenerator;
 final class FakeParent implements Environment {
     private static final int FEED_MESSAGE_SIZE = 2_000;
 
+    private final DrainSet drains = new DrainSet();
     private final ParentInventory inventory;
     private final Overview.Builder overview = Overview.newBuilder();
     private final AccessServices access;
@@ -185,7 +191,27 @@ final class FakeParent implements Environment {
             case GET_SEQUENCE -> reply.getSequenceReplyBuilder().setSequence(sequence);
             case GET_OVERVIEW -> reply.setOverview(overview);
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
+            case COMMAND -> drains.applyChange(message.getCommand().getSetDrain());
+            case QUERY -> reply.setOperationReply(describeDrains(message.getQuery()));
             default -> throw new AssertionError("unexpected request " + message.getBodyCase());
+        }
+        return reply.build();
+    }
+
+    /** Every drain is blocked by one pinned flow. */
+    private OperationReply describeDrains(OperationQuery query) {
+        OperationReply.Builder reply = OperationReply.newBuilder();
+        if (query.hasListDrains()) {
+            return reply.setDrains(drains.createList()).build();
+        }
+        Drain drain = drains.findDrain(query.getGetDrainProgress().getElement());
+        if (drain != null) {
+            reply.getDrainProgressBuilder()
+                    .setDrain(drain)
+                    .addBlockedFlowsBuilder()
+                    .setId("relay-1")
+                    .getRefusalBuilder()
+                    .setReason(RefusalReason.PINNED);
         }
         return reply.build();
     }

@@ -1,0 +1,37 @@
+package io.bulkhead.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class OperationsApiTest extends GatewayTestBase {
+    @Test
+    void drainsAndAuditsBoundaryLink() throws Exception {
+        String path = "/v1/drains/link/west-core";
+        assertThat(cluster.send("PUT", path, "{\"reason\": \"ticket-7\"}").getStatus())
+                .isEqualTo(204);
+
+        assertThat(cluster.send("GET", path, "").getJson().path("state").asText())
+                .isEqualTo("blocked");
+        assertThat(listValues("/v1/drains", "drains", "reason")).containsExactly("ticket-7");
+        assertThat(cluster.send("GET", "/v1/drains", "").getJson().path("unanswered_domains"))
+                .hasSize(3);
+
+        assertThat(cluster.send("DELETE", path, "").getStatus()).isEqualTo(204);
+        assertProblem(cluster.send("GET", path, ""), 404, "id", "west-core");
+        assertThat(listValues("/v1/audit", "entries", "action")).containsExactly("link.undrain", "link.drain");
+    }
+
+    @Test
+    void rejectsInvalidRequestsWithoutAuditingThem() throws Exception {
+        assertProblem(cluster.send("PUT", "/v1/drains/switch/core-1", ""), 404, "id", "core-1");
+        assertProblem(cluster.send("GET", "/v1/what-if/cuts/link/core-ring", ""), 404, "id", "core-ring");
+        assertProblem(cluster.send("PUT", "/v1/drains/fiber/west-core", ""), 400, "kind", "fiber");
+        assertProblem(cluster.send("PUT", "/v1/drains/switch/core-1?domain=south", ""), 404, "domain", "south");
+        assertProblem(cluster.send("PUT", "/v1/drains/switch/core-1?domain=core", ""), 409, "domain", "core");
+        assertProblem(cluster.send("POST", "/v1/reoptimization", "{\"flows\": []}"), 400, "flows", "[]");
+        assertThat(cluster.send("POST", "/v1/reoptimization", "{}").getStatus()).isEqualTo(400);
+
+        assertThat(listValues("/v1/audit", "entries", "action")).isEmpty();
+    }
+}
