@@ -119,7 +119,7 @@ class MutationTest {
         CommandFilter noAdmission = new CommandFilter((domainId, commands) -> {
             Commands.Builder mutated = commands.toBuilder();
             mutated.getIngressesBuilderList()
-                    .forEach(ingress -> ingress.getSpecBuilder().setBandwidthKbps(1));
+                    .forEach(ingress -> ingress.getSpecBuilder().setBandwidthKbps(100));
             return mutated.build();
         });
         Consumer<Simulation> addLocalFlows = simulation -> {
