@@ -28,6 +28,8 @@ on all nine connections between two groups, at several hundred microseconds for 
 failover. They now send a heartbeat every 4 s until a message has passed in each direction: 113 ms/s, and 0.9 cores in all. Connecting
 only the leaders would save the rest, but would put a TLS handshake on a cold JVM into every failover; that was not measured.
 
+An idle domain's steps back off from 10 to 40 ms. The controller threads went from 128 to 149 ms/s to 70 ms/s (one run).
+
 ## Heaps
 
 The first heaps aimed at 2 GiB for a parent replica and 512 MiB for a domain replica. In a fiber cut with 120,000 flows the parent's leader

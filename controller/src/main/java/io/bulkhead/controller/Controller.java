@@ -7,7 +7,7 @@ import java.util.function.ObjDoubleConsumer;
  * discarded when the term ends. One thread calls every method.
  */
 public interface Controller {
-    /** The longest time between two calls of {@link #step}. */
+    /** The longest time between two calls of {@link #step}, except in a domain that has been idle for that long. */
     long MAX_STEP_INTERVAL_NS = 10_000_000;
 
     /**

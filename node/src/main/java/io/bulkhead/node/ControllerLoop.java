@@ -20,6 +20,8 @@ final class ControllerLoop implements Executor {
     private final Thread thread = new Thread(this::runLoop, "controller");
     private final Consumer<RuntimeException> onException;
     private @Nullable Controller controller;
+    private long maxIdleWaitNs = Controller.MAX_STEP_INTERVAL_NS;
+    private long idleWaitNs = Controller.MAX_STEP_INTERVAL_NS;
     private volatile boolean isStopped;
     private volatile boolean isBusy;
     private volatile long batchStartNs;
@@ -34,7 +36,9 @@ final class ControllerLoop implements Executor {
         thread.setUncaughtExceptionHandler((unused, cause) -> onDeath.accept(cause));
     }
 
-    void start() {
+    /** While no input arrives, the time between steps doubles up to {@code maxIdleWaitNs}. */
+    void start(long maxIdleWaitNs) {
+        this.maxIdleWaitNs = maxIdleWaitNs;
         thread.start();
     }
 
@@ -78,12 +82,11 @@ final class ControllerLoop implements Executor {
 
     private void waitForInput() {
         try {
-            Runnable input = controller == null
-                    ? inputs.take()
-                    : inputs.poll(Controller.MAX_STEP_INTERVAL_NS, TimeUnit.NANOSECONDS);
+            Runnable input = controller == null ? inputs.take() : inputs.poll(idleWaitNs, TimeUnit.NANOSECONDS);
             if (input != null) {
                 batch.add(input);
             }
+            idleWaitNs = input != null ? Controller.MAX_STEP_INTERVAL_NS : Math.min(2 * idleWaitNs, maxIdleWaitNs);
         } catch (InterruptedException e) {
             throw new IllegalStateException("the controller thread was interrupted", e);
         }

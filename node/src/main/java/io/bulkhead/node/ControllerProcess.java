@@ -1,6 +1,7 @@
 package io.bulkhead.node;
 
 import com.google.protobuf.ByteString;
+import io.bulkhead.controller.Controller;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.MonitoringServer;
 import io.bulkhead.deployment.ProcessDirectory;
@@ -39,6 +40,9 @@ public final class ControllerProcess implements AutoCloseable {
 
     /** Compiling the path search takes about 17 s of CPU time, which only the storms of a large network repay. */
     private static final int MIN_WARM_UP_DOMAIN_COUNT = 16;
+
+    /** An idle domain has only retries and clean-ups due, which may be this late. */
+    private static final long MAX_DOMAIN_IDLE_WAIT_NS = 4 * Controller.MAX_STEP_INTERVAL_NS;
 
     /** In the order of closing. */
     private final Deque<Runnable> closeActions = new ConcurrentLinkedDeque<>();
@@ -85,7 +89,7 @@ public final class ControllerProcess implements AutoCloseable {
                             PeerLimits.TRUSTED,
                             loop,
                             new AdminHandler(tier, leadership, replica)));
-            loop.start();
+            loop.start(config.isParent() ? Controller.MAX_STEP_INTERVAL_NS : MAX_DOMAIN_IDLE_WAIT_NS);
             if (config.isParent() && directory.readParentInventory().getDomainsCount() >= MIN_WARM_UP_DOMAIN_COUNT) {
                 workers.execute(() -> RoutingWarmUp.run(RoutingWarmUp.PARENT_NETWORK_COUNT));
             }
