@@ -43,6 +43,9 @@ I expected a factor of ten and got about two. Encoding was never most of the I/O
 2.3 of the 2.8 s spent writing went to TLS, Netty and the system call, once per switch and flush. Fewer flushes matter
 more than cheaper messages.
 
+In the steady state of `wolders`, the domains' I/O threads went from 3.1 to 1.2 cores between two single profiles. That
+includes the rarer echoes below and unrelated changes to the transport, so it is not this change's gain alone.
+
 ## Silent switches
 
 The first rule called a switch unavailable when it was 1 s behind another one, or 5 s late in all, with an echo every
