@@ -10,7 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.impl.ElectionControl;
+import org.apache.ratis.server.impl.RatisInternals;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
@@ -178,7 +178,7 @@ final class ElectionMonitor {
         long term = Math.max(ownTerm, adoptHighestTerm(states.values()));
         LOGGER.info("Standing for election in term {}", term + 1);
         searchStartNs = nowNs;
-        ElectionControl.startElection(division, term);
+        RatisInternals.startElection(division, term);
     }
 
     private void checkQuorum(long nowNs) throws IOException {
@@ -189,14 +189,14 @@ final class ElectionMonitor {
                         .count();
         if (liveCount < majority) {
             LOGGER.warn("Stepping down in term {}: no majority has answered", info.getCurrentTerm());
-            ElectionControl.becomeFollower(division, info.getCurrentTerm());
+            RatisInternals.becomeFollower(division, info.getCurrentTerm());
         }
     }
 
     private long adoptHighestTerm(Collection<PeerState> states) throws IOException {
         long term = states.stream().mapToLong(PeerState::term).max().orElse(0);
         if (term > info.getCurrentTerm()) {
-            ElectionControl.becomeFollower(division, term);
+            RatisInternals.becomeFollower(division, term);
         }
         return term;
     }

@@ -142,6 +142,8 @@ final class FollowerAppender extends LogAppenderBase {
     public CompletableFuture<LifeCycle.State> stopAsync() {
         var unused = super.stopAsync();
         client.abortCallBy(thread);
+        // The term's event thread notices the end of the term only with its next event, and would otherwise leak.
+        getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 

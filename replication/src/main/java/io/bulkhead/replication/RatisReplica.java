@@ -19,7 +19,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.impl.ElectionControl;
+import org.apache.ratis.server.impl.RatisInternals;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
@@ -130,7 +130,7 @@ final class RatisReplica implements Replica {
         if (log != null) {
             threads.execute(() -> {
                 try {
-                    ElectionControl.becomeFollower(division, log.getTerm());
+                    RatisInternals.becomeFollower(division, log.getTerm());
                 } catch (IOException e) {
                     fail(e);
                 }
@@ -151,6 +151,7 @@ final class RatisReplica implements Replica {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        RatisInternals.stopCacheEviction(division);
         IOUtils.cleanup(LOGGER, server, directory);
     }
 
@@ -168,7 +169,7 @@ final class RatisReplica implements Replica {
     private void runMonitor() {
         try {
             if (directory.isRestored()) {
-                ElectionControl.becomeFollower(division, division.getInfo().getCurrentTerm() + RESTORE_TERM_INCREMENT);
+                RatisInternals.becomeFollower(division, division.getInfo().getCurrentTerm() + RESTORE_TERM_INCREMENT);
             }
             SnapshotStore snapshots = (SnapshotStore) division.getStateMachine().getStateMachineStorage();
             peerServer.start(new PeerService(division, snapshots, gate, failureDetector, monitor));
@@ -215,7 +216,7 @@ final class RatisReplica implements Replica {
                 .build();
         try {
             newServer.start();
-            ElectionControl.stopPauseMonitor(newServer);
+            RatisInternals.stopPauseMonitor(newServer);
             checkContiguous(newServer
                     .getDivision(RaftGroupId.valueOf(directory.getGroupUuid()))
                     .getRaftLog());

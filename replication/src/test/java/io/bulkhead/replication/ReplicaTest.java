@@ -49,6 +49,19 @@ class ReplicaTest extends GroupFixture {
     }
 
     @Test
+    void endedTermsLeaveNoThreads() throws Exception {
+        group.startAll();
+        long threadCount = countLeaderThreads();
+        for (int i = 0; i < 5; i++) {
+            long term = group.awaitTermAfter(0).log().getTerm();
+            group.awaitLeader().getReplica().stepDown();
+            group.awaitTermAfter(term);
+        }
+
+        waitUntil(() -> countLeaderThreads() <= threadCount);
+    }
+
+    @Test
     void singleReplicaKeepsItsWrites() throws Exception {
         group.close();
         group = new TestGroup(directory, 1, TestGroup.TUNING);
@@ -146,6 +159,12 @@ class ReplicaTest extends GroupFixture {
         } finally {
             brokenGroup.close();
         }
+    }
+
+    private static long countLeaderThreads() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches(".*(LeaderState|Appender).*"))
+                .count();
     }
 
     private PeerState requestState(SSLContext context, String expectedId) throws IOException {
