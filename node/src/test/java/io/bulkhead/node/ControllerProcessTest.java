@@ -12,7 +12,16 @@ import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.deployment.Service;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.transport.Address;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.MessageProtocol;
+import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -78,6 +87,49 @@ final class ControllerProcessTest {
         await().atMost(Duration.ofMinutes(1)).until(() -> terms.size() >= 3);
         assertThat(terms).isSorted().doesNotHaveDuplicates();
         assertThat(hasStaleCallbackRun).isFalse();
+    }
+
+    @Test
+    void declinesGatewayRequestsUnlessItSharesItsInterior() throws IOException {
+        List<InteriorReply> replies = new CopyOnWriteArrayList<>();
+        ConnectionListener<InteriorReply, InteriorRequest> gateway = new ConnectionListener<>() {
+            @Override
+            public void onConnected(Connection<InteriorRequest> connection, Identity peer) {}
+
+            @Override
+            public void onMessage(Connection<InteriorRequest> connection, InteriorReply reply) {
+                if (reply.getIsLeader()) {
+                    connection.send(
+                            InteriorRequest.newBuilder().setListDrains(true).build());
+                } else {
+                    replies.add(reply);
+                }
+            }
+
+            @Override
+            public void onDisconnected(Connection<InteriorRequest> connection) {}
+        };
+        try (Credentials credentials = deployment.getProcess("gateway-1").loadCredentials();
+                Transport transport = new Transport(credentials, 1)) {
+            for (String name : ProcessNames.getReplicaNames("carrier")) {
+                ProcessDirectory directory = deployment.getProcess(name);
+                ControllerConfig config = directory.readConfig(ControllerConfig.class);
+                directory.writeConfig(new ControllerConfig(
+                        name, config.group(), config.listen(), config.replicas(), config.parents(), false));
+                processes.add(new ControllerProcess(directory, DomainFactory.STANDARD));
+                transport.connect(
+                        config.getListenAddress(Service.GATEWAYS),
+                        new MessageProtocol<>(
+                                InteriorReply.parser(),
+                                peer -> peer.isControllerOf("carrier"),
+                                PeerLimits.CHILD,
+                                Runnable::run,
+                                gateway));
+            }
+
+            await().atMost(Duration.ofMinutes(1)).until(() -> !replies.isEmpty());
+        }
+        assertThat(replies).extracting(InteriorReply::getCode).containsOnly(InteriorReply.Code.DECLINED);
     }
 
     @Test

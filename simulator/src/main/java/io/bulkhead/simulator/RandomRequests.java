@@ -56,6 +56,10 @@ final class RandomRequests {
         }
     }
 
+    List<FlowSpec> getFlows() {
+        return List.copyOf(flows);
+    }
+
     void deleteAllFlows() {
         flows.forEach(this::deleteFlow);
         flows.clear();

@@ -61,10 +61,14 @@ record OperationsClient(Simulation simulation) {
                 progress -> progress.getMovingFlowCount() == 0 && progress.getUnconfirmedDomainsCount() == 0);
     }
 
-    ReoptimizationProgress reoptimizeFlows(String... ids) {
+    void startReoptimization(String... ids) {
         simulation.checker().permitMoves();
         sendCommand(OperationCommand.newBuilder()
                 .setReoptimize(Reoptimize.newBuilder().addAllFlowIds(List.of(ids))));
+    }
+
+    ReoptimizationProgress reoptimizeFlows(String... ids) {
+        startReoptimization(ids);
         return pollUntil(
                 () -> sendQuery(OperationQuery.newBuilder().setGetReoptimization(true))
                         .getReoptimization(),

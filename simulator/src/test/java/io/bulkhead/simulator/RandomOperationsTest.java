@@ -1,0 +1,81 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.BlockedFlow;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.simulator.OperationsClient.Target;
+import io.bulkhead.simulator.cluster.CommandFilter;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Drains and reoptimizes on random networks, among random requests and faults, under all of the checker's invariants. */
+class RandomOperationsTest {
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 40));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void leavesOnlyListedFlowsOnDrainedLink(long seed) {
+        Scheduler scheduler = new Scheduler(seed, null);
+        Network network = RandomNetwork.generate(scheduler);
+        Simulation simulation =
+                Simulation.start(scheduler, network, new CommandFilter((domainId, commands) -> commands));
+        OperationsClient client = new OperationsClient(simulation);
+        RandomRequests requests = new RandomRequests(simulation);
+        for (int count = 0; count < 15; count++) {
+            requests.createFlow();
+        }
+        simulation.quiescence().waitUntilResolved();
+        Link link = scheduler.drawElement(network.links());
+        String domain = network.isBoundary(link)
+                ? null
+                : simulation.fabric().getSwitch(link.a()).getDomain();
+        Target target = new Target(Element.Kind.LINK, link.id(), domain);
+
+        client.setDrain(target, true);
+        client.startReoptimization();
+        injectFaults(simulation, requests);
+
+        List<String> blockedIds = client.waitUntilDrained(target).getBlockedFlowsList().stream()
+                .map(BlockedFlow::getId)
+                .toList();
+        for (FlowSpec spec : requests.getFlows()) {
+            Walk active = simulation.checker().findActivePath(spec);
+            if (active != null
+                    && active.wires().stream().anyMatch(wire -> wire.link().equals(link))) {
+                assertThat(blockedIds).contains(spec.getId());
+            }
+        }
+        client.setDrain(target, false);
+        client.reoptimizeFlows();
+        simulation.quiescence().waitUntilResolved();
+        requests.deleteAllFlows();
+        simulation.quiescence().waitUntilEmpty();
+    }
+
+    private static void injectFaults(Simulation simulation, RandomRequests requests) {
+        Scheduler scheduler = simulation.scheduler();
+        RandomFaults faults = new RandomFaults(simulation);
+        for (int count = 0; count < 10; count++) {
+            scheduler.runFor(scheduler.drawDuration(MILLISECOND_NS / 2, 100 * MILLISECOND_NS));
+            if (scheduler.drawChance(0.4)) {
+                faults.injectFault();
+            } else {
+                requests.sendRequest();
+            }
+        }
+        scheduler.runFor(Math.max(0, faults.getLastEndNs() - scheduler.getNowNs()) + 5 * SECOND_NS);
+        simulation.quiescence().waitUntilParentAnswers();
+    }
+}
