@@ -70,8 +70,8 @@ final class Evacuator {
             Flow flow = candidates.remove();
             Failure failure = failures.get(flow);
             if ((failure == null || nowNs >= failure.retryAtNs())
-                    && Mover.isIdle(flow)
-                    && flow.pathsRevision == flow.revision
+                    && Mover.isMovable(flow)
+                    && flow.isAligned()
                     && !flow.spec.getPinned()
                     && drains.getSelection().isCrossedByAny(flow.paths)) {
                 mover.startMove(
@@ -91,8 +91,8 @@ final class Evacuator {
 
     /** Returns why {@link #startMoves} skips the flow, unless that is only for now. */
     private static @Nullable Refusal findObstacle(Flow flow) {
-        if (flow.pathsRevision != flow.revision) {
-            // It forwards on the paths of an earlier revision, whose specification is gone.
+        if (!flow.wasPlaced() || !flow.isAligned()) {
+            // Its own retries move it, since it has no paths that are known to meet its present specification.
             return flow.state == FlowState.REFUSED ? flow.refusal : null;
         }
         return flow.spec.getPinned()
@@ -128,7 +128,8 @@ final class Evacuator {
         if (selection.hasEndpointOf(flow)) {
             return createRefusal(RefusalReason.NO_PATH, "the flow has an endpoint in the domain");
         }
-        if (flow.isDeleteRequested || !selection.isCrossedByAny(flow.paths)) {
+        if (flow.isDeleteRequested
+                || flow.getDirections().stream().noneMatch(direction -> selection.isCrossedByAny(direction.paths))) {
             return null;
         }
         Failure failure = failures.get(flow);

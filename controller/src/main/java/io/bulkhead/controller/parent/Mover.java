@@ -33,9 +33,13 @@ final class Mover {
         this.updates = updates;
     }
 
-    /** Returns whether nothing else is changing the flow's paths. */
-    static boolean isIdle(Flow flow) {
-        return flow.move == null && !flow.isDeleteRequested && !flow.isScheduled && !isUpdating(flow);
+    /** Returns whether the flow was placed for its revision, and nothing else is changing its paths. */
+    static boolean isMovable(Flow flow) {
+        return flow.wasPlaced()
+                && flow.move == null
+                && !flow.isDeleteRequested
+                && !flow.isScheduled
+                && !isUpdating(flow);
     }
 
     private static boolean isUpdating(Flow flow) {
@@ -50,7 +54,7 @@ final class Mover {
                 && queue.getSize() + updates.getCount() <= BUSY_UPDATE_COUNT;
     }
 
-    /** The flow must be idle. */
+    /** The flow must be movable. */
     void startMove(Move move, long nowNs, Consumer<Move> onEnded) {
         Flow flow = move.flow;
         startCount++;
@@ -76,7 +80,7 @@ final class Mover {
     private void endMove(ActiveMove active) {
         Flow flow = active.move().flow;
         flow.move = null;
-        if (flow.generation == active.move().generation && !flow.isAwaitingIngress) {
+        if (flow.generation == active.move().generation && flow.findAwaitedDirection() == null) {
             flow.cause = active.previousCause();
             flow.failedUpdateCount = active.failedUpdateCount();
             flows.invalidate(flow);

@@ -69,10 +69,10 @@ final class Reoptimizer {
     /** Returns null for a flow that is being routed anyway, or that is pinned and not named. */
     private @Nullable Move createMove(Flow flow, boolean isNamed) {
         boolean isPinned = flow.spec.getPinned();
-        if (!Mover.isIdle(flow) || flow.pathsRevision != flow.revision || (isPinned && !isNamed)) {
+        if (!Mover.isMovable(flow) || (isPinned && !isNamed)) {
             return null;
         }
-        if (isPinned && drains.getSelection().isCrossedByAny(flow.paths)) {
+        if (isPinned && flow.isAligned() && drains.getSelection().isCrossedByAny(flow.paths)) {
             return Move.createEvacuation(flow, drains.getSelection());
         }
         if (flow.isCompliant()) {

@@ -94,7 +94,7 @@ final class Selection {
                 return true;
             }
         }
-        return hasLeg(path.flow.source.getDomain(), path.record.getFirstLegId());
+        return hasLeg(path.direction.source.getDomain(), path.record.getFirstLegId());
     }
 
     boolean isCrossedByAny(List<Path> paths) {

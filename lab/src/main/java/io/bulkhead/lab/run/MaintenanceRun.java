@@ -7,7 +7,9 @@ import io.bulkhead.client.FlowQuery;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.SwitchKind;
+import io.bulkhead.lab.evidence.Evidence;
 import io.bulkhead.lab.evidence.EvidenceFiles;
+import io.bulkhead.lab.evidence.PacketRecord;
 import io.bulkhead.lab.judge.Judge;
 import io.bulkhead.lab.judge.Report;
 import io.bulkhead.lab.judge.Violation;
@@ -19,7 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Drains the domain with the most transit flows under traffic, undrains it, and reoptimizes every flow. The evidence has
@@ -49,7 +53,8 @@ public final class MaintenanceRun {
             run.getCluster().checkAlive();
         }
         progress.report("judging the evidence");
-        return maintenance.createVerdict(Judge.judge(workload, SCENARIO, EvidenceFiles.read(output.root())), output);
+        Evidence evidence = EvidenceFiles.read(output.root());
+        return maintenance.createVerdict(Judge.judge(workload, SCENARIO, evidence), evidence.packets(), output);
     }
 
     private void performMaintenance(Cluster cluster) throws IOException, InterruptedException {
@@ -122,19 +127,28 @@ public final class MaintenanceRun {
         lines.add(line);
     }
 
-    private LabRun.Verdict createVerdict(Report report, OutputDirectory output) throws IOException {
+    private LabRun.Verdict createVerdict(Report report, List<PacketRecord> packets, OutputDirectory output)
+            throws IOException {
+        // A flow that was refused from the start sends packets too.
+        Set<String> forwardedIds = packets.stream()
+                .filter(run -> run.pathId() != null)
+                .map(PacketRecord::flowId)
+                .collect(Collectors.toSet());
+        Map<Boolean, Long> countsByDelivery = packets.stream()
+                .filter(run -> forwardedIds.contains(run.flowId()))
+                .collect(Collectors.partitioningBy(
+                        run -> run.outcome() == PacketRecord.Outcome.DELIVERED,
+                        Collectors.summingLong(PacketRecord::count)));
+        long lostCount = countsByDelivery.getOrDefault(false, 0L);
         Map<Violation, Integer> violations = new TreeMap<>(report.getViolationCounts());
         violations.remove(Violation.BYSTANDER_PATH_CHANGED);
-        boolean isPassed = violations.isEmpty() && report.getMeasures().lostPacketCount() == 0;
+        boolean isPassed = violations.isEmpty() && lostCount == 0;
         if (!isPassed) {
             lines.add(report.format());
         }
-        lines.add("%s: %,d of %,d packets lost; violations other than the moves: %s"
-                .formatted(
-                        isPassed ? "PASS" : "FAIL",
-                        report.getMeasures().lostPacketCount(),
-                        report.getMeasures().packetCount(),
-                        violations));
+        lines.add(
+                "%s: %,d packets delivered and %,d lost, of flows that had a path; violations other than the moves: %s"
+                        .formatted(isPassed ? "PASS" : "FAIL", countsByDelivery.get(true), lostCount, violations));
         Files.write(output.getReportFile(), lines);
         return new LabRun.Verdict(isPassed, String.join("\n", lines));
     }
