@@ -1,5 +1,8 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.protocol.Placement;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.PathRecord;
 import static io.bulkhead.simulator.TestNetworks.NARROW_KBPS;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createBranches;
@@ -13,8 +16,10 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.ReoptimizationProgress;
 import io.bulkhead.simulator.cluster.CommandFilter;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group.Fault;
@@ -134,7 +139,45 @@ class FlowRulesTest {
                 .containsExactlyInAnyOrder("b", "c", "d");
     }
 
-    private static FlowSpec createMember(int port) {
+    @Test
+    void drainAndReoptimizationMoveBothDirectionsAndKeepGroupDisjoint() {
+        Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), DomainWrapper.NONE);
+        OperationsClient client = new OperationsClient(simulation);
+        OperationsClient.Target target = new OperationsClient.Target(Element.Kind.DOMAIN, "b", null);
+        FlowSpec first = createMember(1).toBuilder().setBidirectional(true).build();
+        FlowSpec second = createMember(2).toBuilder().setBidirectional(true).build();
+        installFlow(simulation, first);
+        installFlow(simulation, second);
+
+        client.setDrain(target, true);
+
+        assertThat(client.waitUntilDrained(target).getBlockedFlowsList()).isEmpty();
+        simulation.quiescence().waitUntilResolved();
+        assertThat(listBranches(simulation, first)).containsExactly("d", "d");
+        assertThat(listBranches(simulation, second)).containsExactly("c", "c");
+
+        client.setDrain(target, false);
+        ReoptimizationProgress progress = client.reoptimizeFlows();
+
+        assertThat(List.of(progress.getMovedCount(), progress.getUnchangedCount(), progress.getSkippedCount()))
+                .containsExactly(1, 1, 0);
+        simulation.quiescence().waitUntilResolved();
+        assertThat(listBranches(simulation, first)).containsExactly("b", "b");
+    }
+
+    @Test
+void dryRunAvoidsGroupAndHoldsNeitherDirection() {
+Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), DomainWrapper.NONE);
+installFlow(simulation, createMember(1));
+
+Placement placement = new OperationsClient(simulation).sendQuery(OperationQuery.newBuilder().setPlaceFlow(createMember(2).toBuilder().setBidirectional(true))).getPlacement();
+
+assertThat(placement.getPathsList()).extracting(PathRecord::getLatencyUs).as("the latency through c").containsExactly(2_000);
+simulation.getOperator().deleteFlow(createMember(1).getId());
+simulation.quiescence().waitUntilEmpty();
+}
+
+private static FlowSpec createMember(int port) {
         return BIDIRECTIONAL.toBuilder()
                 .setId("flow-" + port)
                 .setPort(port)

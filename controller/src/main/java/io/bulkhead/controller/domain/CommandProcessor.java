@@ -77,8 +77,7 @@ final class CommandProcessor {
     private void answerReserve(Reserve reserve) {
         IngressFlow flow = flows.findFlow(reserve.getFlowKey());
         LegAnswer answer = context.holds.reserve(reserve, flow == null ? List.of() : flow.getReservations());
-        if (reserve.getDryRun()) {
-            context.holds.release(reserve.getFlowKey());
+        if (reserve.getDryRun()) { context.holds.releaseDirections(reserve);
         }
         context.reports.addReply(ReserveReply.newBuilder()
                 .setFlowKey(reserve.getFlowKey())

@@ -39,10 +39,7 @@ final class HoldTable {
 
     /** Replaces the flow's hold. {@code credits} are the paths that the flow has at its ingress here. */
     LegAnswer reserve(Reserve reserve, List<Reservation> credits) {
-        release(reserve.getFlowKey());
-        if (reserve.getRequest().getBidirectional()) {
-            release(reserve.getReverseFlowKey());
-        }
+        releaseDirections(reserve);
         requestCount++;
         LegOffer offer = findOffer(reserve, credits);
         if (offer.legs().isEmpty()) {
@@ -113,7 +110,10 @@ final class HoldTable {
         }
     }
 
-    void releaseAll() {
+    /** Releases the hold of each direction that {@code reserve} is for. */
+void releaseDirections(Reserve reserve) { release(reserve.getFlowKey()); if (reserve.getRequest().getBidirectional()) { release(reserve.getReverseFlowKey()); } }
+
+void releaseAll() {
         for (long flowKey : holds.keySet().toLongArray()) {
             release(flowKey);
         }
