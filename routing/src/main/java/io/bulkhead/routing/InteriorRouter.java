@@ -62,34 +62,30 @@ public final class InteriorRouter {
     /**
      * Finds the legs of a request. The caller first releases the flow's previous hold.
      *
-     * @param credits reservations of the flow that the caller knows of; those that the request names are added,
-     *     unless they are on the same leg
+     * @param ingressCredits the flow's first legs if its ingress is in this domain; null to take the request's word
+     * @param reverseIngressCredits the same for the reverse direction of a bidirectional flow
      * @param findLeg returns the leg in use with an ID, or null
      */
-    public LegOffer answerRequest(LegRequest request, List<Reservation> credits, LongFunction<@Nullable Leg> findLeg) {
-        List<Reservation> allCredits =
-                request.getCreditsCount() == 0 ? credits : mergeCredits(request, credits, findLeg);
+    public LegOffer answerRequest(
+            LegRequest request,
+            @Nullable List<Reservation> ingressCredits,
+            @Nullable List<Reservation> reverseIngressCredits,
+            LongFunction<@Nullable Leg> findLeg) {
         if (request.getBidirectional()) {
-            finder.setReverseResidualsKbps(computeReverseResidualsKbps(request, findLeg));
+            List<Reservation> reverseCredits =
+                    mergeCredits(request.getReverseCreditsList(), reverseIngressCredits, findLeg);
+            applyCredits(reverseCredits, 1);
+            finder.setReverseResidualsKbps(ledger.residualsKbps.clone());
+            applyCredits(reverseCredits, -1);
         }
-        applyCredits(allCredits, 1);
+        List<Reservation> credits = mergeCredits(request.getCreditsList(), ingressCredits, findLeg);
+        applyCredits(credits, 1);
         try {
             return requestSolver.solveRequest(request, findLeg);
         } finally {
-            applyCredits(allCredits, -1);
+            applyCredits(credits, -1);
             finder.setReverseResidualsKbps(null);
         }
-    }
-
-    private long[] computeReverseResidualsKbps(LegRequest request, LongFunction<@Nullable Leg> findLeg) {
-        long[] residualsKbps = ledger.residualsKbps.clone();
-        for (LegCredit credit : request.getReverseCreditsList()) {
-            Leg leg = findLeg.apply(credit.getLegId());
-            for (int link : leg == null ? IntSets.EMPTY : leg.links) {
-                residualsKbps[link] += Integer.toUnsignedLong(credit.getBandwidthKbps());
-            }
-        }
-        return residualsKbps;
     }
 
     /**
@@ -132,25 +128,22 @@ public final class InteriorRouter {
     }
 
     private static List<Reservation> mergeCredits(
-            LegRequest request, List<Reservation> knownCredits, LongFunction<@Nullable Leg> findLeg) {
+            List<LegCredit> requested,
+            @Nullable List<Reservation> ingressCredits,
+            LongFunction<@Nullable Leg> findLeg) {
+        List<Reservation> knownCredits = ingressCredits == null ? List.of() : ingressCredits;
+        if (requested.isEmpty()) {
+            return knownCredits;
+        }
         List<Reservation> credits = new ArrayList<>(knownCredits);
-        for (int index = 0; index < request.getCreditsCount(); index++) {
-            LegCredit credit = request.getCredits(index);
-            Leg leg = findLeg.apply(credit.getLegId());
-            if (leg != null && !containsLeg(credits, leg)) {
+        for (int index = 0; index < requested.size(); index++) {
+            LegCredit credit = requested.get(index);
+            Leg leg = credit.getFirstLeg() && ingressCredits != null ? null : findLeg.apply(credit.getLegId());
+            if (leg != null) {
                 credits.add(new Reservation(leg, Integer.toUnsignedLong(credit.getBandwidthKbps())));
             }
         }
         return credits;
-    }
-
-    private static boolean containsLeg(List<Reservation> reservations, Leg leg) {
-        for (Reservation reservation : reservations) {
-            if (reservation.leg().getId() == leg.getId()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private void applyCredits(List<Reservation> credits, int sign) {

@@ -226,14 +226,17 @@ final class Planner {
             visitLegs(survivor, plan.domain, request::addFixedLegIds);
         }
         for (PathRecord path : options.heldPaths()) {
-            visitLegs(
-                    path,
-                    plan.domain,
-                    legId -> request.addCredits(
-                            LegCredit.newBuilder().setLegId(legId).setBandwidthKbps(path.getBandwidthKbps())));
+            visitLegs(path, plan.domain, legId -> request.addCredits(createCredit(path, legId)));
         }
         RelatedPathRules.addLegs(request, demand, related, plan.domain);
         return new Step.DomainRequest(plan.domain, plan.createRequest(request));
+    }
+
+    static LegCredit.Builder createCredit(PathRecord path, long legId) {
+        return LegCredit.newBuilder()
+                .setLegId(legId)
+                .setBandwidthKbps(path.getBandwidthKbps())
+                .setFirstLeg(legId == path.getFirstLegId());
     }
 
     private void visitLegs(PathRecord path, int domain, LongConsumer visitor) {

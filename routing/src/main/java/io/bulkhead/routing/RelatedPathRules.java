@@ -1,7 +1,6 @@
 package io.bulkhead.routing;
 
 import com.google.common.primitives.Ints;
-import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.RelatedPaths.GroupPath;
@@ -53,8 +52,7 @@ final class RelatedPathRules {
                     demand.destinationDomain(),
                     path,
                     domain,
-                    legId -> request.addReverseCredits(
-                            LegCredit.newBuilder().setLegId(legId).setBandwidthKbps(path.getBandwidthKbps())));
+                    legId -> request.addReverseCredits(Planner.createCredit(path, legId)));
         }
         for (GroupPath path : related.groupPaths()) {
             Planner.visitLegs(demand.topology(), path.sourceDomain(), path.record(), domain, request::addGroupLegIds);

@@ -151,7 +151,7 @@ public final class RoutingWarmUp {
     }
 
     private void answerRequest(Negotiation negotiation, Step.DomainRequest request) {
-        LegOffer offer = routers.get(request.domain()).answerRequest(request.request(), List.of(), legs::get);
+        LegOffer offer = routers.get(request.domain()).answerRequest(request.request(), null, null, legs::get);
         offer.legs().forEach(leg -> legs.put(leg.getId(), leg));
         negotiation.addAnswer(request.domain(), offer.answer());
     }

@@ -105,7 +105,7 @@ class InteriorRouterTest {
     }
 
     private List<Leg> findLegs(LegRequest request) {
-        return router.answerRequest(request, List.of(), domain.legs::get).legs();
+        return router.answerRequest(request, null, null, domain.legs::get).legs();
     }
 
     @Test

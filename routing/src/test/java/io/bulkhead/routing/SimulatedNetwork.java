@@ -301,7 +301,7 @@ final class SimulatedNetwork {
             for (Step.DomainRequest request : ask.requests()) {
                 SimulatedDomain domain = domains.get(request.domain());
                 replaceLegs(request.domain(), List.of());
-                LegOffer offer = domain.router.answerRequest(request.request(), List.of(), domain.legs::get);
+                LegOffer offer = domain.router.answerRequest(request.request(), null, null, domain.legs::get);
                 List<Leg> legs = Lists.newArrayList(Iterables.concat(offer.legs(), offer.reverseLegs()));
                 legs.forEach(leg -> domain.legs.put(leg.getId(), leg));
                 replaceLegs(request.domain(), legs);

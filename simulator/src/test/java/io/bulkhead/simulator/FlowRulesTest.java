@@ -1,8 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.protocol.Placement;
-import io.bulkhead.protocol.OperationQuery;
-import io.bulkhead.protocol.PathRecord;
 import static io.bulkhead.simulator.TestNetworks.NARROW_KBPS;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createBranches;
@@ -19,6 +16,10 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.Placement;
 import io.bulkhead.protocol.ReoptimizationProgress;
 import io.bulkhead.simulator.cluster.CommandFilter;
 import io.bulkhead.simulator.cluster.DomainWrapper;
@@ -166,18 +167,46 @@ class FlowRulesTest {
     }
 
     @Test
-void dryRunAvoidsGroupAndHoldsNeitherDirection() {
-Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), DomainWrapper.NONE);
-installFlow(simulation, createMember(1));
+    void dryRunAvoidsGroupAndHoldsNeitherDirection() {
+        Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), DomainWrapper.NONE);
+        installFlow(simulation, createMember(1));
 
-Placement placement = new OperationsClient(simulation).sendQuery(OperationQuery.newBuilder().setPlaceFlow(createMember(2).toBuilder().setBidirectional(true))).getPlacement();
+        Placement placement = new OperationsClient(simulation)
+                .sendQuery(OperationQuery.newBuilder()
+                        .setPlaceFlow(createMember(2).toBuilder().setBidirectional(true)))
+                .getPlacement();
 
-assertThat(placement.getPathsList()).extracting(PathRecord::getLatencyUs).as("the latency through c").containsExactly(2_000);
-simulation.getOperator().deleteFlow(createMember(1).getId());
-simulation.quiescence().waitUntilEmpty();
-}
+        assertThat(placement.getPathsList())
+                .extracting(PathRecord::getLatencyUs)
+                .as("the latency through c")
+                .containsExactly(2_000);
+        simulation.getOperator().deleteFlow(createMember(1).getId());
+        simulation.quiescence().waitUntilEmpty();
+    }
 
-private static FlowSpec createMember(int port) {
+    @Test
+    void backsOffWhileOneIngressRejectsItsPaths() {
+        List<Ingress> offers = new ArrayList<>();
+        CommandFilter filter = new CommandFilter((domainId, commands) -> {
+            Commands.Builder filtered = commands.toBuilder();
+            for (Ingress.Builder ingress : filtered.getIngressesBuilderList()) {
+                if (ingress.getReverse()) {
+                    offers.add(ingress.build());
+                    ingress.getPathsBuilder(0).setFirstLegId(1);
+                }
+            }
+            return filtered.build();
+        });
+        Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), filter);
+
+        simulation.getOperator().putFlow(BIDIRECTIONAL);
+        scheduler.runFor(5 * SECOND_NS);
+
+        assertThat(offers).hasSizeBetween(3, 12);
+        assertThat(getRecord(simulation, BIDIRECTIONAL).getState()).isNotEqualTo(FlowState.INSTALLED);
+    }
+
+    private static FlowSpec createMember(int port) {
         return BIDIRECTIONAL.toBuilder()
                 .setId("flow-" + port)
                 .setPort(port)

@@ -9,7 +9,6 @@ import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
-import java.util.List;
 
 /** Applies a session's queued Commands, a bounded amount in each step. */
 final class CommandProcessor {
@@ -76,8 +75,11 @@ final class CommandProcessor {
 
     private void answerReserve(Reserve reserve) {
         IngressFlow flow = flows.findFlow(reserve.getFlowKey());
-        LegAnswer answer = context.holds.reserve(reserve, flow == null ? List.of() : flow.getReservations());
-        if (reserve.getDryRun()) { context.holds.releaseDirections(reserve);
+        IngressFlow reverse =
+                reserve.getRequest().getBidirectional() ? flows.findFlow(reserve.getReverseFlowKey()) : null;
+        LegAnswer answer = context.holds.reserve(reserve, flow, reverse);
+        if (reserve.getDryRun()) {
+            context.holds.releaseDirections(reserve);
         }
         context.reports.addReply(ReserveReply.newBuilder()
                 .setFlowKey(reserve.getFlowKey())

@@ -5,7 +5,6 @@ import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
-import io.bulkhead.routing.Reservation;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -37,11 +36,11 @@ final class HoldTable {
         this.legTable = legTable;
     }
 
-    /** Replaces the flow's hold. {@code credits} are the paths that the flow has at its ingress here. */
-    LegAnswer reserve(Reserve reserve, List<Reservation> credits) {
+    /** Replaces the flow's hold. {@code flow} and {@code reverse} are its directions that have their ingress here. */
+    LegAnswer reserve(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         releaseDirections(reserve);
         requestCount++;
-        LegOffer offer = findOffer(reserve, credits);
+        LegOffer offer = findOffer(reserve, flow, reverse);
         if (offer.legs().isEmpty()) {
             rejectionCount++;
             return offer.answer();
@@ -64,12 +63,16 @@ final class HoldTable {
         }
     }
 
-    private LegOffer findOffer(Reserve reserve, List<Reservation> credits) {
+    private LegOffer findOffer(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         if (holds.size() >= MAX_HOLD_COUNT) {
             return createRejection(true);
         }
         try {
-            return interior.router.answerRequest(reserve.getRequest(), credits, legFinder);
+            return interior.router.answerRequest(
+                    reserve.getRequest(),
+                    flow == null ? null : flow.getReservations(),
+                    reverse == null ? null : reverse.getReservations(),
+                    legFinder);
         } catch (RuntimeException e) {
             // A search changes no state, so the other flows of the batch can go on.
             LOGGER.error("Cannot answer the Reserve of flow_key {}", reserve.getFlowKey(), e);
@@ -111,9 +114,14 @@ final class HoldTable {
     }
 
     /** Releases the hold of each direction that {@code reserve} is for. */
-void releaseDirections(Reserve reserve) { release(reserve.getFlowKey()); if (reserve.getRequest().getBidirectional()) { release(reserve.getReverseFlowKey()); } }
+    void releaseDirections(Reserve reserve) {
+        release(reserve.getFlowKey());
+        if (reserve.getRequest().getBidirectional()) {
+            release(reserve.getReverseFlowKey());
+        }
+    }
 
-void releaseAll() {
+    void releaseAll() {
         for (long flowKey : holds.keySet().toLongArray()) {
             release(flowKey);
         }

@@ -257,9 +257,17 @@ final class Committer {
         // The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
         if (isRejected) {
             flows.markDirty(flow.owner);
-            if (flow.owner.failedUpdateCount++ > 0) {
-                retries.add(flow.owner, Retry.Condition.NONE, retries.getVersions(), nowNs);
+            if (flow.owner.reverse == null) {
+                backOff(flow, nowNs);
+            } else {
+                flow.owner.needsBackoff = true;
             }
+        }
+    }
+
+    void backOff(Flow flow, long nowNs) {
+        if (flow.failedUpdateCount++ > 0) {
+            retries.add(flow, Retry.Condition.NONE, retries.getVersions(), nowNs);
         }
     }
 

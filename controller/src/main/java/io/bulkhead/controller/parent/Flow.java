@@ -62,6 +62,9 @@ final class Flow {
     /** The outstanding or last Ingress only dropped a path that the opposite direction lacks. */
     boolean isAligning;
 
+    /** One direction rejected its offer. The backoff starts when both have answered, since an answer cancels it. */
+    boolean needsBackoff;
+
     /** The ingress has confirmed the delete. */
     boolean isRemoved;
 

@@ -49,6 +49,10 @@ final class Reconciler {
         if (reverse != null && !flow.isDeleteRequested && flow.findAwaitedDirection() == null) {
             committer.alignPaths(flow, reverse);
             committer.alignPaths(reverse, flow);
+            if (flow.needsBackoff && flow.findAwaitedDirection() == null) {
+                flow.needsBackoff = false;
+                committer.backOff(flow, nowNs);
+            }
         }
         if (flow.isDeleteRequested) {
             queue.remove(flow);
