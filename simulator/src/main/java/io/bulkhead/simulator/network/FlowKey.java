@@ -15,7 +15,12 @@ public record FlowKey(String source, String destination, IpProtocol protocol, in
         return spec.getBidirectional()
                 ? List.of(
                         of(spec),
-                        new FlowKey(spec.getDestination(), spec.getSource(), spec.getProtocol(), spec.getPort(), true))
+                        new FlowKey(
+                                /* source= */ spec.getDestination(),
+                                /* destination= */ spec.getSource(),
+                                spec.getProtocol(),
+                                spec.getPort(),
+                                true))
                 : List.of(of(spec));
     }
 }
