@@ -1,6 +1,8 @@
 package io.bulkhead.controller.parent;
 
 import io.bulkhead.routing.BoundaryTopology;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
@@ -8,19 +10,41 @@ import java.util.Arrays;
  * negative while a flow moves over a full link that it already uses.
  */
 final class BoundaryLedger {
+    private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
+
     private final BoundaryTopology topology;
     private final long[] residualsKbps;
+
+    /** The residuals less what finished searches are about to ask for. Workers read and change it; it only advises. */
+    private final long[] outlookKbps;
 
     BoundaryLedger(BoundaryTopology topology) {
         this.topology = topology;
         residualsKbps = new long[topology.getDirectedLinkCount()];
         Arrays.setAll(residualsKbps, topology::getCapacityKbps);
+        outlookKbps = residualsKbps.clone();
     }
 
     void reserve(int[] directedLinks, long bandwidthKbps) {
         for (int link : directedLinks) {
             residualsKbps[link] -= bandwidthKbps;
         }
+        announce(directedLinks, bandwidthKbps);
+    }
+
+    /**
+     * Lowers the outlook, or raises it for a negative {@code bandwidthKbps}. Any thread may call it. Without it, the
+     * thousands of searches that run between two steps would all choose a link that has room for one.
+     */
+    void announce(int[] directedLinks, long bandwidthKbps) {
+        for (int link : directedLinks) {
+            var unused = (long) ELEMENTS.getAndAdd(outlookKbps, link, -bandwidthKbps);
+        }
+    }
+
+    /** Returns the live outlook, whose values may change while they are read. */
+    long[] getOutlookKbps() {
+        return outlookKbps;
     }
 
     void release(int[] directedLinks, long bandwidthKbps) {

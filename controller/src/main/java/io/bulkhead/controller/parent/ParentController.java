@@ -200,7 +200,7 @@ public final class ParentController implements Controller {
     @Override
     public boolean step() {
         long nowNs = environment.getTimeNs();
-        boolean isBusy = queue.getSize() + updates.getCount() > BUSY_UPDATE_COUNT;
+        boolean isBusy = updates.getCount() > BUSY_UPDATE_COUNT;
         if (isBusy && nowNs - steppedNs < BUSY_STEP_INTERVAL_NS) {
             return false;
         }

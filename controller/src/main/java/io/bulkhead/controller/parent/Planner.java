@@ -23,6 +23,9 @@ final class Planner {
     /** Keeps steps short, so that the first flows of a storm are being installed while the last still wait. */
     private static final int MAX_STARTS_PER_STEP = 4_096;
 
+    /** Most retries fail again, so they must not delay first attempts, or block them with their holds. */
+    private static final int MAX_ACTIVE_COUNT_FOR_RETRIES = 1_024;
+
     private static final int SEARCHES_PER_TASK = 48;
     private static final BitSet NONE = new BitSet();
 
@@ -78,7 +81,9 @@ final class Planner {
     boolean startUpdates(long nowNs) {
         queue.restoreDeferredFlows();
         for (int count = 0; count < MAX_STARTS_PER_STEP; count++) {
-            Flow flow = updates.getCount() < MAX_ACTIVE_UPDATE_COUNT ? queue.poll() : null;
+            Flow flow = updates.getCount() < MAX_ACTIVE_UPDATE_COUNT
+                    ? queue.poll(updates.getCount() < MAX_ACTIVE_COUNT_FOR_RETRIES)
+                    : null;
             if (flow == null) {
                 return false;
             }
@@ -95,8 +100,12 @@ final class Planner {
      */
     void advanceUpdates(long nowNs) {
         for (Update update : searched) {
+            Step step = Objects.requireNonNull(update.step);
             if (update.phase == Update.Phase.SEARCHING) {
-                applyStep(update, Objects.requireNonNull(update.step), nowNs);
+                applyStep(update, step, nowNs);
+            }
+            if (step instanceof Step.Ask ask) {
+                ledger.announce(ask.directedLinks(), -update.bandwidthKbps);
             }
         }
         searched.clear();
@@ -108,12 +117,12 @@ final class Planner {
             return;
         }
         TopologyView view = network.getView();
-        long[] residualsKbps = ledger.copyResidualsKbps();
+
         for (int index = 0; index < searchable.size(); index += SEARCHES_PER_TASK) {
             List<Update> task =
                     List.copyOf(searchable.subList(index, Math.min(searchable.size(), index + SEARCHES_PER_TASK)));
             environment.runOnWorker(
-                    () -> task.forEach(update -> update.search(view, residualsKbps)), () -> searched.addAll(task));
+                    () -> task.forEach(update -> update.search(view, ledger)), () -> searched.addAll(task));
         }
         searchable.clear();
     }
@@ -139,7 +148,7 @@ final class Planner {
             }
         }
         update.usesLastResorts |= lastResorts.isEmpty();
-        update.isRestricted = flow.strikes != null;
+        update.isRestricted = flow.strikes != null && flow.strikes.expiresSoon(trust);
         update.survivor = findSurvivor(flow);
         Move move = flow.findMove();
         if (move != null) {

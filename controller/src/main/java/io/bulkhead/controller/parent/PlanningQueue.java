@@ -65,8 +65,9 @@ final class PlanningQueue {
     }
 
     @Nullable
-    Flow poll() {
-        for (int index = 0; index < queues.size(); index++) {
+    Flow poll(boolean includesRetries) {
+        int queueCount = includesRetries ? queues.size() : Urgency.RETRIED.ordinal() * PRIORITY_COUNT;
+        for (int index = 0; index < queueCount; index++) {
             ArrayDeque<Flow> queue = queues.get(index);
             for (Flow flow = queue.poll(); flow != null; flow = queue.poll()) {
                 if (flow.queueIndex == index && flow.group != null && flow.group.hasActiveUpdate()) {

@@ -124,7 +124,7 @@ final class RouteMonitor implements RouteTable.Listener {
 
     /** Congestion delays packets too, so it lengthens the pause. */
     private long getPauseNs(boolean isStorm) {
-        if (isStorm) {
+        if (isStorm && !trust.hasSuspect()) {
             return STORM_PAUSE_NS;
         }
         return (hasDoubts || trust.hasDistrusted() ? SHORT_PAUSE_NS : QUIET_PAUSE_NS) + deadlines.getMedianLagNs();

@@ -38,12 +38,22 @@ final class Strikes {
     /** Drops old strikes, and returns whether any remain. One against a suspect lasts as long as the suspicion. */
     boolean expire(TrustRegistry trust, long nowNs) {
         linkStrikeTimesNs.values().removeIf((long atNs) -> nowNs - atNs > LINK_LIFETIME_NS);
+        boolean hasSuspect = domainStrikes.keySet().intStream().anyMatch(trust::isSuspect);
         for (int domain : domainStrikes.keySet().toIntArray()) {
-            if (nowNs - domainStrikes.get(domain).atNs() > DOMAIN_LIFETIME_NS && !trust.isSuspect(domain)) {
+            Strike strike = domainStrikes.get(domain);
+            // A suspect explains the one strike that its neighbour got with it.
+            boolean isExplained = hasSuspect && strike.count() < BARRING_COUNT;
+            if ((isExplained || nowNs - strike.atNs() > DOMAIN_LIFETIME_NS) && !trust.isSuspect(domain)) {
                 domainStrikes.remove(domain);
             }
         }
         return !domainStrikes.isEmpty() || !linkStrikeTimesNs.isEmpty();
+    }
+
+    /** Returns whether a strike will lapse by itself. The end of a suspicion counts as a change of topology. */
+    boolean expiresSoon(TrustRegistry trust) {
+        return !linkStrikeTimesNs.isEmpty()
+                || !domainStrikes.keySet().intStream().allMatch(trust::isSuspect);
     }
 
     void addAvoided(TrustRegistry trust, BitSet barredDomains, BitSet lastResorts, BitSet barredLinks) {

@@ -89,6 +89,10 @@ final class TrustRegistry {
         return standings[domain].isSuspect || standings[domain].isQuarantined;
     }
 
+    boolean hasSuspect() {
+        return lastResorts.stream().anyMatch(this::isSuspect);
+    }
+
     boolean hasDistrusted() {
         return !quarantined.isEmpty() || !lastResorts.isEmpty();
     }

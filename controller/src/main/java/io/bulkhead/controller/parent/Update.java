@@ -73,11 +73,14 @@ final class Update {
     }
 
     /** Runs on a worker. */
-    void search(TopologyView view, long[] residualsKbps) {
+    void search(TopologyView view, BoundaryLedger ledger) {
         Negotiation running = Objects.requireNonNull(negotiation);
         awaited.passAnswers(running);
         awaited = AwaitedDomains.NONE;
-        step = running.advance(view, residualsKbps);
+        step = running.advance(view, ledger.getOutlookKbps());
+        if (step instanceof Step.Ask ask) {
+            ledger.announce(ask.directedLinks(), bandwidthKbps);
+        }
     }
 
     void enterPhase(Phase newPhase, long nowNs) {
