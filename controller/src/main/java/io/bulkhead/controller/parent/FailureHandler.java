@@ -142,11 +142,12 @@ final class FailureHandler {
         flows.invalidate(flow);
     }
 
-    void publishSlowRepairs(long nowNs) {
-        damagedFlows.drainDue(nowNs, flow -> {
-            if (flow.state == FlowState.INSTALLED && !flow.isCompliant()) {
-                flows.publishState(flow, FlowState.PENDING, null);
-            }
-        });
+    void publishSlowRepairs(boolean isStorm, long nowNs) {
+        damagedFlows.drainDue(
+                isStorm ? nowNs - Timing.STORM_PENDING_DELAY_NS + Timing.PENDING_DELAY_NS : nowNs, flow -> {
+                    if (flow.state == FlowState.INSTALLED && !flow.isCompliant()) {
+                        flows.publishState(flow, FlowState.PENDING, null);
+                    }
+                });
     }
 }

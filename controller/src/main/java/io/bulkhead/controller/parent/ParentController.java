@@ -207,7 +207,7 @@ public final class ParentController implements Controller {
         steppedNs = nowNs;
         if (nowNs - timeoutsCheckedNs >= TIMEOUT_CHECK_INTERVAL_NS) {
             timeoutsCheckedNs = nowNs;
-            checkTimeouts(nowNs);
+            checkTimeouts(isBusy, nowNs);
         }
         network.applyClaims(nowNs);
         monitor.advanceRound(isBusy, nowNs);
@@ -228,12 +228,12 @@ public final class ParentController implements Controller {
         return feed.sendChanges() || hasMore || flows.hasScheduled();
     }
 
-    private void checkTimeouts(long nowNs) {
+    private void checkTimeouts(boolean isBusy, long nowNs) {
         deadlines.measureCongestion(nowNs);
         childSessions.checkLags(deadlines, nowNs);
         refusals.expireUpdates(deadlines, nowNs);
         installer.repeatProbes(deadlines, nowNs);
-        failures.publishSlowRepairs(nowNs);
+        failures.publishSlowRepairs(isBusy, nowNs);
         trust.refresh(nowNs);
         operations.runTick(nowNs);
     }

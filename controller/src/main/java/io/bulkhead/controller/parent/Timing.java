@@ -19,8 +19,11 @@ final class Timing {
     /** For a child to elect a leader and return, before flows that need it are refused. */
     static final long FAILOVER_GRACE_NS = 1_500 * MS;
 
-    /** A damaged flow is published as pending only if its repair takes this long, which halves a storm's events. */
+    /** A damaged flow is published as pending only if its repair takes this long. */
     static final long PENDING_DELAY_NS = 400 * MS;
+
+    /** The same in a storm, where publishing every damaged flow would double the writes and events. */
+    static final long STORM_PENDING_DELAY_NS = 2_000 * MS;
 
     private Timing() {}
 }
