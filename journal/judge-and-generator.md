@@ -23,3 +23,6 @@ violations and the same reroute p99 from both. Reading and judging it took 13 s 
 flows come closest to an equal share of the target. Making those links an SRLG moves some diverse flows off them, so it
 routes again before it sizes the links. The default size gives 64 links, 25 domains and 41,688 flows, in 19 s on six
 threads.
+
+**Known difference.** In one run, where flows stayed falsely refused to the end, the judge counts their reroute as
+infinite and the other checker does not (p99 63.9 s against 61.8 s). Both fail that run.

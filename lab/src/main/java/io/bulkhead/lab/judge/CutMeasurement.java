@@ -9,6 +9,7 @@ import io.bulkhead.model.FlowState;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -124,8 +125,9 @@ final class CutMeasurement {
 
     private boolean isHit(@Nullable TracedPath path) {
         return path != null
-                && run.faults().isUp(path, cutUs - 1)
-                && !run.faults().isUp(path, cutUs);
+                && (run.faults().getSwitchDown(path.source()).startsAt(cutUs)
+                        || IntStream.of(path.arcs())
+                                .anyMatch(arc -> run.faults().getLinkDown(arc).startsAt(cutUs)));
     }
 
     private boolean isWorking(@Nullable TracedPath path, long timeUs) {

@@ -34,6 +34,10 @@ final class Intervals {
         return fromUs;
     }
 
+    boolean startsAt(long timeUs) {
+        return findFirstUs(timeUs - 1) == timeUs;
+    }
+
     boolean overlaps(long fromUs, long toUs) {
         return findFirstUs(fromUs) <= toUs;
     }

@@ -34,6 +34,18 @@ class MeasuresTest {
     }
 
     @Test
+    void secondCutAffectsAPathThatIsStillDown() {
+        run.install(createFlow("f"), VIA_A, null)
+                .cut(5000, "at")
+                .cut(5100, "sa")
+                .setPaths("f", 5300, VIA_B, null);
+
+        assertThat(run.judge().getMeasures().cuts())
+                .extracting(cut -> cut.reroute().getPercentileMs(100))
+                .containsExactly(300.0, 200.0);
+    }
+
+    @Test
     void rightfulRefusalStopsTheTimer() {
         refuseAfterCut("sa", "sb", "sc");
 
