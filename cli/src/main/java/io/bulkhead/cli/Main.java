@@ -15,6 +15,7 @@ import io.bulkhead.cli.deployment.InitCommand;
 import io.bulkhead.cli.deployment.NetworkCommand;
 import io.bulkhead.cli.deployment.ReplicaCommand;
 import io.bulkhead.cli.deployment.RestoreCommand;
+import io.bulkhead.cli.lab.BenchCommand;
 import io.bulkhead.cli.lab.DemoCommand;
 import io.bulkhead.cli.lab.LabCommand;
 import picocli.CommandLine;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
             RestoreCommand.class,
             SwitchHostCommand.class,
             LabCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -20,6 +20,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.io.JsonFiles;
 import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.softswitch.core.SwitchLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,7 +91,11 @@ final class DeploymentIT {
         servers.start(ProcessNames.getReplicaNames("carrier"));
 
         switches = SoftwareNetwork.start(
-                directory, NetworkFile.read(extendedNetwork), root.resolve("switches"), servers.processes);
+                directory,
+                NetworkFile.read(extendedNetwork),
+                SwitchLimits.NONE,
+                root.resolve("switches"),
+                servers.processes);
         client = new BulkheadClient(ClientConfig.readFile(servers.deployment.getClientFile()), TIMEOUT);
         switches.putFlows(List.of(PHASORS));
         installFlow(PHASORS);

@@ -77,6 +77,16 @@ final class LabIT {
     }
 
     @Test
+    void benchMeasuresACutWithAddedDelays() {
+        String options = "--domains 2 --switches 12 --flows 60 --runs 1"
+                + " --tier-round-trip-ms 10 --replica-round-trip-ms 2 --switch-changes-per-second 5000";
+        List<Object> command = new ArrayList<>(List.of("bench", "--output", output));
+        command.addAll(List.of(options.split(" ")));
+
+        assertThat(runCommand(command.toArray())).contains("timeline", "reroute p99", "1 of 1 runs passed");
+    }
+
+    @Test
     void runKeepsEveryPromiseThroughControllerFaults() throws IOException {
         Target fiber = new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG);
         writeScenario(

@@ -2,6 +2,7 @@ package io.bulkhead.cli.lab;
 
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.LabDirectory;
+import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.run.Demo;
 import io.bulkhead.lab.run.LabRun;
@@ -43,7 +44,7 @@ public final class DemoCommand implements Callable<Integer> {
         output.saveWorkload(demo.workload(), demo.scenario());
         out.println(demo.describePlan());
         try (LabRun run = new LabRun(demo.workload(), demo.scenario(), output, new Progress(out))) {
-            LabDirectory directory = run.createDeployment(keepRunning);
+            LabDirectory directory = run.createDeployment(keepRunning, Slowdown.NONE);
             run.playScenario(directory, SwitchKind.SOFTWARE);
             LabRun.Verdict verdict = run.judgeEvidence();
             out.printf("%nAs the switches and the API client recorded it:%n");

@@ -6,11 +6,9 @@ import io.bulkhead.lab.generate.WorkloadGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(name = "generate", description = "Writes a synthetic workload: a network, flows, changes and scenarios.")
@@ -18,18 +16,15 @@ final class GenerateCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--domains", paramLabel = "N", description = "Domains, a fifth of them carriers (default: 40).")
-    private int domainCount = 40;
-
-    @Option(names = "--switches", paramLabel = "N", description = "Switches in all (default: 150 per domain).")
-    private @Nullable Integer switchCount;
+    @Mixin
+    private SizeOptions sizeOptions;
 
     @Mixin
     private WorkloadOptions options;
 
     @Override
     public Integer call() throws IOException {
-        TopologyOptions size = new TopologyOptions(domainCount, switchCount == null ? 150 * domainCount : switchCount);
+        TopologyOptions size = sizeOptions.getSize();
         TrafficOptions traffic = options.getTraffic(size.switchCount());
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Routing %,d flows to calibrate their bounds and the link capacities...%n", traffic.flowCount());

@@ -2,6 +2,8 @@ package io.bulkhead.cli.lab;
 
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.LabDirectory;
+import io.bulkhead.lab.cluster.Slowdown;
+import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.run.LabRun;
 import io.bulkhead.lab.run.OutputDirectory;
 import io.bulkhead.lab.workload.Scenario;
@@ -45,20 +47,24 @@ final class RunCommand implements Callable<Integer> {
     @Mixin
     private SwitchOption switchOption;
 
+    @Mixin
+    private SlowdownOptions slowdownOptions;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Progress progress = new Progress(spec.commandLine().getErr());
         Workload workload = WorkloadFiles.read(workloadDirectory);
         Scenario scenario = WorkloadFiles.readScenario(workloadDirectory, scenarioName, workload.network());
-        LabDirectory directory = labDirectory == null ? null : new LabDirectory(labDirectory);
+        SwitchKind switchKind = switchOption.getCheckedKind();
+        Slowdown slowdown = slowdownOptions.getSlowdown();
+        if (labDirectory != null && !slowdown.equals(Slowdown.NONE)) {
+            throw new IllegalArgumentException("--directory=" + labDirectory + " cannot be combined with added delays");
+        }
+        LabRun run = new LabRun(workload, scenario, OutputDirectory.prepare(outputDirectory), progress);
         return printVerdict(
-                LabRun.execute(
-                        workload,
-                        scenario,
-                        directory,
-                        switchOption.getCheckedKind(),
-                        OutputDirectory.prepare(outputDirectory),
-                        progress),
+                labDirectory == null
+                        ? run.execute(slowdown, switchKind)
+                        : run.execute(new LabDirectory(labDirectory), switchKind),
                 spec);
     }
 

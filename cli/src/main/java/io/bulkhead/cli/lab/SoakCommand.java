@@ -1,6 +1,7 @@
 package io.bulkhead.cli.lab;
 
 import io.bulkhead.lab.Progress;
+import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.run.LabRun;
 import io.bulkhead.lab.run.OutputDirectory;
@@ -51,6 +52,6 @@ final class SoakCommand implements Callable<Integer> {
         OutputDirectory output = OutputDirectory.prepare(outputDirectory);
         output.saveWorkload(workload, scenario);
         return RunCommand.printVerdict(
-                LabRun.execute(workload, scenario, null, SwitchKind.SOFTWARE, output, progress), spec);
+                new LabRun(workload, scenario, output, progress).execute(Slowdown.NONE, SwitchKind.SOFTWARE), spec);
     }
 }

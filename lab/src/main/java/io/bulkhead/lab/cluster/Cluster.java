@@ -10,7 +10,7 @@ import io.bulkhead.lab.behavior.Attacker;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
 import io.bulkhead.lab.process.ProcessGroup;
 import io.bulkhead.lab.process.ResourceMonitor;
-import io.bulkhead.lab.proxy.IsolationProxy;
+import io.bulkhead.lab.proxy.ControlProxy;
 import io.bulkhead.model.network.Network;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,7 +37,7 @@ public final class Cluster implements AutoCloseable {
     private final ProcessGroup processes;
     private final ReplicaLauncher launcher;
     private final Attacker attacker;
-    private final IsolationProxy proxy = new IsolationProxy();
+    private final ControlProxy proxy = new ControlProxy();
     private final Map<String, ControllerGroup> groups = new LinkedHashMap<>();
     private @Nullable EmulatedNetwork dataPlane;
 
@@ -71,7 +71,10 @@ public final class Cluster implements AutoCloseable {
         if (isFirstHost()) {
             for (Layout.ProxyRoute route : layout.proxyRoutes()) {
                 proxy.addRoute(
-                        route.listenAddress().toSocketAddress(), route.target().toSocketAddress(), route.processes());
+                        route.listenAddress().toSocketAddress(),
+                        route.target().toSocketAddress(),
+                        route.processes(),
+                        route.oneWayDelayUs());
             }
         }
         processes.getClassArchive().build(progress);
@@ -92,7 +95,8 @@ public final class Cluster implements AutoCloseable {
         }
         if (isFirstHost()) {
             progress.report("starting %,d switches".formatted(network.switches().size()));
-            dataPlane = switchKind.startSwitches(directory, network, processes);
+            dataPlane = switchKind.startSwitches(
+                    directory, network, layout.slowdown().createSwitchLimits(), processes);
         }
     }
 

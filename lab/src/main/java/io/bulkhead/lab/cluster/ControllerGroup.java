@@ -5,7 +5,7 @@ import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.lab.process.ProcessGroup;
 import io.bulkhead.lab.process.ProcessGroup.Signal;
-import io.bulkhead.lab.proxy.IsolationProxy;
+import io.bulkhead.lab.proxy.ControlProxy;
 import io.bulkhead.lab.workload.Action.Disk;
 import io.bulkhead.lab.workload.Action.Failure;
 import io.bulkhead.lab.workload.Action.ReplicaSelector;
@@ -32,7 +32,7 @@ public final class ControllerGroup {
     private final LabDirectory directory;
     private final ReplicaLauncher launcher;
     private final ProcessGroup processes;
-    private final IsolationProxy proxy;
+    private final ControlProxy proxy;
     private final Set<ActiveFailure> activeFailures = new HashSet<>();
     private final List<Process> killedProcesses = new ArrayList<>();
 
@@ -42,7 +42,7 @@ public final class ControllerGroup {
             LabDirectory directory,
             ReplicaLauncher launcher,
             ProcessGroup processes,
-            IsolationProxy proxy) {
+            ControlProxy proxy) {
         this.name = name;
         this.replicas = replicas;
         this.directory = directory;

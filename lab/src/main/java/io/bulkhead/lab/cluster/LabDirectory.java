@@ -49,17 +49,18 @@ public record LabDirectory(Path root) {
     }
 
     /** Writes a deployment for this machine. Keep {@code ports} open while it runs. */
-    public void createLocal(Network network, PortAllocator ports, Set<String> isolatableGroups) throws IOException {
+    public void createLocal(Network network, PortAllocator ports, Set<String> isolatableGroups, Slowdown slowdown)
+            throws IOException {
         checkGroups(isolatableGroups, network);
         AddressPlan placement = (process, service) -> new Address(Address.LOOPBACK, ports.allocatePort());
-        create(network, new LayoutPlanner(listGroups(network), placement, null, isolatableGroups));
+        create(network, new LayoutPlanner(listGroups(network), placement, null, isolatableGroups, slowdown));
     }
 
     /** Writes a deployment for several machines. With a null {@code bindAddress}, each listens on its own name. */
     public void createDistributed(Network network, HostList hosts, @Nullable String bindAddress) throws IOException {
         hosts.checkSelectors(listGroups(network));
         Directories.createEmpty(root);
-        create(network, new LayoutPlanner(listGroups(network), hosts, bindAddress, Set.of()));
+        create(network, new LayoutPlanner(listGroups(network), hosts, bindAddress, Set.of(), Slowdown.NONE));
     }
 
     public boolean exists() {

@@ -11,7 +11,11 @@ import java.util.stream.Stream;
  * @param isolatableGroups the groups whose connections all pass through {@code proxyRoutes}
  */
 public record Layout(
-        List<Replica> replicas, List<Gateway> gateways, Set<String> isolatableGroups, List<ProxyRoute> proxyRoutes) {
+        List<Replica> replicas,
+        List<Gateway> gateways,
+        Set<String> isolatableGroups,
+        List<ProxyRoute> proxyRoutes,
+        Slowdown slowdown) {
 
     public record Replica(String name, String group, Address monitoringAddress) {
         public String host() {
@@ -22,7 +26,7 @@ public record Layout(
     public record Gateway(String name, String host) {}
 
     /** A proxy that carries traffic while none of {@code processes} is isolated. */
-    public record ProxyRoute(Address listenAddress, Address target, Set<String> processes) {}
+    public record ProxyRoute(Address listenAddress, Address target, Set<String> processes, int oneWayDelayUs) {}
 
     /** The first host is that of the first gateway. It also runs the switches and the proxies. */
     public List<String> listHosts() {

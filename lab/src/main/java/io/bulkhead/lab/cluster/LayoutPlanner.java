@@ -19,19 +19,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds proxies to another address plan while a deployment is written, and then yields the {@link Layout}. */
 final class LayoutPlanner implements AddressPlan {
-    private record RouteKey(Address target, Set<String> processes) {}
+    private record RouteKey(Address target, Set<String> processes, int oneWayDelayUs) {}
 
     private final List<String> groups;
     private final AddressPlan placement;
     private final @Nullable String bindAddress;
     private final Set<String> isolatableGroups;
+    private final Slowdown slowdown;
     private final Map<String, Address> monitoringAddresses = new HashMap<>();
     private final Map<String, String> hostsByProcess = new HashMap<>();
     private final Map<RouteKey, Address> proxyAddresses = new LinkedHashMap<>();
 
     /** With a null {@code bindAddress}, a process listens on the name of its host. */
     LayoutPlanner(
-            List<String> groups, AddressPlan placement, @Nullable String bindAddress, Set<String> isolatableGroups) {
+            List<String> groups,
+            AddressPlan placement,
+            @Nullable String bindAddress,
+            Set<String> isolatableGroups,
+            Slowdown slowdown) {
+        this.slowdown = slowdown;
         this.groups = groups;
         this.placement = placement;
         this.bindAddress = bindAddress;
@@ -53,11 +59,12 @@ final class LayoutPlanner implements AddressPlan {
         Address target = new Address(getHost(process), listenAddress.port());
         Set<String> isolatable =
                 Stream.of(caller, process).filter(this::isIsolatable).collect(Collectors.toUnmodifiableSet());
-        if (isolatable.isEmpty() || caller.equals(process)) {
+        int delayUs = slowdown.getOneWayDelayUs(service);
+        if ((isolatable.isEmpty() && delayUs == 0) || caller.equals(process)) {
             return target;
         }
         return proxyAddresses.computeIfAbsent(
-                new RouteKey(target, isolatable), key -> placement.getListenAddress(process, service));
+                new RouteKey(target, isolatable, delayUs), key -> placement.getListenAddress(process, service));
     }
 
     Layout getLayout() {
@@ -72,9 +79,9 @@ final class LayoutPlanner implements AddressPlan {
                 .map(name -> new Layout.Gateway(name, getHost(name)))
                 .toList();
         List<Layout.ProxyRoute> routes = new ArrayList<>();
-        proxyAddresses.forEach(
-                (key, address) -> routes.add(new Layout.ProxyRoute(address, key.target(), key.processes())));
-        return new Layout(replicas, gateways, isolatableGroups, routes);
+        proxyAddresses.forEach((key, address) ->
+                routes.add(new Layout.ProxyRoute(address, key.target(), key.processes(), key.oneWayDelayUs())));
+        return new Layout(replicas, gateways, isolatableGroups, routes, slowdown);
     }
 
     private String getHost(String process) {

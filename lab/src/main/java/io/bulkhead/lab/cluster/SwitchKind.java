@@ -6,6 +6,7 @@ import io.bulkhead.lab.dataplane.SoftwareNetwork;
 import io.bulkhead.lab.dataplane.ovs.OvsNetwork;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.softswitch.core.SwitchLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -23,10 +24,13 @@ public enum SwitchKind {
         }
     }
 
-    EmulatedNetwork startSwitches(LabDirectory directory, Network network, ProcessLauncher launcher)
-            throws IOException {
+    EmulatedNetwork startSwitches(
+            LabDirectory directory, Network network, SwitchLimits limits, ProcessLauncher launcher) throws IOException {
         if (this == SOFTWARE) {
-            return SoftwareNetwork.start(directory.root(), network, directory.getLabFile("switches"), launcher);
+            return SoftwareNetwork.start(directory.root(), network, limits, directory.getLabFile("switches"), launcher);
+        }
+        if (!limits.equals(SwitchLimits.NONE)) {
+            throw new IllegalArgumentException("--switch-changes-per-second needs --switch software");
         }
         Path stateDirectory = directory.getLabFile("ovs");
         Directories.deleteTree(stateDirectory);

@@ -4,6 +4,7 @@ import io.bulkhead.deployment.JsonFiles;
 import io.bulkhead.deployment.JvmOptions;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.host.HostLayout;
 import io.bulkhead.transport.Address;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class HostStarter {
             Path deploymentDirectory,
             Network network,
             HostLayout layout,
+            SwitchLimits limits,
             StateDirectory directory,
             ProcessLauncher launcher)
             throws IOException {
@@ -55,6 +57,7 @@ final class HostStarter {
                 new StateDirectory.Settings(
                         deploymentDirectory.toAbsolutePath().toString(),
                         layout,
+                        limits,
                         UUID.randomUUID().toString()));
         List<ProcessHandle> processes = new ArrayList<>();
         for (int index = 0; index < layout.addresses().size(); index++) {

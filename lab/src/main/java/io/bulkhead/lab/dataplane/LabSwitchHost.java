@@ -6,7 +6,6 @@ import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.JsonFiles;
 import io.bulkhead.lab.dataplane.FlowRegistry.Traffic;
 import io.bulkhead.model.network.NetworkFile;
-import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.host.Partition;
 import io.bulkhead.softswitch.host.SwitchHost;
 import io.bulkhead.softswitch.host.SwitchHostConfig;
@@ -45,7 +44,7 @@ public final class LabSwitchHost {
                 .toList();
         Deployment deployment = new Deployment(Path.of(settings.deploymentDirectory()));
         SwitchHost host = SwitchHost.start(
-                new SwitchHostConfig(deployment, wiring, settings.layout(), hostIndex, SwitchLimits.NONE),
+                new SwitchHostConfig(deployment, wiring, settings.layout(), hostIndex, settings.limits()),
                 LabClock::getTimeNs,
                 recorders::get);
         for (Partition partition : host.getPartitions()) {

@@ -4,6 +4,7 @@ import io.bulkhead.lab.dataplane.FlowRegistry.Traffic;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.host.HostLayout;
 import io.bulkhead.softswitch.link.Condition;
 import io.bulkhead.softswitch.link.Wiring;
@@ -50,16 +51,25 @@ public final class SoftwareNetwork implements EmulatedNetwork {
 
     /** Launches the switch hosts, which keep their settings and recordings in {@code stateDirectory}. */
     public static EmulatedNetwork start(
-            Path deploymentDirectory, Network network, Path stateDirectory, ProcessLauncher launcher)
+            Path deploymentDirectory,
+            Network network,
+            SwitchLimits limits,
+            Path stateDirectory,
+            ProcessLauncher launcher)
             throws IOException {
-        return start(deploymentDirectory, network, HostStarter.chooseLayout(network), stateDirectory, launcher);
+        return start(deploymentDirectory, network, HostStarter.chooseLayout(network), limits, stateDirectory, launcher);
     }
 
     static EmulatedNetwork start(
-            Path deploymentDirectory, Network network, HostLayout layout, Path stateDirectory, ProcessLauncher launcher)
+            Path deploymentDirectory,
+            Network network,
+            HostLayout layout,
+            SwitchLimits limits,
+            Path stateDirectory,
+            ProcessLauncher launcher)
             throws IOException {
         StateDirectory directory = new StateDirectory(stateDirectory);
-        HostStarter.startHosts(deploymentDirectory, network, layout, directory, launcher);
+        HostStarter.startHosts(deploymentDirectory, network, layout, limits, directory, launcher);
         return new SoftwareNetwork(network, directory);
     }
 

@@ -1,6 +1,7 @@
 package io.bulkhead.lab.dataplane;
 
 import io.bulkhead.deployment.JsonFiles;
+import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.host.HostLayout;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -14,7 +15,7 @@ record StateDirectory(Path path) {
      *
      * @param token authenticates commands; only the file's owner can read it
      */
-    record Settings(String deploymentDirectory, HostLayout layout, String token) {}
+    record Settings(String deploymentDirectory, HostLayout layout, SwitchLimits limits, String token) {}
 
     /** Creates the directory, and deletes what the hosts of an earlier start have written. */
     void prepare() throws IOException {

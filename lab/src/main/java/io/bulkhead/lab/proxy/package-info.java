@@ -1,4 +1,4 @@
-/** TCP proxies that let the lab isolate a process without privileges. */
+/** TCP proxies that let the lab isolate a process or delay its traffic without privileges. */
 @NullMarked
 package io.bulkhead.lab.proxy;
 

@@ -4,9 +4,11 @@ import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
 import io.bulkhead.lab.cluster.LabDirectory;
+import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.evidence.EvidenceFiles;
 import io.bulkhead.lab.judge.Judge;
+import io.bulkhead.lab.judge.Measures;
 import io.bulkhead.lab.judge.Report;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.lab.process.PortAllocator;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One scenario on a fresh cluster, from the first process to the verdict. */
 public final class LabRun implements AutoCloseable {
     /** A run fails if the judge finds a violation, or if a process exits that no event killed. */
-    public record Verdict(boolean isPassed, String report) {}
+    public record Verdict(boolean isPassed, String report, Measures measures) {}
 
     private final Workload workload;
     private final Scenario scenario;
@@ -37,6 +39,7 @@ public final class LabRun implements AutoCloseable {
     private final Set<String> compromisableDomains = new HashSet<>();
     private @Nullable Cluster cluster;
     private @Nullable String unexpectedExit;
+    private List<Long> cutWallTimesMs = List.of();
     private long peakResidentBytes;
 
     public LabRun(Workload workload, Scenario scenario, OutputDirectory output, Progress progress) {
@@ -52,24 +55,20 @@ public final class LabRun implements AutoCloseable {
         }
     }
 
-    /**
-     * Plays the scenario, stops the cluster, and judges the evidence.
-     *
-     * @param directory a deployment for several hosts, or null to create one for this machine
-     */
-    public static Verdict execute(
-            Workload workload,
-            Scenario scenario,
-            @Nullable LabDirectory directory,
-            SwitchKind switchKind,
-            OutputDirectory output,
-            Progress progress)
-            throws IOException, InterruptedException {
-        LabRun run = new LabRun(workload, scenario, output, progress);
-        try (run) {
-            run.playScenario(directory == null ? run.createDeployment(false) : directory, switchKind);
+    /** Plays the scenario on a new deployment for this machine, stops the cluster, and judges the evidence. */
+    public Verdict execute(Slowdown slowdown, SwitchKind switchKind) throws IOException, InterruptedException {
+        try (LabRun run = this) {
+            run.playScenario(createDeployment(false, slowdown), switchKind);
         }
-        return run.judgeEvidence();
+        return judgeEvidence();
+    }
+
+    /** Does the same as the first host of a deployment for several hosts. */
+    public Verdict execute(LabDirectory directory, SwitchKind switchKind) throws IOException, InterruptedException {
+        try (LabRun run = this) {
+            run.playScenario(directory, switchKind);
+        }
+        return judgeEvidence();
     }
 
     /**
@@ -77,7 +76,7 @@ public final class LabRun implements AutoCloseable {
      *
      * @param allowsAnyFault whether to prepare every group for isolation and compromise, or only as the scenario needs
      */
-    public LabDirectory createDeployment(boolean allowsAnyFault) throws IOException {
+    public LabDirectory createDeployment(boolean allowsAnyFault, Slowdown slowdown) throws IOException {
         Set<String> groups = new HashSet<>();
         if (allowsAnyFault) {
             groups.addAll(LabDirectory.listGroups(workload.network()));
@@ -90,7 +89,7 @@ public final class LabRun implements AutoCloseable {
         }
         progress.report("creating the deployment");
         LabDirectory directory = new LabDirectory(output.getClusterDirectory());
-        directory.createLocal(workload.network(), ports, groups);
+        directory.createLocal(workload.network(), ports, groups, slowdown);
         return directory;
     }
 
@@ -110,7 +109,8 @@ public final class LabRun implements AutoCloseable {
         try (monitor) {
             started.start(switchKind, progress);
             started.waitUntilReady(progress);
-            new ScenarioPlayer(started, injector, scenario, progress).play(workload.flows(), procedure, output);
+            cutWallTimesMs =
+                    new ScenarioPlayer(started, injector, scenario, progress).play(workload.flows(), procedure, output);
         }
         peakResidentBytes = monitor.getPeakResidentBytes();
         try {
@@ -126,12 +126,15 @@ public final class LabRun implements AutoCloseable {
         report.writeMeasures(output.root());
         List<String> lines = new ArrayList<>();
         lines.add("Peak resident memory: %.1f GiB".formatted(peakResidentBytes / 0x1p30));
+        RerouteTimeline.read(output.getMetricsDirectory())
+                .ifPresent(timeline -> lines.addAll(timeline.formatLines(cutWallTimesMs)));
         lines.add(report.format());
         if (unexpectedExit != null) {
             lines.add("FAIL: " + unexpectedExit);
         }
         Files.write(output.getReportFile(), lines);
-        return new Verdict(!report.hasViolations() && unexpectedExit == null, String.join("\n", lines));
+        return new Verdict(
+                !report.hasViolations() && unexpectedExit == null, String.join("\n", lines), report.getMeasures());
     }
 
     public Cluster getCluster() {

@@ -6,6 +6,7 @@ import io.bulkhead.client.Flow;
 import io.bulkhead.client.FlowQuery;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
+import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.evidence.Evidence;
 import io.bulkhead.lab.evidence.EvidenceFiles;
@@ -49,7 +50,7 @@ public final class MaintenanceRun {
             throws IOException, InterruptedException {
         MaintenanceRun maintenance = new MaintenanceRun(progress);
         try (LabRun run = new LabRun(workload, SCENARIO, output, progress)) {
-            run.playScenario(run.createDeployment(false), switchKind, maintenance::performMaintenance);
+            run.playScenario(run.createDeployment(false, Slowdown.NONE), switchKind, maintenance::performMaintenance);
             run.getCluster().checkAlive();
         }
         progress.report("judging the evidence");
@@ -150,6 +151,6 @@ public final class MaintenanceRun {
                 "%s: %,d packets delivered and %,d lost, of flows that had a path; violations other than the moves: %s"
                         .formatted(isPassed ? "PASS" : "FAIL", countsByDelivery.get(true), lostCount, violations));
         Files.write(output.getReportFile(), lines);
-        return new LabRun.Verdict(isPassed, String.join("\n", lines));
+        return new LabRun.Verdict(isPassed, String.join("\n", lines), report.getMeasures());
     }
 }

@@ -15,6 +15,8 @@ import io.bulkhead.lab.workload.Scenario;
 import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /** Loads flows into a ready cluster, plays one scenario, and writes the evidence. */
@@ -40,7 +42,8 @@ final class ScenarioPlayer {
         dataPlane = cluster.getDataPlane();
     }
 
-    void play(List<FlowSpec> flows, Procedure procedure, OutputDirectory output)
+    /** Returns the wall-clock times of the cuts, in milliseconds since the epoch. */
+    List<Long> play(List<FlowSpec> flows, Procedure procedure, OutputDirectory output)
             throws IOException, InterruptedException {
         try (Operator operator = new Operator(cluster, progress)) {
             dataPlane.putFlows(flows);
@@ -51,6 +54,7 @@ final class ScenarioPlayer {
             dataPlane.startTraffic(TRAFFIC_SEED);
 
             long timeZeroNs = LabClock.getTimeNs();
+            Instant timeZero = Instant.now();
             progress.report("t=0: playing %s: %,d changes and %,d events in %,d ms"
                     .formatted(
                             scenario.name(),
@@ -72,6 +76,11 @@ final class ScenarioPlayer {
             dataPlane.writeEvidence(timeZeroNs, endNs, output.root());
             long endUs = LabClock.toEvidenceTimeUs(endNs, timeZeroNs);
             EvidenceFiles.writeEvents(events, scenario.name(), endUs, output.root());
+            return events.stream()
+                    .filter(event -> event.event().action() instanceof Action.Cut)
+                    .map(event ->
+                            timeZero.plus(event.timeUs(), ChronoUnit.MICROS).toEpochMilli())
+                    .toList();
         }
     }
 

@@ -5,6 +5,7 @@ import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
 import io.bulkhead.lab.cluster.LabDirectory;
+import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.process.PortAllocator;
 import io.bulkhead.lab.run.Operator;
 import io.bulkhead.lab.workload.Workload;
@@ -56,7 +57,8 @@ public final class SupervisorMain {
             Workload workload = WorkloadFiles.read(Path.of(options.workloadDirectory()));
             if (!directory.exists()) {
                 progress.report("creating the deployment");
-                directory.createLocal(workload.network(), ports, getIsolatableGroups(workload.network()));
+                directory.createLocal(
+                        workload.network(), ports, getIsolatableGroups(workload.network()), Slowdown.NONE);
             }
             try (Cluster cluster = new Cluster(
                     directory,

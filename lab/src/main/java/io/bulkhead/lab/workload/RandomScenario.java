@@ -4,6 +4,7 @@ import io.bulkhead.lab.workload.Action.Disk;
 import io.bulkhead.lab.workload.Action.Failure;
 import io.bulkhead.lab.workload.Action.ReplicaSelector;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.network.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,7 +117,8 @@ public final class RandomScenario {
     private FlowSpec modifyFlow(FlowSpec flow) {
         FlowSpec.Builder builder = flow.toBuilder();
         if (random.nextBoolean()) {
-            builder.setBandwidthKbps(flow.getBandwidthKbps() / 2 + 1);
+            // The return to the original is the decrease. Below it, a meter could drop the lab's fixed-rate packets.
+            builder.setBandwidthKbps(Math.min(FlowSpecs.MAX_BANDWIDTH_KBPS, flow.getBandwidthKbps() * 2));
         } else {
             builder.clearExcludeDomains()
                     .addExcludeDomains(choose(network.domains()).id());

@@ -17,6 +17,7 @@ import io.bulkhead.lab.evidence.EvidenceFiles;
 import io.bulkhead.lab.evidence.PacketRecord;
 import io.bulkhead.lab.evidence.PacketRecord.Outcome;
 import io.bulkhead.model.network.Inventories;
+import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.host.HostLayout;
 import io.bulkhead.transport.Address;
 import java.io.IOException;
@@ -70,7 +71,12 @@ final class SoftwareNetworkIT {
         }
         HostLayout layout = new HostLayout(HostStarter.findFreeAddresses(2), 2);
         network = SoftwareNetwork.start(
-                deployment.root(), NETWORK, layout, directory.resolve("switches"), this::launchProcess);
+                deployment.root(),
+                NETWORK,
+                layout,
+                SwitchLimits.NONE,
+                directory.resolve("switches"),
+                this::launchProcess);
         for (ScriptedController controller : controllers) {
             controller.acceptSwitch();
         }

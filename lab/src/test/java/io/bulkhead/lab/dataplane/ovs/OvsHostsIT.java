@@ -9,6 +9,7 @@ import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
 import io.bulkhead.lab.cluster.LabDirectory;
+import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.dataplane.ovs.HostPrograms.Stream;
@@ -75,7 +76,7 @@ class OvsHostsIT {
         assumeTrue(missingPrerequisite.isEmpty(), () -> "Skipped: " + missingPrerequisite.orElseThrow());
         assumeTrue(OvsNetwork.isOnPath("socat"), "Skipped: socat is not installed");
         LabDirectory lab = new LabDirectory(directory.resolve("lab"));
-        lab.createLocal(NETWORK, addResource(new PortAllocator()), Set.of());
+        lab.createLocal(NETWORK, addResource(new PortAllocator()), Set.of(), Slowdown.NONE);
         cluster = addResource(new Cluster(lab, null, lab.getLogDirectory(), Set.of()));
         cluster.start(SwitchKind.OVS, progress);
         cluster.waitUntilReady(progress);

@@ -1,23 +1,25 @@
 package io.bulkhead.lab.proxy;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -25,28 +27,33 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Relays TCP connections, and suspends those of isolated processes.
+ * Relays TCP connections with an optional delay, and suspends those of isolated processes.
  *
  * <p>While a process is isolated, no byte, connection attempt or close reaches it or leaves it, and no peer gets an
  * error. Afterwards the held bytes arrive, as TCP's retransmissions would after a real partition. Any thread may call
  * the methods; all state belongs to one event loop.
  */
-public final class IsolationProxy implements AutoCloseable {
-    private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+public final class ControlProxy implements AutoCloseable {
+    /** Bounds the memory of one direction of a connection. At a one-way delay of 5 ms it allows 200 MB/s. */
+    private static final int WINDOW_BYTES = 1 << 20;
+
+    /** Epoll, because NIO rounds each delay up to a whole millisecond. */
+    private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+
     private final Set<String> isolatedProcesses = new HashSet<>();
     private final Set<Relay> suspendedRelays = new HashSet<>();
 
     /** Relays {@code listenAddress} to {@code target} while none of {@code processes} is isolated. */
-    public void addRoute(InetSocketAddress listenAddress, InetSocketAddress target, Set<String> processes)
+    public void addRoute(
+            InetSocketAddress listenAddress, InetSocketAddress target, Set<String> processes, int oneWayDelayUs)
             throws IOException {
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoop)
-                .channel(NioServerSocketChannel.class)
-                .childOption(ChannelOption.AUTO_READ, false)
+                .channel(EpollServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel client) {
-                        new Relay(processes).start(client, target);
+                        new Relay(processes, oneWayDelayUs).start(client, target);
                     }
                 })
                 .bind(listenAddress)
@@ -76,54 +83,62 @@ public final class IsolationProxy implements AutoCloseable {
         eventLoop.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
-    /** One proxied connection. Whatever a side could observe is a step, and isolation delays the steps. */
+    /** One proxied connection. Whatever a side could observe is a step, and isolation holds the steps back. */
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
     private final class Relay {
         private final Set<String> processes;
+        private final int oneWayDelayUs;
         private final Queue<Runnable> pendingSteps = new ArrayDeque<>();
+        private boolean isConnecting;
 
-        Relay(Set<String> processes) {
+        Relay(Set<String> processes, int oneWayDelayUs) {
             this.processes = processes;
+            this.oneWayDelayUs = oneWayDelayUs;
         }
 
         void start(Channel client, InetSocketAddress target) {
+            Channel server = new EpollSocketChannel();
+            server.pipeline().addLast(new Forwarder(client));
+            client.pipeline().addLast(new Forwarder(server));
+            eventLoop.register(server);
             schedule(() -> {
-                ChannelFuture connection = new Bootstrap()
-                        .group(eventLoop)
-                        .channel(NioSocketChannel.class)
-                        .option(ChannelOption.AUTO_READ, false)
-                        .handler(new Forwarder(client))
-                        .connect(target);
-                connection.addListener(result -> {
-                    if (result.isSuccess()) {
-                        client.pipeline().addLast(new Forwarder(connection.channel()));
-                        client.read();
-                        connection.channel().read();
-                    } else {
+                isConnecting = true;
+                server.connect(target).addListener(result -> {
+                    isConnecting = false;
+                    if (!result.isSuccess()) {
                         schedule(client::close);
                     }
+                    runPendingSteps();
                 });
             });
         }
 
+        /** Tasks with equal delays run in order. */
         void schedule(Runnable step) {
-            pendingSteps.add(step);
-            runPendingSteps();
+            Runnable arrival = () -> {
+                pendingSteps.add(step);
+                runPendingSteps();
+            };
+            if (oneWayDelayUs == 0) {
+                arrival.run();
+            } else {
+                eventLoop.schedule(arrival, oneWayDelayUs, TimeUnit.MICROSECONDS);
+            }
         }
 
         void runPendingSteps() {
-            if (processes.stream().anyMatch(isolatedProcesses::contains)) {
+            if (!Collections.disjoint(isolatedProcesses, processes)) {
                 suspendedRelays.add(this);
                 return;
             }
-            for (Runnable step = pendingSteps.poll(); step != null; step = pendingSteps.poll()) {
-                step.run();
+            while (!isConnecting && !pendingSteps.isEmpty()) {
+                pendingSteps.remove().run();
             }
         }
 
-        /** Reads again only after the last read has been written, which bounds the memory and orders the close. */
         private final class Forwarder extends ChannelInboundHandlerAdapter {
             private final Channel peer;
+            private long unwrittenByteCount;
 
             Forwarder(Channel peer) {
                 this.peer = peer;
@@ -131,17 +146,25 @@ public final class IsolationProxy implements AutoCloseable {
 
             @Override
             public void channelRead(ChannelHandlerContext context, Object message) {
-                schedule(() -> peer.writeAndFlush(message).addListener(result -> context.read()));
+                int byteCount = ((ByteBuf) message).readableBytes();
+                addUnwrittenBytes(context.channel(), byteCount);
+                schedule(() -> peer.writeAndFlush(message)
+                        .addListener(result -> addUnwrittenBytes(context.channel(), -byteCount)));
             }
 
             @Override
             public void channelInactive(ChannelHandlerContext context) {
-                schedule(peer::close);
+                schedule(() -> peer.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE));
             }
 
             @Override
             public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
                 context.close();
+            }
+
+            private void addUnwrittenBytes(Channel source, int byteCount) {
+                unwrittenByteCount += byteCount;
+                source.config().setAutoRead(unwrittenByteCount < WINDOW_BYTES);
             }
         }
     }

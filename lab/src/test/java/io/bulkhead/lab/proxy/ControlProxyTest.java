@@ -20,12 +20,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-class IsolationProxyTest {
+class ControlProxyTest {
     private static final int SILENCE_TIMEOUT_MS = 200;
+    private static final int ONE_WAY_DELAY_US = 5_000;
     private static final List<String> REPLICA = List.of("replica");
 
     private final PortAllocator ports = new PortAllocator();
-    private final IsolationProxy proxy = new IsolationProxy();
+    private final ControlProxy proxy = new ControlProxy();
     private final InetSocketAddress proxyAddress =
             new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.allocatePort());
     private ServerSocket server;
@@ -33,7 +34,8 @@ class IsolationProxyTest {
     @BeforeEach
     void startServer() throws IOException {
         server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-        proxy.addRoute(proxyAddress, (InetSocketAddress) server.getLocalSocketAddress(), Set.of("replica"));
+        proxy.addRoute(
+                proxyAddress, (InetSocketAddress) server.getLocalSocketAddress(), Set.of("replica"), ONE_WAY_DELAY_US);
     }
 
     @AfterEach
@@ -60,6 +62,27 @@ class IsolationProxyTest {
             assertThat(accepted.getInputStream().readAllBytes()).isEqualTo(payload);
         }
         assertThat(sender.get()).isTrue();
+    }
+
+    @Test
+    void delaysBothDirections() throws IOException {
+        try (Socket client = connectClient();
+                Socket accepted = server.accept()) {
+            long startNs = System.nanoTime();
+            client.getOutputStream().write(1);
+            accepted.getOutputStream().write(accepted.getInputStream().read());
+
+            assertThat(client.getInputStream().read()).isEqualTo(1);
+            assertThat(System.nanoTime() - startNs).isGreaterThanOrEqualTo(2 * 1_000L * ONE_WAY_DELAY_US);
+        }
+    }
+
+    @Test
+    void closesTheClientIfTheTargetRefuses() throws IOException {
+        server.close();
+        try (Socket client = connectClient()) {
+            assertThat(client.getInputStream().read()).isEqualTo(-1);
+        }
     }
 
     @Test
