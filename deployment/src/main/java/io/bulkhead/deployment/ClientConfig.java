@@ -7,5 +7,6 @@ import java.util.List;
  *
  * @param url the first of {@code urls}
  * @param urls one for each gateway
+ * @param caFile relative to {@code client.json}, so that the deployment can be copied to another path
  */
 record ClientConfig(String url, List<String> urls, String token, String caFile) {}

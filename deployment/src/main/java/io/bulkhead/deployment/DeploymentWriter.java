@@ -69,7 +69,8 @@ final class DeploymentWriter {
                     null));
             urls.add("https://" + address);
         }
-        Path caFile = deployment.getAuthorityDirectory().resolve(PemFiles.AUTHORITY);
+        Path caFile =
+                deployment.root().relativize(deployment.getAuthorityDirectory().resolve(PemFiles.AUTHORITY));
         clientConfig = new ClientConfig(urls.get(0), urls, secret, caFile.toString());
     }
 

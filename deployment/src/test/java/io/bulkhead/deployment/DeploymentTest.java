@@ -44,6 +44,16 @@ final class DeploymentTest {
     }
 
     @Test
+    void namesTheAuthorityRelativeToTheClientFile() throws IOException {
+        Path clientFile = createDeployment(HostList.createLoopback(17_000)).getClientFile();
+
+        Path caFile = Path.of(JsonFiles.read(clientFile, ClientConfig.class).caFile());
+
+        assertThat(caFile).isRelative();
+        assertThat(clientFile.resolveSibling(caFile)).isRegularFile();
+    }
+
+    @Test
     void givesNoProcessTheInteriorOfAnotherGroupOrTheAdminToken() throws IOException {
         Deployment deployment = createDeployment(HostList.createLoopback(17_000));
         String token =
