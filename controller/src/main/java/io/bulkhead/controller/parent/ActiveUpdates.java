@@ -79,6 +79,9 @@ final class ActiveUpdates {
     }
 
     void releaseHold(Update update, int domain) {
+        if (update.isTrial) {
+            return;
+        }
         releaseHold(update.flow, domain);
         if (update.flow.reverse != null) {
             releaseHold(update.flow.reverse, domain);

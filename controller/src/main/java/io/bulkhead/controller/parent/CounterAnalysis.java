@@ -18,6 +18,7 @@ final class CounterAnalysis {
     static final class Round {
         final List<Route> addedRoutes = new ArrayList<>();
         final List<Route> removedRoutes = new ArrayList<>();
+        final List<Route> changedRoutes = new ArrayList<>();
         final List<ChildCounters> counters = new ArrayList<>();
 
         final List<RouteLoss> losses = new ArrayList<>();
@@ -50,6 +51,12 @@ final class CounterAnalysis {
             watchesByLabel.put(route.label, new Watch(route, meter));
         }
         round.removedRoutes.forEach(route -> watchesByLabel.remove(route.label));
+        for (Route route : round.changedRoutes) {
+            Watch watch = watchesByLabel.get(route.label);
+            if (watch != null) {
+                watch.meter().expectRestart();
+            }
+        }
         round.counters.forEach(child -> recordCounts(child.domain(), child.counters()));
         watchesByLabel.values().forEach(watch -> closeRound(watch.route(), watch.meter(), round));
     }

@@ -23,6 +23,7 @@ final class LossMeter {
     private static final int WINDOW_ROUND_COUNT = 40;
 
     private static final int OVERDUE_ROUND_COUNT = 3;
+    private static final int RESTART_ROUND_COUNT = 2;
 
     /**
      * Packets that passed observer {@code fromIndex} and not {@code toIndex}.
@@ -61,6 +62,8 @@ final class LossMeter {
     /** The number of rounds since the first observer last counted a packet or a probe was sent. */
     int idleRoundCount;
 
+    private int unsettledRoundCount;
+
     LossMeter(int observerCount) {
         counts = new long[observerCount];
         Arrays.fill(counts, UNKNOWN);
@@ -76,6 +79,11 @@ final class LossMeter {
 
     void recordCount(int observerIndex, long packetCount) {
         counts[observerIndex] = Math.max(0, Math.min(MAX_COUNT, packetCount));
+    }
+
+    /** Open vSwitch restarts a meter's counter when its rate changes, and a small count can hide that by regrowing. */
+    void expectRestart() {
+        unsettledRoundCount = RESTART_ROUND_COUNT;
     }
 
     /** Returns the first observer after the source that has never counted a packet, or -1. */
@@ -98,6 +106,7 @@ final class LossMeter {
                 firstLoss = loss;
             }
         }
+        unsettledRoundCount = Math.max(0, unsettledRoundCount - 1);
         idleRoundCount = counts[0] > earlierCounts[0] && earlierCounts[0] != UNKNOWN ? 0 : idleRoundCount + 1;
         for (int index = 0; index < counts.length; index++) {
             if (counts[index] != UNKNOWN) {
@@ -117,7 +126,7 @@ final class LossMeter {
         long downstream = counts[pair.toIndex];
         long earlierUpstream = earlierCounts[pair.fromIndex];
         long earlierDownstream = earlierCounts[pair.toIndex];
-        if (isRecreated(pair.fromIndex) || isRecreated(pair.toIndex)) {
+        if (unsettledRoundCount > 0 || isRecreated(pair.fromIndex) || isRecreated(pair.toIndex)) {
             pair.offsetBound = NO_BOUND;
             return null;
         }

@@ -104,7 +104,7 @@ final class Planner {
             if (update.phase == Update.Phase.SEARCHING) {
                 applyStep(update, step, nowNs);
             }
-            if (step instanceof Step.Ask ask) {
+            if (step instanceof Step.Ask ask && !update.isTrial) {
                 ledger.announce(ask.directedLinks(), -update.bandwidthKbps);
             }
         }
@@ -193,6 +193,10 @@ final class Planner {
     private void applyStep(Update update, Step step, long nowNs) {
         if (step instanceof Step.Ask ask) {
             sendRequests(update, ask, nowNs);
+        } else if (step instanceof Step.Agreed && update.isTrial) {
+            updates.releaseHolds(update);
+            update.isTrial = false;
+            beginNegotiation(update, nowNs);
         } else if (step instanceof Step.Agreed agreed) {
             updates.recordPhase(update, RerouteTimeline.Phase.RESERVED, nowNs);
             Move move = update.flow.findMove();
@@ -210,20 +214,25 @@ final class Planner {
         }
     }
 
-    private void sendRequests(Update update, Step.Ask ask, long nowNs) {
+    /** Returns false, and keeps the earlier hold, if the links no longer have room. */
+    private boolean holdLinks(Update update, int[] links) {
         ledger.release(update.heldLinks, update.bandwidthKbps);
         Flow reverse = update.flow.reverse;
-        int[] links = ask.directedLinks();
         boolean isAdmitted = ledger.canAdmit(update.flow, links, update.bandwidthKbps)
                 && (reverse == null || ledger.canAdmit(reverse, FlowRules.reverseLinks(links), update.bandwidthKbps));
         if (isAdmitted) {
             update.heldLinks = reverse == null ? links : Ints.concat(links, FlowRules.reverseLinks(links));
         }
         ledger.reserve(update.heldLinks, update.bandwidthKbps);
-        if (!isAdmitted) {
+        return isAdmitted;
+    }
+
+    private void sendRequests(Update update, Step.Ask ask, long nowNs) {
+        if (!update.isTrial && !holdLinks(update, ask.directedLinks())) {
             queueSearch(update);
             return;
         }
+        Flow reverse = update.flow.reverse;
         BitSet abandoned = update.domains;
         abandoned.andNot(ask.domains());
         for (int domain = abandoned.nextSetBit(0); domain >= 0; domain = abandoned.nextSetBit(domain + 1)) {
@@ -249,6 +258,7 @@ final class Planner {
                             .setFlowKey(update.flow.key)
                             .setReverseFlowKey(reverse == null ? 0 : reverse.key)
                             .setRequestId(update.requestId)
+                            .setDryRun(update.isTrial)
                             .setRequest(request.request()));
         }
     }
@@ -260,7 +270,7 @@ final class Planner {
             update.usesLastResorts = true;
         } else if (!update.isSinglePath && flow.isDiverse() && flow.isDisconnected()) {
             refusals.publishRefusal(update, refused);
-            update.pairRefusal = refused;
+
             update.isSinglePath = true;
             update.usesLastResorts = false;
         } else {

@@ -82,12 +82,7 @@ final class Refusals {
     void refuse(Update update, Step.Refused refused, long nowNs) {
         publishRefusal(update, refused);
         updates.cancel(update);
-        Retry.Condition condition = Retry.Condition.TOPOLOGY;
-        if (update.isRestricted) {
-            condition = Retry.Condition.NONE;
-        } else if (mayBeTransient(refused) || (update.pairRefusal != null && mayBeTransient(update.pairRefusal))) {
-            condition = Retry.Condition.CAPACITY_OR_TOPOLOGY;
-        }
+        Retry.Condition condition = update.isRestricted ? Retry.Condition.NONE : Retry.Condition.CAPACITY_OR_TOPOLOGY;
         retries.add(update.flow, condition, update.versions, nowNs);
     }
 

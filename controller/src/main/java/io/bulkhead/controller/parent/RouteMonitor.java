@@ -87,6 +87,11 @@ final class RouteMonitor implements RouteTable.Listener {
         routeCount--;
     }
 
+    @Override
+    public void onRateChanged(Route route) {
+        round.changedRoutes.add(route);
+    }
+
     void onCounters(Child child, RouteCounters counters) {
         // No honest domain has many more counters than there are routes.
         if (state == State.COLLECTING

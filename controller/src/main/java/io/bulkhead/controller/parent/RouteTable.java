@@ -26,11 +26,13 @@ final class RouteTable {
     /** Half of the label space stays free, so that labels rest before their reuse. */
     private static final int MAX_ROUTE_COUNT = DataPlane.MAX_LABEL / 2;
 
-    /** Hears of each route when it comes into use, and when it goes out of use. */
+    /** Hears of each route when it comes into use, changes its rate, and goes out of use. */
     interface Listener {
         void onRouteAdded(Route route);
 
         void onRouteRemoved(Route route);
+
+        void onRateChanged(Route route);
     }
 
     private final List<Listener> listeners = new ArrayList<>();
@@ -128,6 +130,7 @@ final class RouteTable {
         lingeringHops.removeDue(nowNs);
         for (Route route : dirtyRoutes) {
             route.isDirty = false;
+            listeners.forEach(listener -> listener.onRateChanged(route));
             for (int index = 0; index < route.links.length; index++) {
                 Session session = children.findSession(route.domains[index + 1]);
                 if (session != null && !route.isInUse() && route.isVerified && !route.isFailed) {

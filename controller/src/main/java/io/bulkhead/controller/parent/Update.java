@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
@@ -37,14 +39,17 @@ final class Update {
     /** Seeks one path for a disconnected flow that has no diverse pair. */
     boolean isSinglePath;
 
+    /**
+     * Holds nothing, and only finds out whether a real attempt is worthwhile. Most retries fail, and their holds would
+     * keep the last capacity from the few flows that can use it.
+     */
+    boolean isTrial;
+
     /** Admits the domains that are a last resort. */
     boolean usesLastResorts;
 
     /** The search leaves out a domain or link on evidence that will expire. */
     boolean isRestricted;
-
-    /** Why the flow has no diverse pair, if {@link #isSinglePath}. */
-    Step.@Nullable Refused pairRefusal;
 
     @Nullable
     Negotiation negotiation;
@@ -69,6 +74,7 @@ final class Update {
         this.flow = flow;
         this.versions = versions;
         generation = flow.generation;
+        isTrial = flow.cause == ChangeCause.RETRY && flow.state == FlowState.REFUSED && flow.failedUpdateCount > 0;
         bandwidthKbps = flow.spec.getBandwidthKbps();
     }
 
@@ -78,7 +84,7 @@ final class Update {
         awaited.passAnswers(running);
         awaited = AwaitedDomains.NONE;
         step = running.advance(view, ledger.getOutlookKbps());
-        if (step instanceof Step.Ask ask) {
+        if (step instanceof Step.Ask ask && !isTrial) {
             ledger.announce(ask.directedLinks(), bandwidthKbps);
         }
     }
