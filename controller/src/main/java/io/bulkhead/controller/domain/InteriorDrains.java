@@ -102,7 +102,7 @@ final class InteriorDrains {
             builder.addSrlgs(SrlgLegs.newBuilder().setSrlg(srlg).addAllLegIds(selection.findLegIds(context)));
         }
         DrainedLegs legs = builder.build();
-        if (isHello || !legs.equals(reportedLegs)) {
+        if (isHello || reportedLegs == null || !legs.equals(reportedLegs)) {
             reportedLegs = legs;
             report.setDrainedLegs(legs);
         }
