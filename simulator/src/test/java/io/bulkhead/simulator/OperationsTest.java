@@ -140,7 +140,7 @@ class OperationsTest {
         assertThat(client.waitUntilDrained(DOMAIN_B).getBlockedFlowsList())
                 .extracting(BlockedFlow::getId, flow -> flow.getRefusal().getReason())
                 .containsExactlyInAnyOrder(
-                        tuple(tight.getId(), RefusalReason.DOMAIN_UNAVAILABLE),
+                        tuple(tight.getId(), RefusalReason.LATENCY_BOUND),
                         tuple(pinned.getId(), RefusalReason.PINNED),
                         tuple(ending.getId(), RefusalReason.NO_PATH));
         assertThat(getRecord(tight).getSequence()).isEqualTo(sequence);

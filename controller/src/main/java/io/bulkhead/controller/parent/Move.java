@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.PathRecord;
 import java.util.List;
@@ -23,6 +24,9 @@ final class Move {
     final Goal goal;
     final int generation;
 
+    /** What to search for. */
+    final FlowSpec spec;
+
     /** A path that stays if it has a partner. */
     final @Nullable Path survivor;
 
@@ -35,9 +39,14 @@ final class Move {
     /** The search found paths, but no shorter ones. */
     boolean isUnnecessary;
 
-    Move(Flow flow, Goal goal, @Nullable Path survivor) {
+    Move(Flow flow, Goal goal) {
+        this(flow, goal, flow.spec, null);
+    }
+
+    private Move(Flow flow, Goal goal, FlowSpec spec, @Nullable Path survivor) {
         this.flow = flow;
         this.goal = goal;
+        this.spec = spec;
         this.survivor = survivor;
         generation = flow.generation;
         oldPaths = List.copyOf(flow.paths);
@@ -47,7 +56,11 @@ final class Move {
     static Move createEvacuation(Flow flow, Selection drained) {
         List<Path> avoiding = drained.listAvoidingPaths(flow);
         boolean hasSurvivor = avoiding.size() == 1 && !avoiding.get(0).isPlacedByChild();
-        return new Move(flow, Goal.EVACUATE, hasSurvivor ? avoiding.get(0) : null);
+        // With the drained domains excluded, a refusal explains the other paths instead of naming such a domain.
+        FlowSpec spec = flow.spec.toBuilder()
+                .addAllExcludeDomains(drained.listTransitDomainIds(flow))
+                .build();
+        return new Move(flow, Goal.EVACUATE, spec, hasSurvivor ? avoiding.get(0) : null);
     }
 
     /** Gives the search of {@code update} this move's survivor and number of paths. */

@@ -162,7 +162,7 @@ final class Planner {
         }
         PathRecord survivor = update.survivor == null ? null : update.survivor.record;
         update.negotiation = new Negotiation(
-                flow.spec,
+                move == null ? flow.spec : move.spec,
                 new Negotiation.Options(heldPaths, survivor, update.isSinglePath, avoidedDomains, avoidedLinks),
                 FlowRules.getRelatedPaths(flow));
         queueSearch(update);

@@ -76,9 +76,9 @@ final class Reoptimizer {
             return Move.createEvacuation(flow, drains.getSelection());
         }
         if (flow.isCompliant()) {
-            return new Move(flow, Move.Goal.SHORTEN, null);
+            return new Move(flow, Move.Goal.SHORTEN);
         }
-        return isPinned ? new Move(flow, Move.Goal.RESTORE, null) : null;
+        return isPinned ? new Move(flow, Move.Goal.RESTORE) : null;
     }
 
     private void countResult(Move move) {

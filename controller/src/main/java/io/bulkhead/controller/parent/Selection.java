@@ -83,6 +83,14 @@ final class Selection {
         return domains.get(flow.source.getDomain()) || domains.get(flow.destination.getDomain());
     }
 
+    /** Returns the selected domains in which {@code flow} has no endpoint. */
+    List<String> listTransitDomainIds(Flow flow) {
+        return domains.stream()
+                .filter(domain -> !flow.hasEndpointIn(domain))
+                .mapToObj(domain -> topology.getDomain(domain).getId())
+                .toList();
+    }
+
     /** Returns whether {@code path} has a selected link or leg, or a selected domain in which it has no endpoint. */
     boolean isCrossedBy(Path path) {
         Route route = path.route;
