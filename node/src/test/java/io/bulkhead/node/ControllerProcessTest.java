@@ -21,10 +21,9 @@ import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
 import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.PortAllocator;
 import io.bulkhead.transport.Transport;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,30 +37,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ControllerProcessTest {
+    private final PortAllocator ports = new PortAllocator();
     private final Deployment deployment;
     private final List<ControllerProcess> processes = new ArrayList<>();
 
     ControllerProcessTest(@TempDir Path root) throws IOException {
         Inventories split =
                 Inventories.split(NetworkFile.read(Path.of("../examples/three-domains/network.json")), new Random(1));
-        List<ServerSocket> reservations = new ArrayList<>();
-        deployment = Deployment.create(root, split.parent(), split.domains(), 1, (process, service) -> {
-            try {
-                ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                reservations.add(socket);
-                return new Address(Address.LOOPBACK, socket.getLocalPort());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-        for (ServerSocket socket : reservations) {
-            socket.close();
-        }
+        deployment = Deployment.create(
+                root,
+                split.parent(),
+                split.domains(),
+                1,
+                (process, service) -> new Address(Address.LOOPBACK, ports.allocatePort()));
     }
 
     @AfterEach
-    void stopProcesses() {
+    void stopProcesses() throws IOException {
         processes.forEach(ControllerProcess::close);
+        ports.close();
     }
 
     @Test

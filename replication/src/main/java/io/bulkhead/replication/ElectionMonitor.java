@@ -153,7 +153,7 @@ final class ElectionMonitor {
     private void seekElection(long nowNs, long ownTerm) throws IOException {
         long timeoutNs = failureDetector.getTimeoutNs();
         long searchTimeNs = nowNs - searchStartNs;
-        Map<String, PeerState> states = poller.getStates(nowNs - Math.min(searchTimeNs, timeoutNs));
+        Map<String, PeerState> states = poller.getReachableStates(nowNs - Math.min(searchTimeNs, timeoutNs));
         TermIndex lastEntry = getLastEntry();
         int voteCount = 1;
         boolean betterCandidate = false;

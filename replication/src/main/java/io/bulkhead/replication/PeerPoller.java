@@ -45,6 +45,13 @@ final class PeerPoller {
         return states;
     }
 
+    /** Like {@link #getStates}, without the peers whose latest request failed: they neither lead nor vote. */
+    Map<String, PeerState> getReachableStates(long sinceNs) {
+        Map<String, PeerState> states = getStates(sinceNs);
+        states.keySet().removeAll(errors.keySet());
+        return states;
+    }
+
     /** Returns, by peer ID, why the latest request failed. */
     Map<String, String> getErrors() {
         return new TreeMap<>(errors);

@@ -49,6 +49,24 @@ class ReplicaTest extends GroupFixture {
     }
 
     @Test
+    void answerOfAStoppedPeerDoesNotCountInAnElection() throws Exception {
+        group.get(0).start();
+        PeerClient client = createClient(group.getAuthority().createContext("replica-1"), "replica-0");
+        PeerPoller poller = new PeerPoller(List.of(client), Runnable::run, () -> {});
+        long startNs = System.nanoTime();
+        poller.poll();
+        assertThat(poller.getReachableStates(startNs)).containsOnlyKeys("replica-0");
+
+        group.get(0).stop();
+        poller.poll();
+
+        assertThat(poller.getReachableStates(startNs)).isEmpty();
+        assertThat(poller.getStates(startNs))
+                .as("recovery still uses the answer")
+                .containsOnlyKeys("replica-0");
+    }
+
+    @Test
     void endedTermsLeaveNoThreads() throws Exception {
         group.startAll();
         long threadCount = countLeaderThreads();
@@ -167,9 +185,13 @@ class ReplicaTest extends GroupFixture {
                 .count();
     }
 
-    private PeerState requestState(SSLContext context, String expectedId) throws IOException {
+    private PeerClient createClient(SSLContext context, String expectedId) {
         Member server = new Member(expectedId, group.get(0).getConfig().listenAddress());
-        PeerClient client = new PeerClient(server, context, new FailureDetector(TestGroup.TUNING));
+        return new PeerClient(server, context, new FailureDetector(TestGroup.TUNING));
+    }
+
+    private PeerState requestState(SSLContext context, String expectedId) throws IOException {
+        PeerClient client = createClient(context, expectedId);
         try {
             return client.getState();
         } finally {

@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.bulkhead.replication.TestReplica.Term;
+import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import org.awaitility.core.ConditionFactory;
 
 /** Replicas in this process, with real disks and TLS, and a proxy between each pair. */
@@ -29,6 +27,7 @@ final class TestGroup {
     static final Tuning TUNING = createTuning(Duration.ofMillis(250));
 
     private final TestAuthority authority = new TestAuthority();
+    private final PortAllocator ports = new PortAllocator();
     private final List<TestReplica> replicas = new ArrayList<>();
     private final Map<List<Integer>, TestLink> links = new HashMap<>();
     private final Map<Long, String> committedValues = new TreeMap<>();
@@ -36,7 +35,7 @@ final class TestGroup {
     TestGroup(Path directory, int size, Tuning tuning) throws Exception {
         List<InetSocketAddress> addresses = new ArrayList<>();
         for (int i = 0; i < size; i++) {
-            addresses.add(findFreeAddress());
+            addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.allocatePort()));
         }
         for (int i = 0; i < size; i++) {
             List<Member> peers = new ArrayList<>();
@@ -156,6 +155,8 @@ final class TestGroup {
     }
 
     void awaitCaughtUp(TestReplica replica) {
+        // A commit is acknowledged before the leader applies it. readContents waits until it has.
+        awaitLeader().getReplica().readContents();
         waitUntil(() -> replica.getStatus().isReady()
                 && replica.getStatus().appliedIndex()
                         == awaitLeader().getStatus().appliedIndex());
@@ -168,17 +169,6 @@ final class TestGroup {
         for (TestLink link : links.values()) {
             link.close();
         }
-    }
-
-    /** Picks a port below the ephemeral range, so that no outgoing connection takes it while its replica is down. */
-    private static InetSocketAddress findFreeAddress() throws IOException {
-        while (true) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return (InetSocketAddress) socket.getLocalSocketAddress();
-            } catch (BindException e) {
-                continue;
-            }
-        }
+        ports.close();
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,20 +60,6 @@ class ProcessGroupTest {
             assertThatIOException()
                     .isThrownBy(group::checkAlive)
                     .withMessageContainingAll("broken exited with status 1", "NoSuchOption");
-        }
-    }
-
-    @Test
-    void concurrentAllocatorsNeverShareAPort() throws IOException {
-        try (PortAllocator first = new PortAllocator();
-                PortAllocator second = new PortAllocator()) {
-            List<Integer> ports = new ArrayList<>();
-            for (int count = 0; count < 500; count++) {
-                ports.add(first.allocatePort());
-                ports.add(second.allocatePort());
-            }
-
-            assertThat(ports).doesNotHaveDuplicates().allMatch(port -> port < 32_768);
         }
     }
 

@@ -3,7 +3,7 @@ package io.bulkhead.lab.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.bulkhead.lab.process.PortAllocator;
+import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

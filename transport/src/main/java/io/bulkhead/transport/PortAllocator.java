@@ -1,4 +1,4 @@
-package io.bulkhead.lab.process;
+package io.bulkhead.transport;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Allocates loopback ports that stay free until a child binds them, or binds them again after a restart.
+ * Allocates loopback ports that stay free until a server binds them, or binds them again after a restart.
  *
- * <p>The ports are below the ephemeral range, so no outgoing connection takes one. Concurrent labs exclude each other
- * by blocks: a lab owns a block while it listens on the block's first port, which the kernel releases however the lab
- * exits. Not thread-safe.
+ * <p>The ports are below the ephemeral range, so no outgoing connection takes one. Concurrent labs and tests exclude
+ * each other by blocks: an allocator owns a block while it listens on the block's first port, which the kernel releases
+ * however the process exits. Not thread-safe.
  */
 public final class PortAllocator implements AutoCloseable {
     private static final int FIRST_PORT = 10_240;
