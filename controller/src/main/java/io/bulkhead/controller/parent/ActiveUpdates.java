@@ -100,7 +100,7 @@ final class ActiveUpdates {
     }
 
     private void releaseHold(Flow direction, int domain) {
-        retries.onHoldsReleased();
+
         Session session = children.findSession(domain);
         if (session != null) {
             session.getOutbox().addReleasedHolds(direction.key);

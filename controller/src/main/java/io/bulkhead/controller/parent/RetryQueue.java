@@ -16,8 +16,8 @@ final class RetryQueue {
     /** Holds of concurrent updates come and go uncounted, so the first retries are unconditional. */
     private static final int UNCONDITIONAL_RETRY_COUNT = 3;
 
-    /** Retries take holds too, so treating every released hold as freed capacity would make them wake each other. */
-    private static final long HOLD_RETRY_INTERVAL_NS = 4_000 * Timing.MS;
+    /** Released holds are not counted as freed capacity, so even a quiet network retries this often. */
+    private static final long IDLE_RETRY_INTERVAL_NS = 4_000 * Timing.MS;
 
     private final Environment environment;
     private final FlowTable flows;
@@ -25,7 +25,7 @@ final class RetryQueue {
     private Retry.Versions versions = new Retry.Versions(0, 0);
     private boolean isTopologyChanged;
     private boolean isCapacityFreed;
-    private boolean areHoldsReleased;
+
     private long versionChangedNs;
 
     RetryQueue(Environment environment, FlowTable flows) {
@@ -46,11 +46,6 @@ final class RetryQueue {
         isCapacityFreed = true;
     }
 
-    /** A flow may have been refused only because of these holds. */
-    void onHoldsReleased() {
-        areHoldsReleased = true;
-    }
-
     void add(Flow flow, Retry.Condition condition, Retry.Versions seenVersions, long nowNs) {
         int failureCount = flow.failedUpdateCount++;
         boolean isUnconditional =
@@ -65,10 +60,10 @@ final class RetryQueue {
     }
 
     void scheduleDue(long nowNs) {
-        isCapacityFreed |= areHoldsReleased && nowNs - versionChangedNs >= HOLD_RETRY_INTERVAL_NS;
+        isCapacityFreed |= nowNs - versionChangedNs >= IDLE_RETRY_INTERVAL_NS;
         if (isTopologyChanged || isCapacityFreed) {
             versionChangedNs = nowNs;
-            areHoldsReleased = false;
+
             versions = new Retry.Versions(versions.topology() + (isTopologyChanged ? 1 : 0), versions.capacity() + 1);
             isTopologyChanged = false;
             isCapacityFreed = false;
