@@ -920,7 +920,7 @@ components:
 
     CutAssessment:
       type: object
-      description: An optimistic estimate, which ignores the flows' competition for capacity.
+      description: An estimate, which ignores the capacity inside domains.
       required: [rerouted_flows, degraded_flows, stranded_flows, unanswered_domains]
       properties:
         rerouted_flows: {type: array, items: {type: string}, description: Would get compliant paths.}

@@ -63,7 +63,7 @@ public final class WhatIfCommand {
             });
             cut.path("unanswered_domains")
                     .forEach(domain -> printMessage("The links inside domain " + domain.asText() + " are left out"));
-            printMessage("The estimate ignores competition for capacity, so more flows may be refused");
+            printMessage("This is an estimate: it ignores the capacity inside domains");
             return stranded.isEmpty() ? 0 : FlowPutCommand.REFUSED_EXIT_CODE;
         }
     }

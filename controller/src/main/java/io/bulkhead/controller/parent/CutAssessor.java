@@ -20,24 +20,20 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Predicts what one cut would do to its flows. It searches the costs that the domains would advertise, which are lower
- * bounds, and gives each flow all the free capacity. So it can miss a flow that would be refused.
+ * bounds, and shares out the boundary capacity in the planner's order. It asks no domain for legs.
  */
 final class CutAssessor {
     /** Keeps a worker free for real failures: one task of this size is queued at a time. */
     private static final int FLOWS_PER_TASK = 256;
 
     private record AffectedFlow(
-            long key,
-            FlowSpec spec,
-            List<PathRecord> paths,
-            RelatedPaths relatedPaths,
-            boolean hasSurvivor,
-            boolean hasCutEndpoint) {}
+            long key, FlowSpec spec, List<PathRecord> survivors, RelatedPaths relatedPaths, boolean hasCutEndpoint) {}
 
     private final Environment environment;
     private final Selection cut;
@@ -80,20 +76,32 @@ final class CutAssessor {
     void assessFlows(RouteTable routes, Children children, Consumer<CutAssessment> onResult) {
         for (Flow flow : cut.findFlows(routes, children)) {
             boolean hasCutEndpoint = cut.hasEndpointOf(flow);
-            int survivorCount = hasCutEndpoint ? 0 : cut.listAvoidingPaths(flow).size();
-            if (!flow.isDeleteRequested && survivorCount < flow.paths.size()) {
-                List<PathRecord> paths =
-                        flow.paths.stream().map(path -> path.record).toList();
+            List<Path> survivors = hasCutEndpoint ? List.of() : cut.listAvoidingPaths(flow);
+            if (!flow.isDeleteRequested && survivors.size() < flow.paths.size()) {
+                for (Path path : flow.paths) {
+                    if (path.route != null && !survivors.contains(path)) {
+                        changeResiduals(flow.spec, path.route.links, path.record.getBandwidthKbps());
+                    }
+                }
+                List<PathRecord> records =
+                        survivors.stream().map(path -> path.record).toList();
                 affectedFlows.add(new AffectedFlow(
-                        flow.key,
-                        flow.spec,
-                        paths,
-                        FlowRules.getRelatedPaths(flow),
-                        survivorCount > 0,
-                        hasCutEndpoint));
+                        flow.key, flow.spec, records, FlowRules.getRelatedPaths(flow), hasCutEndpoint));
             }
         }
+        affectedFlows.sort(
+                Comparator.comparingInt((AffectedFlow flow) -> flow.survivors().size())
+                        .thenComparingInt(flow -> -flow.spec().getPriority()));
         assessFrom(0, onResult);
+    }
+
+    private void changeResiduals(FlowSpec spec, int[] directedLinks, long changeKbps) {
+        for (int link : directedLinks) {
+            residualsKbps[link] += changeKbps;
+            if (spec.getBidirectional()) {
+                residualsKbps[link ^ 1] += changeKbps;
+            }
+        }
     }
 
     private void assessFrom(int startIndex, Consumer<CutAssessment> onResult) {
@@ -110,19 +118,26 @@ final class CutAssessor {
     private void classifyFlow(AffectedFlow flow) {
         boolean isRoutable =
                 !flow.hasCutEndpoint() && !flow.spec().getPinned() && !strandedLocalFlows.contains(flow.key());
-        if (isRoutable && !degradedLocalFlows.contains(flow.key()) && hasCandidate(flow, false)) {
+        if (isRoutable && !degradedLocalFlows.contains(flow.key()) && reserveCandidate(flow, false)) {
             assessment.addReroutedFlows(flow.spec().getId());
-        } else if (flow.hasSurvivor() || (isRoutable && hasCandidate(flow, true))) {
+        } else if (!flow.survivors().isEmpty() || (isRoutable && reserveCandidate(flow, true))) {
             assessment.addDegradedFlows(flow.spec().getId());
         } else {
             assessment.addStrandedFlows(flow.spec().getId());
         }
     }
 
-    private boolean hasCandidate(AffectedFlow flow, boolean isSinglePath) {
+    /** Takes the boundary capacity of the flow's first candidate, and returns whether it has one. */
+    private boolean reserveCandidate(AffectedFlow flow, boolean isSinglePath) {
+        PathRecord survivor =
+                flow.survivors().isEmpty() ? null : flow.survivors().get(0);
         Negotiation.Options options =
-                new Negotiation.Options(flow.paths(), null, isSinglePath, avoidedDomains, new BitSet());
-        return new Negotiation(flow.spec(), options, flow.relatedPaths()).advance(view, residualsKbps)
-                instanceof Step.Ask;
+                new Negotiation.Options(flow.survivors(), survivor, isSinglePath, avoidedDomains, new BitSet());
+        if (new Negotiation(flow.spec(), options, flow.relatedPaths()).advance(view, residualsKbps)
+                instanceof Step.Ask ask) {
+            changeResiduals(flow.spec(), ask.directedLinks(), -flow.spec().getBandwidthKbps());
+            return true;
+        }
+        return false;
     }
 }
