@@ -29,7 +29,10 @@ class AccessApiTest extends GatewayTestBase {
                     assertProblem(cluster.sendRequest(0, "", method, path, ""), 401, "Authorization", "");
                     assertProblem(cluster.sendRequest(0, "wrong", method, path, ""), 401, "Authorization", "");
                 }
-                if (!method.equals("GET")) {
+                if (path.equals("/v1/what-if/flows/1")) {
+                    // This POST changes nothing, so a viewer's request reaches validation.
+                    assertProblem(cluster.sendRequest(0, viewer, method, path, ""), 400, "source", "");
+                } else if (!method.equals("GET")) {
                     assertProblem(cluster.sendRequest(0, viewer, method, path, ""), 403, "Authorization", "");
                 }
             }
