@@ -36,7 +36,14 @@ each flow was finding the same full interior links again. Domains were made to a
 
 A trace of the long negotiations showed that no domain was ever asked. Thousands of searches read one copy of the boundary residuals, all
 chose the last room on a link, and all but one were turned away, 40 times over. Searches now subtract their choice from a shared advisory
-array, and the controller's thread still admits. No negotiation reached the limit after that.
+array, and the controller's thread still admits. No negotiation reached the limit after that. The bandwidth
+advertisements were tried once more on top of this, and again gained nothing (60,280 rounds against 60,456).
+
+## Retries that blocked each other
+
+One `fiber-cut` run ended with two false refusals. About 1,500 refused flows were being retried all the time, and the holds of those that
+would fail elsewhere kept the last capacity from the two that could use it. That is an inference: the holds were not recorded. A retry is now
+a trial that holds nothing. This exposed a missing wake-up in 7 of 1,500 simulator seeds, which the retries' own releases had hidden.
 
 ## Still open
 

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /** One replica of the parent group or of a domain's group, with all its threads and sockets. */
 public final class ControllerProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerProcess.class);
-    private static final int MAX_WORKER_COUNT = 8;
+    private static final int MAX_WORKER_COUNT = 16;
 
     /** A domain has one: a thread that serves more connections is woken less often for the same messages. */
     private static final int MAX_PARENT_IO_THREAD_COUNT = 4;

@@ -24,9 +24,9 @@ final class Planner {
     private static final int MAX_STARTS_PER_STEP = 4_096;
 
     /** Most retries fail again, so they must not delay first attempts, or block them with their holds. */
-    private static final int MAX_ACTIVE_COUNT_FOR_RETRIES = 1_024;
+    private static final int MAX_ACTIVE_COUNT_FOR_RETRIES = 256;
 
-    private static final int SEARCHES_PER_TASK = 48;
+    private static final int SEARCHES_PER_TASK = 16;
     private static final BitSet NONE = new BitSet();
 
     private final Environment environment;
@@ -196,6 +196,7 @@ final class Planner {
         } else if (step instanceof Step.Agreed && update.isTrial) {
             updates.releaseHolds(update);
             update.isTrial = false;
+            update.usesLastResorts = false;
             beginNegotiation(update, nowNs);
         } else if (step instanceof Step.Agreed agreed) {
             updates.recordPhase(update, RerouteTimeline.Phase.RESERVED, nowNs);

@@ -75,6 +75,7 @@ final class Update {
         this.versions = versions;
         generation = flow.generation;
         isTrial = flow.cause == ChangeCause.RETRY && flow.state == FlowState.REFUSED && flow.failedUpdateCount > 0;
+        usesLastResorts = isTrial;
         bandwidthKbps = flow.spec.getBandwidthKbps();
     }
 
