@@ -174,6 +174,27 @@ class ForwardingTest {
     }
 
     @Test
+    void probesOfLastHopsShareOneMeterAfterTheirCounters() {
+        putLegToLastSwitch();
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, METER, 100_000, TO_DESTINATION);
+        LegStart atEntrySwitch = new LegStart(NO_LABEL, SOURCE.getNumber(), NO_LABEL, SOURCE.getSwitchPort());
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, METER + 1, 100_000, atEntrySwitch);
+        flush();
+
+        for (int count = 0; count < 24_000; count++) {
+            dataPlane.sendProbe(LAST_BOUNDARY, ROUTE + count % 2, count);
+            loopBoundaryOutput();
+        }
+        dataPlane.requestHopCounters(1);
+        domain.runEvents();
+
+        assertThat(replica.probes).hasSize(10_000);
+        assertThat(replica.countersByRound.get(1L))
+                .extracting(HopCounter::packetCount)
+                .containsExactly(12_000L, 12_000L);
+    }
+
+    @Test
     void neighbourMessageCrossesBoundaryLink() {
         dataPlane.sendToNeighbour(LAST_BOUNDARY, new byte[] {1, 2, 3});
         loopBoundaryOutput();

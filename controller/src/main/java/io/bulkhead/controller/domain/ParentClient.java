@@ -26,12 +26,17 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
     static final long BACKGROUND_REPORT_INTERVAL_NS = 30_000_000;
 
     private static final long BUSY_REPORT_INTERVAL_NS = 8_000_000;
+    /** Other domains can send probes. A report for each would use up this domain's message rate at the parent. */
+    private static final long PROBE_REPORT_INTERVAL_NS = 4_000_000;
+
+    private static final int PROBE_REPORT_BURST_COUNT = 200;
     private static final Logger LOGGER = LoggerFactory.getLogger(ParentClient.class);
 
     private final DomainContext context;
     private final HopTable hops;
     private final IngressTable flows;
     private final CommandProcessor processor;
+    private final Pacer probeReportPacer;
     private long highestParentTerm;
     private @Nullable ParentSession session;
     private boolean isNetworkChanged;
@@ -43,6 +48,8 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
         this.hops = hops;
         this.flows = flows;
         this.processor = processor;
+        probeReportPacer =
+                new Pacer(PROBE_REPORT_INTERVAL_NS, PROBE_REPORT_BURST_COUNT, context.environment.getTimeNs());
     }
 
     void restore(StoreContents store) {
@@ -172,6 +179,10 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
     private void sendChanges(ParentSession current, long nowNs, boolean hasMoreCommands) {
         long waitNs = nowNs - current.reportedAtNs;
         boolean isAwaited = current.isAcknowledgementAwaited || context.reports.hasAwaitedEvents();
+        if (!isAwaited && context.reports.hasProbes() && probeReportPacer.hasToken(nowNs)) {
+            probeReportPacer.takeToken(nowNs);
+            isAwaited = true;
+        }
         boolean isDue = isAwaited
                 ? !hasMoreCommands || waitNs >= BUSY_REPORT_INTERVAL_NS
                 : waitNs >= BACKGROUND_REPORT_INTERVAL_NS

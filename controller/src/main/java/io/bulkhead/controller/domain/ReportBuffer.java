@@ -71,18 +71,21 @@ final class ReportBuffer {
         areResourcesFreed = true;
     }
 
-    /** Returns whether an update at the parent waits for any of the events. */
+    /** Returns whether an update at the parent waits for any of the events, apart from probes. */
     boolean hasAwaitedEvents() {
         return !(replies.isEmpty()
                 && removedFlows.isEmpty()
-                && probeNonces.isEmpty()
                 && failedRoutes.isEmpty()
                 && unconfirmedRoutes.isEmpty()
                 && statuses.isEmpty());
     }
 
+    boolean hasProbes() {
+        return !probeNonces.isEmpty();
+    }
+
     boolean isEmpty() {
-        return !hasAwaitedEvents() && counters == null && !areResourcesFreed;
+        return !hasAwaitedEvents() && !hasProbes() && counters == null && !areResourcesFreed;
     }
 
     void drainTo(Report.Builder report) {

@@ -28,6 +28,10 @@ final class AbstractNetwork {
     /** One domain's claims that have not reached the view yet. */
     private static final class Claims {
         final TokenBucket changeLimit;
+
+        /** Separate, because a neighbour can cause these by changing its token. */
+        final TokenBucket portChangeLimit;
+
         final TokenBucket churnLimit;
         long appliedNs;
         boolean hasPortChanges;
@@ -37,6 +41,7 @@ final class AbstractNetwork {
 
         Claims(long nowNs) {
             changeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nowNs);
+            portChangeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nowNs);
             churnLimit = new TokenBucket(CHURN_BURST_COUNT, CHURN_INTERVAL_NS, nowNs);
             appliedNs = nowNs - QUARANTINED_CHANGE_INTERVAL_NS;
         }
@@ -167,7 +172,10 @@ final class AbstractNetwork {
             }
             boolean isDamped = trust.getQuarantined().get(child.number)
                     && nowNs - pending.appliedNs < QUARANTINED_CHANGE_INTERVAL_NS;
-            if (!isDamped && pending.changeLimit.tryAcquire(nowNs)) {
+            boolean hasToken = !isDamped
+                    && (pending.advertisement == null ? pending.portChangeLimit : pending.changeLimit)
+                            .tryAcquire(nowNs);
+            if (hasToken) {
                 pending.appliedNs = nowNs;
                 applyClaims(child, pending);
             }

@@ -37,6 +37,7 @@ final class ActiveUpdates {
 
     Update begin(Flow flow, long nowNs) {
         flows.timeline.recordPhase(flow, RerouteTimeline.Phase.STARTED, nowNs);
+        FlowDamper.chargeFlow(flow, nowNs);
         Update update = new Update(flow, retries.getVersions());
         flow.update = update;
         updates.add(update);

@@ -10,6 +10,7 @@ import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.PathRecord;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,8 @@ final class Committer {
 
     private void offerPaths(Flow flow, @Nullable Path survivor, List<Path> newPaths) {
         flow.offeredPaths = newPaths;
+        flow.replacedPaths = new ArrayList<>(flow.paths);
+        flow.replacedPaths.remove(survivor);
         Ingress.Builder ingress = beginEpoch(flow);
         if (survivor != null) {
             ingress.addPaths(toIngressPath(survivor).setFirstLegId(0));
@@ -158,6 +161,7 @@ final class Committer {
     void withdrawOffer(Flow flow) {
         flow.offeredPaths.forEach(routes::releasePath);
         flow.offeredPaths = List.of();
+        flow.replacedPaths = List.of();
         flow.offeredRevision = 0;
         flow.isAwaitingIngress = false;
         flow.isAligning = false;
@@ -172,7 +176,8 @@ final class Committer {
         }
         boolean answersOffer = flow.isAwaitingIngress && status.getEpoch() >= flow.epoch;
         List<Path> livePaths = resolvePaths(flow, status, answersOffer);
-        boolean isChanged = !livePaths.equals(flow.paths) || status.getRevision() != flow.pathsRevision;
+        long revision = resolveRevision(flow, status, livePaths);
+        boolean isChanged = !livePaths.equals(flow.paths) || revision != flow.pathsRevision;
         boolean isReplaced = livePaths.stream().anyMatch(path -> !flow.paths.contains(path));
         boolean isLost = false;
         for (Path path : flow.paths) {
@@ -188,14 +193,15 @@ final class Committer {
             }
         }
         flow.paths = livePaths;
-        flow.pathsRevision = status.getRevision();
+        flow.pathsRevision = revision;
         if (answersOffer) {
             resolveOffer(flow, nowNs);
         }
         if (flow.isDelegated() && !flow.isAwaitingIngress) {
             // A domain that keeps a version which the parent has given up sees no need to route the flow.
-            Refusal domainRefusal =
-                    status.hasRefusal() || hasForgottenInteriorPath(status, livePaths) ? status.getRefusal() : null;
+            Refusal domainRefusal = status.hasRefusal() || hasForgottenInteriorPath(status, livePaths)
+                    ? status.getRefusal().toBuilder().clearDetail().build()
+                    : null;
             isChanged |= (domainRefusal == null) != (flow.domainRefusal == null);
             flow.domainRefusal = domainRefusal;
         }
@@ -210,6 +216,14 @@ final class Committer {
         if (isChanged && (isReplaced || owner.state != FlowState.INSTALLED || owner.isCompliant())) {
             flows.publish(owner);
         }
+    }
+
+    /** A false revision would have healthy paths replaced, each time with one more reservation while they drain. */
+    private static long resolveRevision(Flow flow, IngressStatus status, List<Path> livePaths) {
+        if (flow.isDelegated() || livePaths.isEmpty() || livePaths.get(0).isPlacedByChild()) {
+            return status.getRevision();
+        }
+        return Collections.disjoint(livePaths, flow.offeredPaths) ? flow.pathsRevision : flow.offeredRevision;
     }
 
     private static boolean hasForgottenInteriorPath(IngressStatus status, List<Path> livePaths) {
@@ -241,6 +255,10 @@ final class Committer {
                 livePaths.add(path);
             }
         }
+        // An offer is adopted whole. Old and new paths may share one reservation, so no ingress may keep both.
+        if (!Collections.disjoint(livePaths, flow.offeredPaths)) {
+            livePaths.removeAll(flow.replacedPaths);
+        }
         return livePaths;
     }
 
@@ -253,6 +271,7 @@ final class Committer {
             }
         }
         flow.offeredPaths = List.of();
+        flow.replacedPaths = List.of();
         flow.isAwaitingIngress = false;
         // The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
         if (isRejected) {

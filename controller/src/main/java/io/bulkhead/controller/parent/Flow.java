@@ -6,6 +6,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.IngressStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,16 @@ final class Flow {
     /** Set by {@link Mover}; read through {@link #findMove}. */
     @Nullable
     Move move;
+
+    /** The paths that the outstanding offer replaces. Not logged. */
+    List<Path> replacedPaths = List.of();
+
+    // For FlowDamper.
+    long dampedRevision = -1;
+    long dampedUntilNs;
+
+    @Nullable
+    IngressStatus deferredStatus;
 
     // For RerouteTimeline.
     int timelineNumber;

@@ -27,11 +27,16 @@ final class LingeringHops {
         return countsByLabel.containsKey(label);
     }
 
-    void add(int domain, Session session, Hop hop, long nowNs) {
+    /** Adds a hop that exists only on a child's word. The limit on these never shortens another hop's delay. */
+    void addUnknown(int domain, Session session, Hop hop, long nowNs) {
         if (removals.getSize() >= MAX_HOP_COUNT) {
             session.getOutbox().addHops(hop.toBuilder().setRateKbps(0));
-            return;
+        } else {
+            add(domain, session, hop, nowNs);
         }
+    }
+
+    void add(int domain, Session session, Hop hop, long nowNs) {
         session.getOutbox().addHops(hop.toBuilder().setRateKbps(1));
         removals.add(new Removal(domain, hop), nowNs);
         countsByLabel.addTo(hop.getRouteLabel(), 1);

@@ -64,6 +64,8 @@ public final class ParentController implements Controller {
     private final Planner planner;
     private final Reconciler reconciler;
     private final RouteMonitor monitor;
+    private final LatencyAuditor auditor;
+    private final FlowDamper damper;
     private final Operations operations;
     private final ReportHandler reports;
     private final ChildSessions childSessions;
@@ -95,9 +97,11 @@ public final class ParentController implements Controller {
         installer = new Installer(environment, ledger, routes, children, updates, committer, failures);
         refusals = new Refusals(flows, children, network, trust, updates, retries);
         planner = new Planner(environment, network, ledger, children, trust, queue, updates, installer, refusals);
-        reconciler = new Reconciler(flows, children, queue, updates, committer, refusals);
+        reconciler = new Reconciler(flows, children, queue, updates, committer, refusals, retries);
         monitor = new RouteMonitor(environment, topology, children, trust, deadlines, failures, attribution);
         routes.addListener(monitor);
+        auditor = new LatencyAuditor(environment, routes, children, deadlines, failures, trust);
+        damper = new FlowDamper(committer);
         RequestHandler requests = new RequestHandler(topology, flows, counters, queue, batch);
         operations = new Operations(
                 environment,
@@ -125,7 +129,9 @@ public final class ParentController implements Controller {
                 committer,
                 failures,
                 monitor,
-                operations);
+                operations,
+                damper,
+                auditor);
         Synchronizer synchronizer = new Synchronizer(topology, batch, flows, routes, committer, failures);
         childSessions = new ChildSessions(
                 environment, topology, children, network, trust, updates, synchronizer, reports, nowNs);
@@ -211,6 +217,7 @@ public final class ParentController implements Controller {
         }
         network.applyClaims(nowNs);
         monitor.advanceRound(isBusy, nowNs);
+        auditor.advanceAudits(isBusy, nowNs);
         committer.releaseDrainedPaths(nowNs);
         retries.scheduleDue(nowNs);
         reconciler.reconcileFlows(nowNs);
@@ -234,6 +241,7 @@ public final class ParentController implements Controller {
         refusals.expireUpdates(deadlines, nowNs);
         installer.repeatProbes(deadlines, nowNs);
         failures.publishSlowRepairs(isBusy, nowNs);
+        damper.applyDeferredStatuses(nowNs);
         trust.refresh(nowNs);
         operations.runTick(nowNs);
     }
@@ -276,6 +284,7 @@ public final class ParentController implements Controller {
         collector.accept("bulkhead_reserve_rounds_total", (double) planner.getRoundCount());
         collector.accept("bulkhead_failed_routes_total", (double) failures.getFailedRouteCount());
         collector.accept("bulkhead_lossy_routes_total", (double) monitor.getLossyRouteCount());
+        collector.accept("bulkhead_slow_routes_total", (double) auditor.getSlowRouteCount());
         collector.accept("bulkhead_ignored_claims_total", (double) reports.getIgnoredClaimCount());
     }
 

@@ -10,6 +10,7 @@ final class Reconciler {
     private final ActiveUpdates updates;
     private final Committer committer;
     private final Refusals refusals;
+    private final RetryQueue retries;
     private final DelayQueue<Wait> waits = new DelayQueue<>(Timing.ENDPOINT_TIMEOUT_NS);
 
     /** A flow that depended on its source domain's answer, in one generation. */
@@ -21,13 +22,15 @@ final class Reconciler {
             PlanningQueue queue,
             ActiveUpdates updates,
             Committer committer,
-            Refusals refusals) {
+            Refusals refusals,
+            RetryQueue retries) {
         this.flows = flows;
         this.children = children;
         this.queue = queue;
         this.updates = updates;
         this.committer = committer;
         this.refusals = refusals;
+        this.retries = retries;
     }
 
     void reconcileFlows(long nowNs) {
@@ -70,6 +73,9 @@ final class Reconciler {
         } else if (flow.spec.getPinned() && flow.wasPlaced() && flow.findMove() == null) {
             queue.remove(flow);
             refusals.publishPinned(flow);
+        } else if (flow.retry == null && FlowDamper.isDamped(flow, nowNs)) {
+            queue.remove(flow);
+            retries.postpone(flow, flow.dampedUntilNs);
         } else if (flow.retry == null) {
             queue.add(flow);
         }

@@ -10,6 +10,11 @@ import io.bulkhead.routing.Step;
 final class Refusals {
     private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
 
+    /** A transit domain that corrects its costs just before each timeout would otherwise delay a flow for seconds. */
+    private static final long SLOW_ROUND_NS = Timing.STEP_TIMEOUT_NS / 4;
+
+    private static final int MAX_SLOW_ROUND_COUNT = 2;
+
     private final FlowTable flows;
     private final Children children;
     private final AbstractNetwork network;
@@ -132,6 +137,12 @@ final class Refusals {
 
     private static int findLateDomain(Update update, Deadlines deadlines, long nowNs) {
         long waitNs = nowNs - update.phaseStartNs - deadlines.getCongestionNs();
+        if (waitNs > SLOW_ROUND_NS && update.phase == Update.Phase.RESERVING) {
+            int domain = update.awaited.findOutstanding(candidate -> !update.flow.hasEndpointIn(candidate));
+            if (domain >= 0 && update.recordSlowRound() > MAX_SLOW_ROUND_COUNT) {
+                return domain;
+            }
+        }
         if (waitNs <= Timing.STEP_TIMEOUT_NS || update.phase == Update.Phase.SEARCHING) {
             return -1;
         }

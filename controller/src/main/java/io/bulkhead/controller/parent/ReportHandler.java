@@ -14,6 +14,9 @@ import java.util.List;
 final class ReportHandler {
     private static final int MAX_ALARM_COUNT = 64;
 
+    /** Alarms are copied into every overview. */
+    private static final int MAX_ALARM_BYTES = 2_048;
+
     private final FlowTable flows;
     private final RouteTable routes;
     private final AbstractNetwork network;
@@ -26,6 +29,8 @@ final class ReportHandler {
     private final FailureHandler failures;
     private final RouteMonitor monitor;
     private final Operations operations;
+    private final FlowDamper damper;
+    private final LatencyAuditor auditor;
     private long ignoredClaimCount;
 
     ReportHandler(
@@ -40,7 +45,9 @@ final class ReportHandler {
             Committer committer,
             FailureHandler failures,
             RouteMonitor monitor,
-            Operations operations) {
+            Operations operations,
+            FlowDamper damper,
+            LatencyAuditor auditor) {
         this.flows = flows;
         this.routes = routes;
         this.network = network;
@@ -53,6 +60,8 @@ final class ReportHandler {
         this.failures = failures;
         this.monitor = monitor;
         this.operations = operations;
+        this.damper = damper;
+        this.auditor = auditor;
     }
 
     long getIgnoredClaimCount() {
@@ -70,7 +79,10 @@ final class ReportHandler {
                 ignoredClaimCount++;
             }
         }
-        report.getUnconfirmedRoutesList().forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
+        // Each label costs time in proportion to its route's paths.
+        report.getUnconfirmedRoutesList().stream()
+                .distinct()
+                .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
         for (ReserveReply reply : report.getRepliesList()) {
             Flow flow = flows.findByKey(reply.getFlowKey());
             if (flow != null) {
@@ -80,7 +92,7 @@ final class ReportHandler {
         for (IngressStatus status : report.getIngressesList()) {
             Flow flow = flows.findByKey(status.getFlowKey());
             if (flow != null && flow.source.getDomain() == child.number) {
-                committer.onStatus(flow, status, nowNs);
+                damper.handleStatus(flow, status, nowNs);
             } else if (flow != null) {
                 ignoredClaimCount++;
             }
@@ -93,6 +105,7 @@ final class ReportHandler {
         }
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
             installer.onProbeReceived(child, report.getReceivedProbes(index));
+            auditor.onProbeReceived(child, report.getReceivedProbes(index), nowNs);
         }
         report.getCountersList().forEach(counters -> monitor.onCounters(child, counters));
         operations.handleReport(child, report);
@@ -101,6 +114,7 @@ final class ReportHandler {
         }
         if (report.hasAlarms()) {
             child.alarms = report.getAlarms().getAlarmsList().stream()
+                    .filter(alarm -> alarm.getSerializedSize() <= MAX_ALARM_BYTES)
                     .limit(MAX_ALARM_COUNT)
                     .toList();
         }

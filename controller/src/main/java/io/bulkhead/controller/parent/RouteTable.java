@@ -149,7 +149,7 @@ final class RouteTable {
             // Its label was never logged and has been issued again, so it never carried traffic.
             session.getOutbox().addHops(hop.toBuilder().setRateKbps(0));
         } else {
-            lingeringHops.add(child.number, session, hop, nowNs);
+            lingeringHops.addUnknown(child.number, session, hop, nowNs);
         }
     }
 

@@ -13,6 +13,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 /** Compares a child's Hello with the parent's state, and sends the difference. */
 final class Synchronizer {
+    private static final int EXCESS_ENTRIES_PER_WELCOME = 5_000;
+
     private final BoundaryTopology topology;
     private final LogBatch batch;
     private final FlowTable flows;
@@ -36,19 +38,26 @@ final class Synchronizer {
     }
 
     void synchronize(Child child, Session session, Hello hello, long nowNs) {
-        synchronizeHops(child, session, hello, nowNs);
+        int hopCount = synchronizeHops(child, session, hello, nowNs);
         synchronizeFlows(child, session, hello, nowNs);
+        // Otherwise a child could keep the parent busy removing what it never had.
+        int expectedCount = child.ingressFlows.size() + hopCount;
+        int excessCount = hello.getHopsCount() + hello.getReport().getIngressesCount() - expectedCount;
+        child.welcomeLimit.chargeTokens(Math.max(0, excessCount) / EXCESS_ENTRIES_PER_WELCOME, nowNs);
     }
 
-    private void synchronizeHops(Child child, Session session, Hello hello, long nowNs) {
+    /** Returns the number of hops that the child should have. */
+    private int synchronizeHops(Child child, Session session, Hello hello, long nowNs) {
         Long2ObjectLinkedOpenHashMap<Hop> actualHops = new Long2ObjectLinkedOpenHashMap<>(hello.getHopsCount());
         hello.getHopsList().forEach(hop -> actualHops.put(getHopKey(hop), hop));
+        int hopCount = 0;
         for (int link = 0; link < topology.getLinkCount(); link++) {
             int exit = topology.findExit(child.number, link);
             if (exit < 0) {
                 continue;
             }
             for (Route route : routes.copyRoutesOnLink(exit ^ 1)) {
+                hopCount++;
                 Hop expected = route.buildHop(route.findLinkIndex(exit ^ 1));
                 Hop actual = actualHops.remove(getHopKey(expected));
                 if (actual == null || actual.getLegId() != expected.getLegId()) {
@@ -60,6 +69,7 @@ final class Synchronizer {
             }
         }
         actualHops.values().forEach(hop -> routes.removeUnknownHop(child, session, hop, nowNs));
+        return hopCount;
     }
 
     private static long getHopKey(Hop hop) {
@@ -84,6 +94,7 @@ final class Synchronizer {
             if (flow.isDeleteRequested) {
                 continue;
             }
+            flow.deferredStatus = null;
             if (status.getEpoch() < flow.epoch) {
                 committer.withdrawOffer(flow);
             }

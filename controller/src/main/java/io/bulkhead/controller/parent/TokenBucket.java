@@ -12,6 +12,11 @@ final class TokenBucket {
         emptyAtNs = nowNs - burstNs;
     }
 
+    /** Takes {@code tokenCount} tokens, into debt if need be. */
+    void chargeTokens(int tokenCount, long nowNs) {
+        emptyAtNs = Math.max(emptyAtNs, nowNs - burstNs) + tokenCount * intervalNs;
+    }
+
     boolean tryAcquire(long nowNs) {
         long nextNs = Math.max(emptyAtNs, nowNs - burstNs) + intervalNs;
         if (nextNs > nowNs) {

@@ -62,6 +62,10 @@ final class Update {
     Step step;
 
     long requestId;
+
+    private int slowRoundCount;
+    private long slowRequestId;
+
     int[] heldLinks = NO_LINKS;
 
     /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
@@ -88,6 +92,15 @@ final class Update {
         if (step instanceof Step.Ask ask && !isTrial) {
             ledger.announce(ask.directedLinks(), bandwidthKbps);
         }
+    }
+
+    /** Counts the present round as slow, once, and returns the number of slow rounds. */
+    int recordSlowRound() {
+        if (slowRequestId != requestId) {
+            slowRequestId = requestId;
+            slowRoundCount++;
+        }
+        return slowRoundCount;
     }
 
     void enterPhase(Phase newPhase, long nowNs) {

@@ -29,7 +29,7 @@ final class Pipeline {
     /** Segment and endpoint labels. Only interior ports and admitted routes reach it. */
     private static final int LABEL_TABLE = 2;
 
-    /** Counts and outputs what leaves the domain. The metadata is the output port. */
+    /** Counts and outputs what leaves the domain, and meters the probes of last hops. The metadata is the output port. */
     private static final int EXIT_TABLE = 3;
 
     private static final int DEFAULT_PRIORITY = 100;
@@ -69,6 +69,9 @@ final class Pipeline {
     void compileFixedState(Consumer<byte[]> entries, Consumer<byte[]> meters) {
         for (int port : layout.getInteriorPorts()) {
             entries.accept(matchPort(DEFAULT_PRIORITY, port, MPLS).goToTable(LABEL_TABLE));
+            if (!layout.getBoundaryPorts().isEmpty()) {
+                entries.accept(compileOutput(port));
+            }
         }
         int index = 0;
         for (BoundaryPort port : layout.getBoundaryPorts()) {
@@ -109,8 +112,13 @@ final class Pipeline {
         if (getBottomLabel(start) != routeLabel) {
             entry.setField(Field.MPLS_LABEL, getBottomLabel(start));
         }
-        // The label table separates probes from data.
-        return endsHere(start) ? entry.goToTable(LABEL_TABLE) : startLeg(entry, start);
+        if (start.routeLabel() != NO_LABEL) {
+            return startLeg(entry, start);
+        }
+        // On the last hop, the next table separates probes from data.
+        return endsHere(start)
+                ? entry.goToTable(LABEL_TABLE)
+                : pushSegment(entry, start).writeMetadata(start.outPort()).goToTable(EXIT_TABLE);
     }
 
     byte[] compileExitCounter(int boundaryPort, int routeLabel, long meterId) {
@@ -157,23 +165,47 @@ final class Pipeline {
         return match.isSourcePort() ? Field.TCP_SRC : Field.TCP_DST;
     }
 
-    private static void compileBoundaryPort(int port, int index, Consumer<byte[]> entries, Consumer<byte[]> meters) {
-        // Without this meter, a neighbour could mark its data as probes and flood the last domain's controller.
+    private void compileBoundaryPort(int port, int index, Consumer<byte[]> entries, Consumer<byte[]> meters) {
         byte[] probeMeter = Meters.createProbeMeter(index);
         byte[] neighbourMeter = Meters.createNeighbourMeter(index);
         meters.accept(probeMeter);
         meters.accept(neighbourMeter);
         entries.accept(matchPort(DEFAULT_PRIORITY, port, MPLS).goToTable(HOP_TABLE));
-        entries.accept(matchPort(OVERRIDE_PRIORITY, port, MPLS)
-                .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
-                .applyMeter(MeterMods.getMeterId(probeMeter))
-                .goToTable(HOP_TABLE));
+        compileProbeLimit(port, MeterMods.getMeterId(probeMeter), entries);
         entries.accept(matchPort(DEFAULT_PRIORITY, port, Frames.NEIGHBOUR_ETHER_TYPE)
                 .applyMeter(MeterMods.getMeterId(neighbourMeter))
                 .outputTo(EntryWriter.CONTROLLER_PORT));
-        entries.accept(new EntryWriter(EXIT_TABLE, DEFAULT_PRIORITY, 0)
+        entries.accept(compileOutput(port));
+    }
+
+    private static byte[] compileOutput(int port) {
+        return new EntryWriter(EXIT_TABLE, DEFAULT_PRIORITY, 0)
                 .match(Field.METADATA, port)
-                .outputTo(port));
+                .outputTo(port);
+    }
+
+    /**
+     * Keeps another domain from marking its data as probes and flooding this domain's controller. Routes share the
+     * meter, so it comes after a route's last counter: an earlier drop would count as loss on a bystander's route.
+     */
+    private void compileProbeLimit(int boundaryPort, long meterId, Consumer<byte[]> entries) {
+        for (int outPort : layout.getInteriorPorts()) {
+            entries.accept(new EntryWriter(EXIT_TABLE, OVERRIDE_PRIORITY, 0)
+                    .match(Field.IN_PORT, boundaryPort)
+                    .match(Field.METADATA, outPort)
+                    .match(Field.ETH_TYPE, MPLS)
+                    .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
+                    .applyMeter(meterId)
+                    .outputTo(outPort));
+        }
+        if (!layout.getEndpoints().isEmpty()) {
+            entries.accept(new EntryWriter(LABEL_TABLE, OVERRIDE_PRIORITY + 1, 0)
+                    .match(Field.IN_PORT, boundaryPort)
+                    .match(Field.ETH_TYPE, MPLS)
+                    .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
+                    .applyMeter(meterId)
+                    .outputTo(EntryWriter.CONTROLLER_PORT));
+        }
     }
 
     /** OpenFlow 1.3 cannot copy fields, but a reply for one fixed address to one known host has only constants. */
@@ -192,10 +224,11 @@ final class Pipeline {
     }
 
     private byte[] startLeg(EntryWriter entry, LegStart start) {
-        if (start.segmentLabel() != NO_LABEL) {
-            entry.pushLabel(start.segmentLabel());
-        }
-        return forward(entry, start.outPort());
+        return forward(pushSegment(entry, start), start.outPort());
+    }
+
+    private static EntryWriter pushSegment(EntryWriter entry, LegStart start) {
+        return start.segmentLabel() == NO_LABEL ? entry : entry.pushLabel(start.segmentLabel());
     }
 
     private byte[] forward(EntryWriter entry, int outPort) {

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** All switches and links of a network, with their failures. */
@@ -43,6 +44,7 @@ public final class Fabric {
     private final long[] lastCutNs;
     private long lastOutageNs = Long.MIN_VALUE;
     private double controlFrameFaultRate;
+    private BiPredicate<Wire, Frame> frameFilter = (wire, frame) -> true;
 
     /** The packet that a switch is forwarding; null for a controller's frame. */
     private @Nullable Packet currentPacket;
@@ -112,6 +114,16 @@ public final class Fabric {
     /** Sets the probability with which a link loses, duplicates or delays a frame between neighbouring controllers. */
     public void setControlFrameFaultRate(double probability) {
         controlFrameFaultRate = probability;
+    }
+
+    /** Sets which MPLS frames enter a link, as a compromised switch at its start could. */
+    public void setFrameFilter(BiPredicate<Wire, Frame> filter) {
+        frameFilter = filter;
+    }
+
+    /** Sends a frame that no table produced. */
+    public void injectFrame(Wire wire, byte[] bytes) {
+        sendFrame(wire, new Frame(bytes), null, 0);
     }
 
     /** Cuts or repairs a link. Each end notices within {@code maxDetectionNs}. */
@@ -261,6 +273,10 @@ public final class Fabric {
                 if (packet != null) {
                     boolean isDelivered = packet.destination.equals(node.endpoints.get(port.getNumber()));
                     packet.finish(isDelivered ? Packet.DELIVERED : "MISDELIVERED");
+                }
+            } else if (frame.getEthType() == Frame.ETH_TYPE_MPLS && !frameFilter.test(wire, frame)) {
+                if (packet != null) {
+                    packet.finish("FILTERED");
                 }
             } else if (packet != null) {
                 packet.wires.add(wire);

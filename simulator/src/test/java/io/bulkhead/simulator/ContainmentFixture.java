@@ -1,0 +1,156 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.DomainStatus;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.simulator.ScriptedLiar.Script;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Packet;
+import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A simulation with scripted domains. Its checker fails a test in which a flow that crosses no liar is disturbed. */
+final class ContainmentFixture {
+    final ScriptedLiar liar = new ScriptedLiar();
+    final Scheduler scheduler = new Scheduler(1, null);
+    final Simulation simulation;
+
+    ContainmentFixture(Network network) {
+        simulation = Simulation.start(scheduler, network, liar);
+    }
+
+    /** Domains a and e, joined through b by {@code linkCount} links on each side, and through c in 3 ms. */
+    static Network createDiamond(int latencyOfBUs, int linkCount) {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> source = builder.addDomain("a", 2);
+        List<Switch> destination = builder.addDomain("e", 2);
+        builder.addLink(source.get(0), source.get(1), 100, WIDE_KBPS, List.of());
+        builder.addLink(destination.get(0), destination.get(1), 100, WIDE_KBPS, List.of());
+        for (String id : List.of("b", "c")) {
+            List<Switch> transit = builder.addDomain(id, 2);
+            builder.addLink(
+                    transit.get(0), transit.get(1), id.equals("b") ? latencyOfBUs : 2_000, WIDE_KBPS, List.of());
+            for (int index = 0; index < (id.equals("b") ? linkCount : 1); index++) {
+                builder.addLink(source.get(1), transit.get(0), 500, WIDE_KBPS, List.of());
+                builder.addLink(transit.get(1), destination.get(0), 500, WIDE_KBPS, List.of());
+            }
+        }
+        return builder.build();
+    }
+
+    static FlowSpec createFlow(int port, String sourceDomain, String destinationDomain) {
+        return TestNetworks.createFlow(port, 1_000).toBuilder()
+                .setSource(getEndpointId(sourceDomain, 0))
+                .setDestination(getEndpointId(destinationDomain, 1))
+                .setMaxLatencyUs(10_000)
+                .build();
+    }
+
+    Script compromiseDomain(String domainId) {
+        simulation.fabric().getDomainSwitches(domainId).forEach(SwitchNode::markCompromised);
+        return liar.getScript(domainId);
+    }
+
+    /** Makes the domain advertise and confirm 1 us between its ports. */
+    void falsifyCosts(String domainId) {
+        Script script = compromiseDomain(domainId);
+        script.reportFilter = report -> lowerLatencies(report).build();
+        script.sendReport(lowerLatencies(
+                Report.newBuilder().setCosts(script.helloReport.getCosts()).build()));
+        runForMs(100);
+    }
+
+    private static Report.Builder lowerLatencies(Report report) {
+        Report.Builder lowered = report.toBuilder();
+        if (report.hasCosts()) {
+            lowered.getCostsBuilder()
+                    .clearPortLatenciesUs()
+                    .addAllPortLatenciesUs(Collections.nCopies(report.getCosts().getPortLatenciesUsCount(), 1));
+        }
+        lowered.getRepliesBuilderList()
+                .forEach(reply -> reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.setLatencyUs(1)));
+        return lowered;
+    }
+
+    /** Makes the domain find legs whatever their latency, as it must to confirm false costs. */
+    void ignoreLatencyLimits(String domainId) {
+        compromiseDomain(domainId).commandFilter = commands -> {
+            var relaxed = commands.toBuilder();
+            relaxed.getReservesBuilderList()
+                    .forEach(reserve -> reserve.getRequestBuilder()
+                            .getSidesBuilderList()
+                            .forEach(side -> side.setTargetUs(1_000_000).setLimitUs(1_000_000)));
+            return relaxed.build();
+        };
+    }
+
+    void runForMs(long durationMs) {
+        scheduler.runFor(durationMs * MILLISECOND_NS);
+    }
+
+    void installFlow(FlowSpec spec) {
+        TestNetworks.installFlow(simulation, spec);
+    }
+
+    /** Does not wait for quiescence, whose checks assume honest domains. */
+    void putFlow(FlowSpec spec, long durationMs) {
+        simulation.getOperator().putFlow(spec);
+        runForMs(durationMs);
+    }
+
+    boolean isRoutedThrough(FlowSpec spec, String domainId) {
+        Walk walk = simulation.checker().findActivePath(spec);
+        return walk != null
+                && walk.wires().stream().anyMatch(wire -> wire.to().getDomain().equals(domainId));
+    }
+
+    boolean deliversPacket(FlowSpec spec) {
+        AtomicBoolean isDelivered = new AtomicBoolean();
+        simulation
+                .fabric()
+                .sendPacket(FlowKey.of(spec), (wires, outcome) -> isDelivered.set(outcome.equals(Packet.DELIVERED)));
+        runForMs(100);
+        return isDelivered.get();
+    }
+
+    FlowRecord getRecord(FlowSpec spec) {
+        return Objects.requireNonNull(simulation.getOperator().findRecord(spec.getId()));
+    }
+
+    int getRouteLabel(FlowSpec spec) {
+        return getRecord(spec).getPaths(0).getRoute().getLabel();
+    }
+
+    int getFirstPort(FlowSpec spec) {
+        return getRecord(spec).getPaths(0).getRoute().getLinks(0) / 2;
+    }
+
+    DomainStatus getDomainStatus(String domainId) {
+        int number = simulation.fabric().getNetwork().domains().stream()
+                .map(domain -> domain.id())
+                .toList()
+                .indexOf(domainId);
+        return Objects.requireNonNull(simulation.getOperator().findOverview()).getDomains(number);
+    }
+
+    long getParentMetric(String name) {
+        return Objects.requireNonNull(simulation
+                        .cluster()
+                        .getGroup(Network.PARENT_GROUP)
+                        .collectMetrics()
+                        .get(name))
+                .longValue();
+    }
+}

@@ -1,0 +1,120 @@
+package io.bulkhead.simulator;
+
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.ForwardingDataPlane;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a test change what each domain receives from the parent, sends to it, and installs. */
+final class ScriptedLiar implements DomainWrapper {
+    /** One domain's behavior, which is honest until a field is set. */
+    static final class Script {
+        UnaryOperator<Commands> commandFilter = UnaryOperator.identity();
+        UnaryOperator<Report> reportFilter = UnaryOperator.identity();
+        UnaryOperator<ChildMessage> helloFilter = UnaryOperator.identity();
+        LongUnaryOperator hopRateFilter = LongUnaryOperator.identity();
+        boolean withholdsHops;
+        Report helloReport = Report.getDefaultInstance();
+        int reportCount;
+        private @Nullable Connection<ChildMessage> connection;
+        private @Nullable DataPlane dataPlane;
+
+        /** Bypasses {@link #reportFilter}. */
+        void sendReport(Report.Builder report) {
+            getConnection().send(ChildMessage.newBuilder().setReport(report).build());
+        }
+
+        Connection<ChildMessage> getConnection() {
+            return Objects.requireNonNull(connection);
+        }
+
+        DataPlane getDataPlane() {
+            return Objects.requireNonNull(dataPlane);
+        }
+    }
+
+    private final Map<String, Script> scripts = new HashMap<>();
+
+    Script getScript(String domainId) {
+        return scripts.computeIfAbsent(domainId, unused -> new Script());
+    }
+
+    @Override
+    public DataPlane wrapDataPlane(String domainId, DataPlane dataPlane) {
+        Script script = getScript(domainId);
+        script.dataPlane = dataPlane;
+        return new ForwardingDataPlane(dataPlane) {
+            @Override
+            public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
+                if (!script.withholdsHops) {
+                    super.putHop(boundaryPort, routeLabel, meterId, script.hopRateFilter.applyAsLong(rateKbps), start);
+                }
+            }
+        };
+    }
+
+    @Override
+    public PeerHandler<ParentMessage, ChildMessage> wrapParentHandler(
+            String domainId, PeerHandler<ParentMessage, ChildMessage> handler) {
+        Script script = getScript(domainId);
+        return new PeerHandler<>() {
+            @Override
+            public void onConnected(Connection<ChildMessage> connection, String peerName) {
+                script.connection = connection;
+                handler.onConnected(new FilteredConnection(script, connection), peerName);
+            }
+
+            @Override
+            public void onMessage(Connection<ChildMessage> connection, ParentMessage message) {
+                ParentMessage filtered = message.hasCommands()
+                        ? message.toBuilder()
+                                .setCommands(script.commandFilter.apply(message.getCommands()))
+                                .build()
+                        : message;
+                handler.onMessage(new FilteredConnection(script, connection), filtered);
+            }
+
+            @Override
+            public void onDisconnected(Connection<ChildMessage> connection) {
+                handler.onDisconnected(new FilteredConnection(script, connection));
+            }
+        };
+    }
+
+    private record FilteredConnection(Script script, Connection<ChildMessage> connection)
+            implements Connection<ChildMessage> {
+        @Override
+        public void send(ChildMessage message) {
+            if (message.hasHello()) {
+                script.helloReport = message.getHello().getReport();
+                connection.send(script.helloFilter.apply(message));
+            } else {
+                script.reportCount++;
+                connection.send(message.toBuilder()
+                        .setReport(script.reportFilter.apply(message.getReport()))
+                        .build());
+            }
+        }
+
+        @Override
+        public boolean isWritable() {
+            return connection.isWritable();
+        }
+
+        @Override
+        public void close(String reason) {
+            connection.close(reason);
+        }
+    }
+}
