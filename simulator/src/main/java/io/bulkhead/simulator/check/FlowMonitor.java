@@ -132,6 +132,9 @@ final class FlowMonitor {
         if (!walk.isComplete() && !isExcused(walk)) {
             throw createViolation(WHOLE_PATH, walk + " has an ingress entry, and no failure explains its end");
         }
+        if (walk.loadedWireCount() < walk.wires().size() && !isExcused(walk)) {
+            throw createViolation(WHOLE_PATH, walk + " is metered as an unused hop, and no failure explains that");
+        }
         if (version.isRemoved && !isExcused(walk)) {
             throw createViolation(WHOLE_PATH, walk + " was selected again after its removal");
         }
@@ -193,12 +196,12 @@ final class FlowMonitor {
     }
 
     /**
-     * Returns whether the ingress switch has lost all its interior links. If it also loses its control connection, its
-     * domain cannot tell that from its death, and frees the capacity of its paths.
+     * Returns whether the ingress switch has lost its control connection and all its interior links. Its domain cannot
+     * tell that from its death, and frees the capacity of its paths.
      */
     boolean wasCutOff(Walk walk) {
         long sinceNs = getVersion(walk).firstSeenNs;
-        return fabric.wasWithoutInteriorLinks(ingress, sinceNs);
+        return ingress.wasDisconnectedSince(sinceNs) && fabric.wasWithoutInteriorLinks(ingress, sinceNs);
     }
 
     /** Returns a lower bound, because the tables do not say which revision a path implements. */

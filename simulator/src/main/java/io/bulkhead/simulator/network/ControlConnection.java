@@ -65,8 +65,12 @@ public final class ControlConnection {
         });
         ends.client().setPeerReceiver(driverSide::onMessage);
         ends.server().setPeerReceiver(messages -> executeMessages(switchSide, messages));
-        ends.server().setCloseListener(() -> driverSide.close("the connection was lost"));
+        ends.server().setCloseListener(() -> {
+            node.lastDisconnectNs = scheduler.getNowNs();
+            driverSide.close("the connection was lost");
+        });
         ends.client().setCloseListener(() -> {
+            node.lastDisconnectNs = scheduler.getNowNs();
             node.core.disconnect(switchSide);
             scheduleConnect();
         });

@@ -28,6 +28,7 @@ public final class SwitchNode {
     long lastDownNs = Long.MIN_VALUE;
 
     long lastTableReadNs;
+    long lastDisconnectNs = Long.MIN_VALUE;
 
     private boolean wasCompromised;
     private final Switch element;
@@ -60,6 +61,11 @@ public final class SwitchNode {
     /** Returns when a controller last read its flow tables, which starts a resynchronization. */
     public long getLastTableReadNs() {
         return lastTableReadNs;
+    }
+
+    /** Returns whether it has lacked a control connection at any time since {@code sinceNs}. */
+    public boolean wasDisconnectedSince(long sinceNs) {
+        return !host.isReachable() || lastDisconnectNs >= sinceNs || lastTableReadNs >= sinceNs;
     }
 
     public boolean isDown() {
