@@ -105,8 +105,12 @@ final class ChangeSender implements AutoCloseable {
             return;
         }
         next.recordSend();
-        // After a delete, a late creation would meet its condition again. But a delete fails until the flow exists.
+        // After a delete, a late creation would meet its condition again. But until the flow exists, a delete fails or
+        // returns the revision of an earlier delete.
         boolean deletesNewFlow = condition == 0 && next.request.flow() == null;
+        if (deletesNewFlow) {
+            next.minRevision = previous.priorRevision + 1;
+        }
         boolean isAcknowledged = submitUntilAnswered(deletesNewFlow ? List.of(next) : List.of(previous, next));
         previous.completion.await();
         if (!isAcknowledged) {
@@ -120,13 +124,14 @@ final class ChangeSender implements AutoCloseable {
             List<ChangeResult> results = client.submitBatch(
                     batch.stream().map(transmission -> transmission.request).toList(), false);
             for (int index = 0; index < batch.size(); index++) {
-                if (results.get(index).problem() == null) {
+                if (batch.get(index).isAcknowledgedBy(results.get(index))) {
                     batch.get(index).recordAcknowledgement(results.get(index).revision());
                 }
             }
-            Problem problem = results.get(batch.size() - 1).problem();
+            ChangeResult lastResult = results.get(batch.size() - 1);
+            Problem problem = lastResult.problem();
             if (problem == null || !RETRYABLE_STATUSES.contains(problem.status())) {
-                return problem == null;
+                return batch.get(batch.size() - 1).isAcknowledgedBy(lastResult);
             }
             Thread.sleep(RETRY_DELAY.toMillis());
         }
@@ -141,10 +146,17 @@ final class ChangeSender implements AutoCloseable {
     private final class Transmission {
         final Change request;
         final CountDownLatch completion = new CountDownLatch(1);
+        final long priorRevision;
+        long minRevision;
         private volatile RequestLog.@Nullable Entry entry;
 
         Transmission(Change request) {
             this.request = request;
+            priorRevision = requests.getLatestRevision(request.id());
+        }
+
+        boolean isAcknowledgedBy(ChangeResult result) {
+            return result.problem() == null && result.revision() >= minRevision;
         }
 
         void recordSend() {
