@@ -66,6 +66,9 @@ final class IngressFlow {
     /** The ingress switch is unavailable, and may not have the paths of {@link #loggedStatus}. */
     boolean isStatusDeferred;
 
+    /** A path of {@link #loggedStatus} has failed, and may never have reached the switch. A later status follows. */
+    boolean isStatusObsolete;
+
     /** The flow's queue in {@link RoutingQueue}. */
     int queueIndex = NOT_QUEUED;
 

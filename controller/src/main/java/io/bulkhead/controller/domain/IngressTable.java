@@ -193,7 +193,8 @@ final class IngressTable {
         boolean isFinal = !flow.needsLocalRouting() || flow.refusal != null;
         pipeline.onConfirmed(() -> {
             if (flow.rollbackCount == rollbackCount) {
-                confirmStatus(flow, status, areEntriesChanged, isFinal);
+                flow.isStatusObsolete = FlowPath.omitBrokenPaths(paths).size() < paths.size();
+                confirmStatus(flow, status, areEntriesChanged, isFinal && !flow.isStatusObsolete);
             }
         });
     }
@@ -253,7 +254,7 @@ final class IngressTable {
             if (status != null) {
                 deferStatusIfUnsettled(flow);
                 report.addIngresses(
-                        flow.isStatusDeferred
+                        flow.isStatusDeferred || flow.isStatusObsolete
                                 ? status.toBuilder().setUnconfirmed(true).build()
                                 : status);
             }

@@ -163,6 +163,18 @@ class IngressTest {
     }
 
     @Test
+    void neverReportsPathThatFailedBeforeItReachedTheSwitch() {
+        domain.send(Commands.newBuilder().addIngresses(reserveSinglePath(KEY, 1, 100, 1)));
+        domain.runUntilIdle(false, true);
+        domain.apply(Commands.newBuilder().addFailedRoutes(201));
+
+        assertThat(domain.dataPlane.ingresses).isEmpty();
+        assertThat(domain.collect(Report::getIngressesList))
+                .isNotEmpty()
+                .allMatch(status -> status.getEpoch() == 1 && status.getPathsCount() == 0);
+    }
+
+    @Test
     void removesEntryWhenEveryPathFails() {
         installPair();
         domain.apply(Commands.newBuilder().addFailedRoutes(100).addFailedRoutes(101));
