@@ -100,11 +100,18 @@ final class DurabilityCheck {
         }
     }
 
+    private static boolean contradicts(StateRecord state, RequestRecord request) {
+        return request.flow() == null ? isResolved(state) : state.state() == FlowState.DELETED;
+    }
+
     private void checkState(FlowHistory flow, StateRecord state) {
         RequestRecord request = flow.findRequest(state);
         if (request == null) {
             violations.add(Violation.REVISION_NOT_REQUESTED, flow, state.timeUs(), describe(state));
-        } else if (request.flow() == null ? isResolved(state) : state.state() == FlowState.DELETED) {
+        } else if (flow.getRequests().stream()
+                // Any request without an acknowledgement may have created an unknown revision.
+                .filter(candidate -> Objects.equals(candidate.revision(), request.revision()))
+                .allMatch(candidate -> contradicts(state, candidate))) {
             violations.add(Violation.STATE_CONTRADICTS_REQUEST, flow, state.timeUs(), describe(state));
         }
         if (state.state() == FlowState.REFUSED

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Loads flows into a ready cluster, plays one scenario, and writes the evidence. */
@@ -76,12 +77,21 @@ final class ScenarioPlayer {
             dataPlane.writeEvidence(timeZeroNs, endNs, output.root());
             long endUs = LabClock.toEvidenceTimeUs(endNs, timeZeroNs);
             EvidenceFiles.writeEvents(events, scenario.name(), endUs, output.root());
-            return events.stream()
-                    .filter(event -> event.event().action() instanceof Action.Cut)
-                    .map(event ->
-                            timeZero.plus(event.timeUs(), ChronoUnit.MICROS).toEpochMilli())
-                    .toList();
+            return listCutWallTimesMs(events, timeZero);
         }
+    }
+
+    /** Omits the cuts before a compromise, whose reroutes replace theirs in the parent's timeline. */
+    private static List<Long> listCutWallTimesMs(List<EventRecord> events, Instant timeZero) {
+        List<Long> timesMs = new ArrayList<>();
+        for (EventRecord record : events) {
+            if (record.event().action() instanceof Action.Compromise) {
+                timesMs.clear();
+            } else if (record.event().action() instanceof Action.Cut) {
+                timesMs.add(timeZero.plus(record.timeUs(), ChronoUnit.MICROS).toEpochMilli());
+            }
+        }
+        return timesMs;
     }
 
     private void saveDisks() throws IOException, InterruptedException {
