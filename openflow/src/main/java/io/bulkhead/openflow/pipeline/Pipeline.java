@@ -171,6 +171,10 @@ final class Pipeline {
         meters.accept(probeMeter);
         meters.accept(neighbourMeter);
         entries.accept(matchPort(DEFAULT_PRIORITY, port, MPLS).goToTable(HOP_TABLE));
+        // Unless an entry matches the traffic class, Open vSwitch's cache gives each packet that of an earlier one.
+        entries.accept(matchPort(OVERRIDE_PRIORITY, port, MPLS)
+                .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
+                .goToTable(HOP_TABLE));
         compileProbeLimit(port, MeterMods.getMeterId(probeMeter), entries);
         entries.accept(matchPort(DEFAULT_PRIORITY, port, Frames.NEIGHBOUR_ETHER_TYPE)
                 .applyMeter(MeterMods.getMeterId(neighbourMeter))

@@ -3,6 +3,7 @@ package io.bulkhead.openflow.wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Objects;
 import org.projectfloodlight.openflow.exceptions.OFParseError;
 import org.projectfloodlight.openflow.protocol.OFFactories;
 import org.projectfloodlight.openflow.protocol.OFFactory;
@@ -108,7 +109,8 @@ public final class Wire {
     public static OFMessage decodeMessage(byte[] message) {
         checkLength(message, readU16(message, LENGTH_OFFSET));
         try {
-            return FACTORY.getReader().readFrom(Unpooled.wrappedBuffer(message));
+            // The reader returns null for a message that is shorter than its type requires.
+            return Objects.requireNonNull(FACTORY.getReader().readFrom(Unpooled.wrappedBuffer(message)), "truncated");
         } catch (OFParseError | RuntimeException e) {
             throw new MalformedMessageException("cannot decode type " + getType(message) + ": " + e.getMessage(), e);
         }
