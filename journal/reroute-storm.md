@@ -50,3 +50,17 @@ a trial that holds nothing. This exposed a missing wake-up in 7 of 1,500 simulat
 Retrying a flow that lacks capacity costs about 0.7 ms when the network is saturated, and any freed capacity anywhere makes every such flow
 eligible. With 7,500 of them, one sweep takes about 8 CPU-seconds. Waking only the flows that a freed link can help needs waiting lists
 inside the domains.
+
+That is why `covert-blackhole` on `wolders` does not pass. Avoiding the carrier leaves about 7,000 flows without capacity, the parent retries
+about 12,000 rounds a second, and a sweep takes longer than the 2 s in which freed capacity must be used. Single runs:
+
+| Change (cumulative) | False refusals at the end | Pending at the end | Flows attracted |
+| --- | ---: | ---: | ---: |
+| Retries in one queue with first attempts | 3,409 | 4,263 | 16 |
+| Trials, behind first attempts, 1,024 at a time | 6,790 | 459 | 20 |
+| 256 at a time, 16 workers, and C2 in the parent | 183 | 0 | 32 |
+| 640 at a time, and no new transit through a suspect | 84 | 4 | 6 |
+
+A suspect was at first only a last resort. Flows with no other path were then installed through a known blackhole, and reported as installed
+until they lost packets. One liar cannot make another domain suspect, so a suspect now gets no new transit. The price is that two colluding
+domains can have new flows through an honest one refused.

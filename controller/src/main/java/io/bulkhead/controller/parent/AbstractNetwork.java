@@ -170,8 +170,8 @@ final class AbstractNetwork {
             if (pending.advertisement == null && !pending.hasPortChanges) {
                 continue;
             }
-            boolean isDamped = trust.getQuarantined().get(child.number)
-                    && nowNs - pending.appliedNs < QUARANTINED_CHANGE_INTERVAL_NS;
+            boolean isDamped =
+                    trust.isQuarantined(child.number) && nowNs - pending.appliedNs < QUARANTINED_CHANGE_INTERVAL_NS;
             boolean hasToken = !isDamped
                     && (pending.advertisement == null ? pending.portChangeLimit : pending.changeLimit)
                             .tryAcquire(nowNs);

@@ -195,7 +195,7 @@ final class Operations {
     }
 
     private BitSet getAvoidedDomains() {
-        return network.addDrainedDomains(trust.getQuarantined());
+        return network.addDrainedDomains(trust.getBarred());
     }
 
     private static Outcome buildOverloadError(String work) {

@@ -24,7 +24,7 @@ final class Planner {
     private static final int MAX_STARTS_PER_STEP = 4_096;
 
     /** Most retries fail again, so they must not delay first attempts, or block them with their holds. */
-    private static final int MAX_ACTIVE_COUNT_FOR_RETRIES = 256;
+    private static final int MAX_ACTIVE_COUNT_FOR_RETRIES = 512;
 
     private static final int SEARCHES_PER_TASK = 16;
     private static final BitSet NONE = new BitSet();
@@ -129,7 +129,7 @@ final class Planner {
 
     private void beginNegotiation(Update update, long nowNs) {
         Flow flow = update.flow;
-        BitSet avoidedDomains = network.addDrainedDomains(trust.getQuarantined());
+        BitSet avoidedDomains = network.addDrainedDomains(trust.getBarred());
         BitSet lastResorts = trust.getLastResorts();
         BitSet avoidedLinks = NONE;
         if (flow.strikes != null && !flow.strikes.expire(trust, nowNs)) {
@@ -140,7 +140,7 @@ final class Planner {
             lastResorts = (BitSet) lastResorts.clone();
             avoidedLinks = new BitSet();
             if (flow.strikes != null) {
-                flow.strikes.addAvoided(trust, avoidedDomains, lastResorts, avoidedLinks);
+                flow.strikes.addAvoided(avoidedDomains, lastResorts, avoidedLinks);
             }
             lastResorts.andNot(avoidedDomains);
             if (!update.usesLastResorts) {
@@ -148,7 +148,7 @@ final class Planner {
             }
         }
         update.usesLastResorts |= lastResorts.isEmpty();
-        update.isRestricted = flow.strikes != null && flow.strikes.expiresSoon(trust);
+        update.isRestricted = flow.strikes != null;
         update.survivor = findSurvivor(flow);
         Move move = flow.findMove();
         if (move != null) {

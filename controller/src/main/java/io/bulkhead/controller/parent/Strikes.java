@@ -35,31 +35,25 @@ final class Strikes {
         return domainStrikes.containsKey(domain);
     }
 
-    /** Drops old strikes, and returns whether any remain. One against a suspect lasts as long as the suspicion. */
+    /** Drops old strikes, and returns whether any remain. */
     boolean expire(TrustRegistry trust, long nowNs) {
         linkStrikeTimesNs.values().removeIf((long atNs) -> nowNs - atNs > LINK_LIFETIME_NS);
         boolean hasSuspect = domainStrikes.keySet().intStream().anyMatch(trust::isSuspect);
         for (int domain : domainStrikes.keySet().toIntArray()) {
             Strike strike = domainStrikes.get(domain);
             // A suspect explains the one strike that its neighbour got with it.
-            boolean isExplained = hasSuspect && strike.count() < BARRING_COUNT;
-            if ((isExplained || nowNs - strike.atNs() > DOMAIN_LIFETIME_NS) && !trust.isSuspect(domain)) {
+            boolean isExplained = hasSuspect && !trust.isSuspect(domain) && strike.count() < BARRING_COUNT;
+            if (isExplained || nowNs - strike.atNs() > DOMAIN_LIFETIME_NS) {
                 domainStrikes.remove(domain);
             }
         }
         return !domainStrikes.isEmpty() || !linkStrikeTimesNs.isEmpty();
     }
 
-    /** Returns whether a strike will lapse by itself. The end of a suspicion counts as a change of topology. */
-    boolean expiresSoon(TrustRegistry trust) {
-        return !linkStrikeTimesNs.isEmpty()
-                || !domainStrikes.keySet().intStream().allMatch(trust::isSuspect);
-    }
-
-    void addAvoided(TrustRegistry trust, BitSet barredDomains, BitSet lastResorts, BitSet barredLinks) {
+    void addAvoided(BitSet barredDomains, BitSet lastResorts, BitSet barredLinks) {
         for (Int2ObjectMap.Entry<Strike> entry : domainStrikes.int2ObjectEntrySet()) {
             int domain = entry.getIntKey();
-            boolean isBarred = entry.getValue().count() >= BARRING_COUNT || trust.isSuspect(domain);
+            boolean isBarred = entry.getValue().count() >= BARRING_COUNT;
             (isBarred ? barredDomains : lastResorts).set(domain);
         }
         linkStrikeTimesNs.keySet().forEach((int link) -> barredLinks.set(link));

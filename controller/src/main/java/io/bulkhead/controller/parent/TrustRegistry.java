@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 final class TrustRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(TrustRegistry.class);
     private static final long SUSPICION_NS = 30_000 * Timing.MS;
+    /** Each new suspicion of a domain lasts twice as long as the last, up to about half an hour. */
+    private static final int MAX_DOUBLING_COUNT = 6;
+
     private static final long SLOWNESS_NS = 3_000 * Timing.MS;
     private static final int MAX_DETAIL_LENGTH = 300;
 
@@ -29,6 +32,7 @@ final class TrustRegistry {
         boolean isQuarantined;
         boolean isSuspect;
         long suspectUntilNs;
+        int lapsedSuspicionCount;
         long slowUntilNs = Long.MIN_VALUE;
 
         /** The first evidence of each kind, so that a liar cannot fill the log. */
@@ -42,7 +46,7 @@ final class TrustRegistry {
     private final Standing[] standings;
 
     // Replaced, never changed: searches read them on worker threads.
-    private BitSet quarantined = new BitSet();
+    private BitSet barred = new BitSet();
     private BitSet lastResorts = new BitSet();
 
     TrustRegistry(
@@ -75,9 +79,16 @@ final class TrustRegistry {
         return standing;
     }
 
-    /** Returns the domains that get no new transit. */
-    BitSet getQuarantined() {
-        return quarantined;
+    /**
+     * Returns the domains that get no new transit. That includes suspects: a flow placed in one would be reported as
+     * installed while its packets are dropped.
+     */
+    BitSet getBarred() {
+        return barred;
+    }
+
+    boolean isQuarantined(int domain) {
+        return standings[domain].isQuarantined;
     }
 
     /** Returns the domains that get new transit only for flows that have no other path. */
@@ -90,11 +101,11 @@ final class TrustRegistry {
     }
 
     boolean hasSuspect() {
-        return lastResorts.stream().anyMatch(this::isSuspect);
+        return barred.stream().anyMatch(this::isSuspect);
     }
 
     boolean hasDistrusted() {
-        return !quarantined.isEmpty() || !lastResorts.isEmpty();
+        return !barred.isEmpty() || !lastResorts.isEmpty();
     }
 
     boolean isSuspect(int domain) {
@@ -132,7 +143,7 @@ final class TrustRegistry {
     /** For what others have observed, which proves nothing. */
     void suspect(int domain, String kind, String detail, long nowNs) {
         Standing standing = standings[domain];
-        standing.suspectUntilNs = nowNs + SUSPICION_NS;
+        standing.suspectUntilNs = nowNs + (SUSPICION_NS << Math.min(standing.lapsedSuspicionCount, MAX_DOUBLING_COUNT));
         if (addEvidence(domain, kind, detail) || !standing.isSuspect) {
             standing.isSuspect = true;
             write(domain);
@@ -155,22 +166,23 @@ final class TrustRegistry {
 
     /** Lets suspicion and slowness lapse. */
     void refresh(long nowNs) {
-        BitSet newQuarantined = new BitSet();
+        BitSet newBarred = new BitSet();
         BitSet newLastResorts = new BitSet();
         for (Child child : children.getAll()) {
             Standing standing = standings[child.number];
             if (standing.isSuspect && nowNs > standing.suspectUntilNs) {
                 standing.isSuspect = false;
+                standing.lapsedSuspicionCount++;
                 if (!standing.isQuarantined) {
                     standing.evidence.clear();
                 }
                 batch.put(LogBatch.TRUST_TABLE, child.number, toRecord(standing));
             }
-            newQuarantined.set(child.number, standing.isQuarantined);
-            newLastResorts.set(child.number, standing.isSuspect || isSlow(child.number, nowNs));
+            newBarred.set(child.number, standing.isQuarantined || standing.isSuspect);
+            newLastResorts.set(child.number, isSlow(child.number, nowNs));
         }
-        if (!newQuarantined.equals(quarantined) || !newLastResorts.equals(lastResorts)) {
-            quarantined = newQuarantined;
+        if (!newBarred.equals(barred) || !newLastResorts.equals(lastResorts)) {
+            barred = newBarred;
             lastResorts = newLastResorts;
             retries.onTopologyChanged();
         }
