@@ -157,6 +157,21 @@ class ForwardingTest {
     }
 
     @Test
+    void exitCounterOmitsProbeThatTheConnectionLost() {
+        dataPlane.putExitCounter(LAST_BOUNDARY, ROUTE, METER);
+        flush();
+
+        dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, 1);
+        replica.disconnect(LAST);
+        replica.connect(LAST);
+        domain.runEvents();
+        dataPlane.requestHopCounters(1);
+        domain.runEvents();
+
+        assertThat(replica.countersByRound.get(1L)).containsExactly(new HopCounter(LAST_BOUNDARY, ROUTE, 0));
+    }
+
+    @Test
     void probeGoesToControllerAtDestinationSwitch() {
         putLegToLastSwitch();
         dataPlane.putHop(FIRST_BOUNDARY, ROUTE, METER, RATE_KBPS, TO_DESTINATION);

@@ -145,11 +145,10 @@ public final class DesiredTables {
         return !countedEntriesByMeter.isEmpty();
     }
 
-    public void countSentProbe(int boundaryPort, int routeLabel) {
+    /** Returns an action that adds one probe to the route's present exit counter, or null if it has none. */
+    public @Nullable Runnable findProbeCounter(int boundaryPort, int routeLabel) {
         Rule exitCounter = entries.findCommitted(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel));
-        if (exitCounter != null) {
-            exitCounter.sentProbeCount++;
-        }
+        return exitCounter == null ? null : () -> exitCounter.sentProbeCount++;
     }
 
     /**

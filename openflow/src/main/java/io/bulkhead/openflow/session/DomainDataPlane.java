@@ -128,7 +128,7 @@ final class DomainDataPlane implements DataPlane {
     public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
         BoundaryPort port = getBoundaryPort(boundaryPort);
         if (sendFrame(port, Frames.encodeProbe(routeLabel, nonce))) {
-            tablesBySwitch.get(port.getSwitchNumber()).countSentProbe(boundaryPort, routeLabel);
+            switches.get(port.getSwitchNumber()).recordProbe(boundaryPort, routeLabel);
         }
     }
 

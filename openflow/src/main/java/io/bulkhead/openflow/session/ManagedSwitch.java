@@ -115,6 +115,10 @@ final class ManagedSwitch implements SessionHandler {
         return true;
     }
 
+    void recordProbe(int boundaryPort, int routeLabel) {
+        monitor.recordProbe(boundaryPort, routeLabel);
+    }
+
     void requestCounters(long round) {
         if (phase == Phase.WRITING) {
             monitor.requestCounters(getSession(), round);
@@ -191,7 +195,7 @@ final class ManagedSwitch implements SessionHandler {
         hasRejectedChange = false;
         remainingRetryTicks = 0;
         barriers.cancelBarriers();
-        monitor.cancelCounterRead();
+        monitor.cancelRequests();
     }
 
     private void onRoleReply(OFRoleReply reply) {

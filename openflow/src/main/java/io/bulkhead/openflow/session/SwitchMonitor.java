@@ -27,6 +27,15 @@ final class SwitchMonitor {
     private long counterRound;
     private List<HopCounter> counters = new ArrayList<>();
 
+    /**
+     * A probe counts once the switch has answered a later request. One that a broken connection lost would otherwise look
+     * like a loss on its route.
+     */
+    private final List<Runnable> unconfirmedProbes = new ArrayList<>();
+
+    /** How many of {@link #unconfirmedProbes} precede the outstanding counter request. */
+    private int precedingProbeCount;
+
     SwitchMonitor(SwitchLayout layout, DesiredTables tables, DataPlane.Listener listener) {
         this.layout = layout;
         this.tables = tables;
@@ -67,10 +76,18 @@ final class SwitchMonitor {
         }
     }
 
+    void recordProbe(int boundaryPort, int routeLabel) {
+        Runnable counter = tables.findProbeCounter(boundaryPort, routeLabel);
+        if (counter != null) {
+            unconfirmedProbes.add(counter);
+        }
+    }
+
     void requestCounters(SwitchSession session, long round) {
         if (counterXid == SwitchSession.NO_XID && tables.hasCounters()) {
             counterXid = session.sendRequest(Requests.COUNTER_READ);
             counterRound = round;
+            precedingProbeCount = unconfirmedProbes.size();
         }
     }
 
@@ -78,6 +95,10 @@ final class SwitchMonitor {
         if (Wire.getXid(reply) != counterXid) {
             return;
         }
+        List<Runnable> confirmedProbes = unconfirmedProbes.subList(0, precedingProbeCount);
+        confirmedProbes.forEach(Runnable::run);
+        confirmedProbes.clear();
+        precedingProbeCount = 0;
         tables.collectCounters(new MeterStatistics(reply), counters);
         if (counters.size() > TableRead.MAX_ITEM_COUNT) {
             cancelCounterRead();
@@ -88,7 +109,13 @@ final class SwitchMonitor {
         }
     }
 
-    void cancelCounterRead() {
+    /** Forgets what the switch may never have received. */
+    void cancelRequests() {
+        cancelCounterRead();
+        unconfirmedProbes.clear();
+    }
+
+    private void cancelCounterRead() {
         counterXid = SwitchSession.NO_XID;
         counters = new ArrayList<>();
     }
