@@ -177,7 +177,7 @@ class ContainmentTest {
     }
 
     @Test
-    void changingTokensNeitherQuarantineNeighbourNorDelayItsAdvertisement() {
+    void changingTokensDoNotQuarantineNeighbours() {
         Script liar = fixture.compromiseDomain("b");
         for (int count = 0; count < 1_000; count++) {
             byte[] frame =

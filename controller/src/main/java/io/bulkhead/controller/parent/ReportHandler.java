@@ -14,9 +14,6 @@ import java.util.List;
 final class ReportHandler {
     private static final int MAX_ALARM_COUNT = 64;
 
-    /** Alarms are copied into every overview. */
-    private static final int MAX_ALARM_BYTES = 2_048;
-
     private final FlowTable flows;
     private final RouteTable routes;
     private final AbstractNetwork network;
@@ -114,7 +111,6 @@ final class ReportHandler {
         }
         if (report.hasAlarms()) {
             child.alarms = report.getAlarms().getAlarmsList().stream()
-                    .filter(alarm -> alarm.getSerializedSize() <= MAX_ALARM_BYTES)
                     .limit(MAX_ALARM_COUNT)
                     .toList();
         }
