@@ -26,7 +26,7 @@ final class DrivenSwitch implements DataPlane.Listener, SwitchChannel {
         List<byte[]> receiveMessages() throws IOException;
     }
 
-    private static final long TIMEOUT_NS = 30_000_000_000L;
+    static final long TIMEOUT_NS = 30_000_000_000L;
 
     final List<byte[]> transcript = new ArrayList<>();
     final List<OFMessage> sentMessages = new ArrayList<>();

@@ -41,6 +41,7 @@ import org.projectfloodlight.openflow.protocol.OFType;
 
 /** Runs the driver against one Open vSwitch bridge, and compares that bridge with the software switch. */
 class OvsDifferentialIT {
+    private static final long MIN_CAPTURE_NS = 1_000_000_000;
     private static final int FRAME_COUNT = 1500;
     private static final long BFD_DESTINATION_MAC = 0x002320000001L;
 
@@ -125,8 +126,12 @@ class OvsDifferentialIT {
         readCounters(software, softwarePlane);
 
         DataPlane bridgePlane = startTerm(bridge, 1, testCase);
-        List<String> outputs = sendToBridge(inputs);
-        readCounters(bridge, bridgePlane);
+        List<String> outputs = sendToBridge(inputs, expectedOutputs.size());
+        // Open vSwitch updates its counters in the background.
+        long deadlineNs = System.nanoTime() + DrivenSwitch.TIMEOUT_NS;
+        do {
+            readCounters(bridge, bridgePlane);
+        } while (!bridge.counters.containsAll(software.counters) && System.nanoTime() < deadlineNs);
 
         assertThat(expectedOutputs).hasSizeGreaterThan(FRAME_COUNT / 10);
         assertThat(outputs).containsExactlyInAnyOrderElementsOf(expectedOutputs);
@@ -169,7 +174,7 @@ class OvsDifferentialIT {
         DataPlane dataPlane = startTerm(bridge, 1, testCase);
         dataPlane.sendProbe(0, DataPlane.MIN_LABEL, 1);
         dataPlane.sendToNeighbour(0, new byte[] {1});
-        sendToBridge(testCase.createInputs(100));
+        sendToBridge(testCase.createInputs(100), 0);
         readCounters(bridge, dataPlane);
         startTerm(bridge, 2, new RandomCase(INVENTORY, 2));
 
@@ -202,12 +207,13 @@ class OvsDifferentialIT {
     }
 
     private static void readCounters(DrivenSwitch target, DataPlane dataPlane) throws IOException {
+        target.counters.clear();
         dataPlane.requestHopCounters(1);
         target.runUntil(() -> !target.counters.isEmpty());
     }
 
-    /** Returns what the bridge transmits, other than BFD. */
-    private List<String> sendToBridge(List<Input> inputs) throws IOException {
+    /** Returns what the bridge transmits, other than BFD. Captures for at least 1 s, to catch surplus frames. */
+    private List<String> sendToBridge(List<Input> inputs, int expectedCount) throws IOException {
         List<String> outputs = new ArrayList<>();
         try (PacketSocket capture = PacketSocket.openCapture(topology.getDomainNamespace(0))) {
             for (Input input : inputs) {
@@ -215,9 +221,11 @@ class OvsDifferentialIT {
                 peer.socket().sendFrame(peer.interfaceIndex(), input.frame());
                 bridge.exchangeMessages();
             }
-            long endNs = System.nanoTime() + 1_000_000_000;
+            long startNs = System.nanoTime();
             for (CapturedFrame frame = capture.captureFrame();
-                    frame != null || System.nanoTime() < endNs;
+                    frame != null
+                            || System.nanoTime() - startNs
+                                    < (outputs.size() < expectedCount ? DrivenSwitch.TIMEOUT_NS : MIN_CAPTURE_NS);
                     frame = capture.captureFrame()) {
                 if (frame != null
                         && portsByInterface.containsKey(frame.interfaceIndex())
