@@ -44,6 +44,8 @@ flow about 400 ms apart during a 5 s outage of the parent, so waiting for the fi
 - The judge had been tested only on constructed evidence. On real evidence it reported every flow as installed before
   its path, and up to 1,014 packets on inactive paths, because `paths.jsonl` starts at time 0 and the other files start
   earlier. It also rejected the unchanged revision of a repeated put. An independent checker had accepted the same runs.
+- A starved run showed 33 acknowledged requests as lost. They were not: the parent had returned only during the final
+  listing, which it rightly ordered before them. The client now stops accepting acknowledgements before it lists.
 - The first soak halved bandwidths. A flow of 17 kbit/s then lost one in 16 of the lab's fixed 20 packets a second to
   its own meter, as it should. The soak now doubles a bandwidth and returns to the original.
 

@@ -56,6 +56,7 @@ public final class Operator implements AutoCloseable {
      * reported: the judge decides whether the missing states are a violation.
      */
     void recordFinalListing() throws IOException {
+        requests.close();
         stream.close();
         states.checkStream();
         try (BulkheadClient listingClient = cluster.createClient(LISTING_RETRY_TIMEOUT)) {

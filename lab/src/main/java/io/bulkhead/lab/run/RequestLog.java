@@ -29,7 +29,7 @@ final class RequestLog {
 
         void recordAcknowledgement(long revision) {
             synchronized (RequestLog.this) {
-                if (acknowledgement == null) {
+                if (acknowledgement == null && !isClosed) {
                     acknowledgement = new Acknowledgement(LabClock.getTimeNs(), revision);
                 }
             }
@@ -47,6 +47,7 @@ final class RequestLog {
 
     private final List<Entry> entries = new ArrayList<>();
     private final Map<String, Entry> latestByFlowId = new HashMap<>();
+    private boolean isClosed;
 
     /** Call this just before the first attempt. A null {@code flow} means a delete. */
     synchronized Entry recordSend(String flowId, @Nullable FlowSpec flow) {
@@ -74,6 +75,11 @@ final class RequestLog {
             entry = entry.previous;
         }
         return entry;
+    }
+
+    /** Ignores later acknowledgements: a listing need not show a request that is acknowledged after its start. */
+    synchronized void close() {
+        isClosed = true;
     }
 
     synchronized long countUnacknowledged() {
