@@ -14,6 +14,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Group {{ $labels.group }} has no leader. Its rules keep forwarding, but it repairs nothing."
+      # BulkheadGroupWithoutLeader needs a replica that answers, and only the parent reports an unreachable domain.
+      - alert: BulkheadParentDown
+        expr: absent(bulkhead_replica_leader{group="parent"})
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No parent replica answers scrapes. No flow between domains is placed or rerouted."
       - alert: BulkheadReplicaNotReady
         expr: bulkhead_replica_ready == 0
         for: 2m
@@ -60,6 +67,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A link is down in the domain of {{ $labels.instance }}."
+      - alert: BulkheadBoundaryLinkDown
+        expr: bulkhead_boundary_down_links > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A link between domains is down. 'bulkhead domain links' shows which."
       - alert: BulkheadCertificateExpiring
         expr: bulkhead_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

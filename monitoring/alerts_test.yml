@@ -7,6 +7,7 @@ tests:
       - {series: 'up{job="bulkhead", instance="a"}', values: 1+0x20}
       - {series: 'bulkhead_replica_leader{group="north", instance="a"}', values: 0+0x20}
       - {series: 'bulkhead_replica_leader{group="north", instance="b"}', values: 1+0x20}
+      - {series: 'bulkhead_replica_leader{group="parent", instance="c"}', values: 1+0x20}
       - {series: 'bulkhead_replica_ready{group="north", instance="a"}', values: 1+0x20}
       - {series: 'bulkhead_replica_term{group="north", instance="a"}', values: 3 4+0x19}
       - {series: 'bulkhead_domains_quarantined{instance="a"}', values: 0+0x20}
@@ -15,6 +16,7 @@ tests:
       - {series: 'bulkhead_flows_refused{instance="a"}', values: 0+0x20}
       - {series: 'bulkhead_domain_unavailable_switches{instance="a"}', values: 0+0x20}
       - {series: 'bulkhead_domain_down_links{instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_boundary_down_links{instance="a"}', values: 0+0x20}
       - {series: 'bulkhead_certificate_expiry_timestamp_seconds{instance="a"}', values: 63072000+0x20}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -34,6 +36,7 @@ tests:
       - {series: 'bulkhead_flows_refused{instance="a"}', values: 1+0x20}
       - {series: 'bulkhead_domain_unavailable_switches{instance="a"}', values: 1+0x20}
       - {series: 'bulkhead_domain_down_links{instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_boundary_down_links{instance="a"}', values: 1+0x20}
       - {series: 'bulkhead_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400+0x20}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -41,6 +44,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="BulkheadProcessDown"}', value: 1}
           - {labels: '{alertname="BulkheadGroupWithoutLeader"}', value: 1}
+          - {labels: '{alertname="BulkheadParentDown"}', value: 1}
           - {labels: '{alertname="BulkheadReplicaNotReady"}', value: 1}
           - {labels: '{alertname="BulkheadFrequentElections"}', value: 1}
           - {labels: '{alertname="BulkheadDomainQuarantined"}', value: 1}
@@ -49,4 +53,5 @@ tests:
           - {labels: '{alertname="BulkheadFlowsRefused"}', value: 1}
           - {labels: '{alertname="BulkheadSwitchUnavailable"}', value: 1}
           - {labels: '{alertname="BulkheadLinkDown"}', value: 1}
+          - {labels: '{alertname="BulkheadBoundaryLinkDown"}', value: 1}
           - {labels: '{alertname="BulkheadCertificateExpiring"}', value: 1}

@@ -66,7 +66,7 @@ final class ApiCommandsIT {
         Path file = Files.writeString(root.resolve("sheet.csv"), sheet);
         assertThat(runApiCommand(1, "flow import", file)).contains("line 4: destination 'pcd'", "Owner", "0 imported");
         Files.writeString(file, sheet.replace("pcd", "pdc"));
-        assertThat(runApiCommand(0, "flow import --dry-run", file)).contains("2 valid");
+        assertThat(runApiCommand(0, "flow import --dry-run", file)).contains("2 valid", "2 new, 0 replaced");
         assertThat(runApiCommand(0, "flow list")).doesNotContain("sheet-");
 
         assertThat(runApiCommand(0, "flow import --wait 60s", file)).contains("2 installed");
@@ -76,6 +76,10 @@ final class ApiCommandsIT {
 
         assertThat(runApiCommand(0, "flow import", exported)).contains("2 imported");
         assertThat(readJson("flow get sheet-2").path("revision").asLong()).isEqualTo(revision);
+
+        Files.writeString(file, sheet.replace("pcd;TCP;102;64", "pdc;TCP;102;128"));
+        assertThat(runApiCommand(0, "flow import --dry-run", file))
+                .contains("0 new, 1 replaced, 1 unchanged", "Would replace sheet-2");
     }
 
     @Test
@@ -129,6 +133,7 @@ final class ApiCommandsIT {
         assertThat(runApiCommand(0, "audit"))
                 .contains("link.drain", "interior.drain", "flow.reoptimize")
                 .doesNotContain("west-ring-1", "west-2");
+        assertThat(runApiCommand(0, "flow history ring")).contains("over lease-w1");
         runApiCommand(0, "flow delete ring");
     }
 

@@ -144,7 +144,8 @@ final class LabIT {
 
     @Test
     void upTakesFaultsAndKeepsItsFlowsAcrossDown() throws IOException {
-        runCommand("lab", "up", workload, "--directory", lab);
+        assertThat(runCommand("lab", "up", workload, "--directory", lab))
+                .containsPattern("Console: +https://127.0.0.1:");
         assertThat(tryCommand("lab", "up", workload, "--directory", lab).output())
                 .contains("already running");
         assertThat(tryCommand("lab", "fault", "cut", "--links", "l9999", "--directory", lab)

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -112,6 +114,21 @@ class ConsoleIT extends GatewayTestBase {
                 .containsExactly(Diversity.NODE);
         cluster.refuseFlows(List.of("f1"), MARKUP);
         awaitText("#details", "latency_bound: " + MARKUP);
+    }
+
+    @Test
+    void showsThatRefusedFlowIsForwarding() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.installFlows(ids);
+        cluster.parent.updateFlows(
+                ids,
+                flow -> flow.setState(FlowState.REFUSED).getRefusalBuilder().setReason(RefusalReason.NO_DIVERSE_PATH));
+        signIn(ADMIN_TOKEN);
+        awaitText("#flows", "no_diverse_path; forwarding on");
+
+        clickElement(By.xpath("//div[text()='" + ids.get(0) + "']"));
+
+        awaitText("#details", "Forwarding\nyes");
     }
 
     @Test

@@ -35,7 +35,7 @@ final class FlowHistoryCommand extends ApiCommand {
     private static String formatPaths(JsonNode entry) {
         return entry.path("paths")
                 .valueStream()
-                .map(path -> FlowText.formatPath(ApiJson.MAPPER.convertValue(path, Flow.Path.class)))
+                .map(path -> FlowText.formatPathWithLinks(ApiJson.MAPPER.convertValue(path, Flow.Path.class)))
                 .collect(Collectors.joining("; "));
     }
 }

@@ -10,12 +10,14 @@ import io.bulkhead.model.FlowFiles;
 import io.bulkhead.model.FlowSheet;
 import io.bulkhead.model.FlowSheet.Row;
 import io.bulkhead.model.FlowSheet.RowError;
+import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ import picocli.CommandLine.Parameters;
         })
 final class FlowImportCommand extends ApiCommand {
     private static final int MAX_PRINTED_ERROR_COUNT = 50;
+    private static final int MAX_PRINTED_ID_COUNT = 50;
     private static final long POLL_INTERVAL_MS = 200;
 
     private record Summary(
@@ -38,14 +41,18 @@ final class FlowImportCommand extends ApiCommand {
             int validCount,
             int importedCount,
             List<RowError> errors,
+            @Nullable Difference difference,
             @Nullable States states) {}
+
+    /** How the valid rows compare with the stored flows. */
+    private record Difference(int newCount, int unchangedCount, List<String> replacedIds) {}
 
     private record States(long installed, long refused, long pending) {}
 
     @Parameters(paramLabel = "FILE", description = "A .csv or .jsonl file, optionally with .gz.")
     private Path file;
 
-    @Option(names = "--dry-run", description = "Only validate the rows.")
+    @Option(names = "--dry-run", description = "Only validate the rows, and compare them with the stored flows.")
     private boolean dryRun;
 
     @Option(names = "--skip-invalid", description = "Import the valid rows even if others are invalid.")
@@ -77,7 +84,8 @@ final class FlowImportCommand extends ApiCommand {
                 waitTimeout == null || importedRows.isEmpty() ? null : awaitStates(client, importedRows, waitTimeout);
 
         errors.sort(Comparator.comparingLong(RowError::lineNumber));
-        Summary summary = new Summary(dryRun, validRows.size(), importedRows.size(), errors, states);
+        Difference difference = dryRun ? compareRows(client, validRows) : null;
+        Summary summary = new Summary(dryRun, validRows.size(), importedRows.size(), errors, difference, states);
         printResult(summary, () -> printSummary(summary));
         if (!errors.isEmpty()) {
             return 1;
@@ -106,6 +114,22 @@ final class FlowImportCommand extends ApiCommand {
             }
         }
         return acceptedRows;
+    }
+
+    private static Difference compareRows(BulkheadClient client, List<Row> rows) throws IOException {
+        Map<String, FlowSpec> storedSpecs =
+                client.listFlows(FlowQuery.ALL).stream().collect(Collectors.toMap(Flow::id, Flow::spec));
+        int newCount = 0;
+        List<String> replacedIds = new ArrayList<>();
+        for (Row row : rows) {
+            FlowSpec storedSpec = storedSpecs.get(row.spec().getId());
+            if (storedSpec == null) {
+                newCount++;
+            } else if (!storedSpec.equals(row.spec())) {
+                replacedIds.add(storedSpec.getId());
+            }
+        }
+        return new Difference(newCount, rows.size() - newCount - replacedIds.size(), replacedIds);
     }
 
     private static States awaitStates(BulkheadClient client, List<Row> rows, Duration timeout)
@@ -142,10 +166,21 @@ final class FlowImportCommand extends ApiCommand {
         } else {
             printLine(counts);
         }
+        Difference difference = summary.difference();
+        if (difference != null) {
+            printLine("Flows: " + difference.newCount() + " new, "
+                    + difference.replacedIds().size() + " replaced, " + difference.unchangedCount() + " unchanged.");
+            difference.replacedIds().stream()
+                    .limit(MAX_PRINTED_ID_COUNT)
+                    .forEach(id -> printLine("Would replace " + id));
+        }
         States states = summary.states();
         if (states != null) {
             printLine("Flows: " + states.installed() + " installed, " + states.refused() + " refused, "
                     + states.pending() + " pending.");
+            if (states.refused() > 0) {
+                printMessage("'bulkhead flow list --state refused' shows the reasons.");
+            }
         }
     }
 }

@@ -37,8 +37,7 @@ final class FlowText {
         addLine(lines, "pinned", spec.getPinned() ? "yes" : "");
         addLine(lines, "excludes", String.join(", ", spec.getExcludeDomainsList()));
         for (Flow.Path path : flow.paths()) {
-            String links = path.boundaryLinks().isEmpty() ? "" : " over " + String.join(", ", path.boundaryLinks());
-            addLine(lines, path.role(), formatPath(path) + links);
+            addLine(lines, path.role(), formatPathWithLinks(path));
         }
         return lines;
     }
@@ -54,6 +53,11 @@ final class FlowText {
 
     static String formatPath(Flow.Path path) {
         return String.join(" > ", path.domains()) + " (" + formatLatency(path.latencyUs()) + ")";
+    }
+
+    static String formatPathWithLinks(Flow.Path path) {
+        String links = path.boundaryLinks().isEmpty() ? "" : " over " + String.join(", ", path.boundaryLinks());
+        return formatPath(path) + links;
     }
 
     private static String formatLatency(int latencyUs) {

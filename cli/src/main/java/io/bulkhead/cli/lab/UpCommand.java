@@ -1,5 +1,6 @@
 package io.bulkhead.cli.lab;
 
+import io.bulkhead.client.ClientConfig;
 import io.bulkhead.lab.cluster.LabDirectory;
 import io.bulkhead.lab.supervisor.SupervisorClient;
 import io.bulkhead.lab.supervisor.SupervisorOptions;
@@ -65,9 +66,12 @@ final class UpCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    static void printUsage(LabDirectory directory, PrintWriter output) {
+    static void printUsage(LabDirectory directory, PrintWriter output) throws IOException {
+        Path clientFile = directory.getDeployment().getClientFile();
         output.println("The lab is running.");
-        output.println("  API settings:   " + directory.getDeployment().getClientFile());
+        output.println("  Console:        "
+                + ClientConfig.readFile(clientFile).urls().get(0) + " (sign in with the token in client.json)");
+        output.println("  Command line:   export BULKHEAD_CLIENT=" + clientFile);
         output.println("  Inject a fault: bulkhead lab fault kill --controller parent --replica leader --directory "
                 + directory.root());
         output.println("  Stop it:        bulkhead lab down --directory " + directory.root());

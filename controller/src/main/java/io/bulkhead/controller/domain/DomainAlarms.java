@@ -6,31 +6,32 @@ import java.util.List;
 
 /** What the parent is told of trouble inside a domain. The domain's own log names the switches and links. */
 final class DomainAlarms {
+    /** The parent prefixes it with the domain's ID. */
+    private static final String SUBJECT = "interior";
+
     private DomainAlarms() {}
 
-    static ChildAlarms createAlarms(String domainId, NetworkState network) {
+    static ChildAlarms createAlarms(NetworkState network) {
         ChildAlarms.Builder alarms = ChildAlarms.newBuilder();
         int switchCount = network.countUnreadySwitches();
         if (switchCount > 0) {
-            alarms.addAlarms(
-                    createAlarm("switch_unavailable", domainId, "switches that are not synchronized: " + switchCount));
+            alarms.addAlarms(createAlarm("switch_unavailable", "switches that are not synchronized: " + switchCount));
         }
         int linkCount = network.countDownLinks();
         if (linkCount > 0) {
-            alarms.addAlarms(createAlarm("interior_link_down", domainId, "interior links that are down: " + linkCount));
+            alarms.addAlarms(createAlarm("interior_link_down", "interior links that are down: " + linkCount));
         }
         List<String> rejections = network.listRejections();
         if (!rejections.isEmpty()) {
-            alarms.addAlarms(
-                    createAlarm("switch_rejected_change", domainId, "a switch " + String.join("; ", rejections)));
+            alarms.addAlarms(createAlarm("switch_rejected_change", "a switch " + String.join("; ", rejections)));
         }
         return alarms.build();
     }
 
-    private static ChildAlarm createAlarm(String kind, String subject, String detail) {
+    private static ChildAlarm createAlarm(String kind, String detail) {
         return ChildAlarm.newBuilder()
                 .setKind(kind)
-                .setSubject(subject)
+                .setSubject(SUBJECT)
                 .setDetail(detail)
                 .build();
     }

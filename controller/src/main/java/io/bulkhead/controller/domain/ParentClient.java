@@ -210,7 +210,7 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
             reportedCosts = costs;
             report.setCosts(costs);
         }
-        ChildAlarms alarms = DomainAlarms.createAlarms(context.interior.inventory.getId(), context.interior.network);
+        ChildAlarms alarms = DomainAlarms.createAlarms(context.interior.network);
         if (!Objects.equals(alarms, reportedAlarms)) {
             reportedAlarms = alarms;
             report.setAlarms(alarms);

@@ -66,6 +66,12 @@ final class OverviewBuilder {
         return overview.addAllAlarms(alarms.values());
     }
 
+    int countDownLinks() {
+        return (int) topology.getInventory().getBoundaryLinksList().stream()
+                .filter(link -> network.getLinkState(link.getNumber()) == LinkStatus.State.DOWN)
+                .count();
+    }
+
     private void addDomainAlarms(Map<String, Alarm> alarms, Child child, DomainStatus status) {
         String evidence = String.join(
                 "; ",

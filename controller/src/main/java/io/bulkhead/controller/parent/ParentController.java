@@ -278,6 +278,7 @@ public final class ParentController implements Controller {
         collector.accept("bulkhead_boundary_reserved_kbps", (double) IntStream.range(0, topology.getDirectedLinkCount())
                 .mapToLong(ledger::getReservedKbps)
                 .sum());
+        collector.accept("bulkhead_boundary_down_links", overviews.countDownLinks());
         collector.accept("bulkhead_domains_suspect", countDomains(TrustState.SUSPECT));
         collector.accept("bulkhead_domains_quarantined", countDomains(TrustState.QUARANTINED));
         collector.accept("bulkhead_domains_unreachable", countDomains(TrustState.UNREACHABLE));

@@ -72,6 +72,7 @@ class SessionTest {
         assertThat(getLast(domain.getReports()).getAlarms().getAlarmsList())
                 .filteredOn(alarm -> alarm.getKind().equals("switch_rejected_change"))
                 .singleElement()
+                .returns("interior", alarm -> alarm.getSubject())
                 .satisfies(alarm -> assertThat(alarm.getDetail()).endsWith("TABLE_FULL"));
 
         domain.connectSwitches(1);

@@ -29,6 +29,7 @@ async function describeFlow(id, topology, createFormButton) {
   const { spec } = flow;
   const definitions = createDefinitions([
     ["State", createStateLabel(flow.state)],
+    ["Forwarding", flow.forwarding ? "yes" : "no"],
     ["Reason", flow.reason ? `${flow.reason}: ${flow.detail}` : ""],
     ["Match", `${spec.source} › ${spec.destination}, ${spec.protocol}/${spec.port}`],
     ["Rules", `${formatCount(spec.bandwidth_kbps)} kbit/s within ${formatLatency(spec.max_latency_us)}`],

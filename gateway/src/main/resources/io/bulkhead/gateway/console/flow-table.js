@@ -15,7 +15,10 @@ const COLUMNS = [
   { title: "Active path, or reason", field: "summary", widthGrow: 5 },
 ];
 
-const summarizeFlow = (flow) => flow.reason ?? (flow.forwarding ? formatPath(flow.paths[0]) : "");
+function summarizeFlow(flow) {
+  const activePath = flow.forwarding ? formatPath(flow.paths[0]) : "";
+  return flow.reason && activePath ? `${flow.reason}; forwarding on ${activePath}` : (flow.reason ?? activePath);
+}
 
 /** One page of flows. The gateway filters and pages, so the cost is the same for any number of flows. */
 export class FlowTable {

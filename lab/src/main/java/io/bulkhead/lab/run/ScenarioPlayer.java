@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Loads flows into a ready cluster, plays one scenario, and writes the evidence. */
@@ -122,10 +123,19 @@ final class ScenarioPlayer {
                 }
             }
             List<EventRecord> records = events.awaitRecords();
-            Deadlines.sleepUntil(Deadlines.addMillis(timeZeroNs, scenario.durationMs()));
+            Deadlines.sleepUntil(Deadlines.addMillis(timeZeroNs, computeEndMs(scenario.durationMs(), records)));
             sender.awaitAcknowledgements(ACKNOWLEDGEMENT_TIMEOUT);
             return records;
         }
+    }
+
+    /** Extends {@code durationMs} by the delay of the last event, so that the cluster keeps its time to recover. */
+    static long computeEndMs(long durationMs, List<EventRecord> records) {
+        long delayMs = records.stream()
+                .max(Comparator.comparingLong(EventRecord::timeUs))
+                .map(last -> last.timeUs() / 1000 - last.event().atMs())
+                .orElse(0L);
+        return durationMs + Math.max(0, delayMs);
     }
 
     private void declareChange(Change change) throws IOException {
