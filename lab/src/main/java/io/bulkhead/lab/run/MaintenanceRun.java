@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -130,13 +129,12 @@ public final class MaintenanceRun {
 
     private LabRun.Verdict createVerdict(Report report, List<PacketRecord> packets, OutputDirectory output)
             throws IOException {
-        // A flow that was refused from the start sends packets too.
-        Set<String> forwardedIds = packets.stream()
+        // A refused flow sends packets too, and the drain may free the capacity that gives it its first path.
+        Map<String, Long> firstForwardedUs = packets.stream()
                 .filter(run -> run.pathId() != null)
-                .map(PacketRecord::flowId)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(PacketRecord::flowId, PacketRecord::firstSentUs, Math::min));
         Map<Boolean, Long> countsByDelivery = packets.stream()
-                .filter(run -> forwardedIds.contains(run.flowId()))
+                .filter(run -> run.lastSentUs() >= firstForwardedUs.getOrDefault(run.flowId(), Long.MAX_VALUE))
                 .collect(Collectors.partitioningBy(
                         run -> run.outcome() == PacketRecord.Outcome.DELIVERED,
                         Collectors.summingLong(PacketRecord::count)));
