@@ -33,8 +33,9 @@ flow about 400 ms apart during a 5 s outage of the parent, so waiting for the fi
   one counter for all flows, so the condition would almost never have held.
 - Chosen: every change is conditional on the flow's acknowledged revision, and a successor is sent in one batch with
   its unacknowledged predecessor. Whichever attempt of the predecessor arrives second fails its condition. Creation
-  followed by deletion is the exception, since "no such flow" holds again; there the delete is sent alone, and fails
-  until the flow exists.
+  followed by deletion is the exception, since "no such flow" holds again; there the delete is sent alone, and again
+  after the creation. At first the lab trusted the early delete to fail, but a repeated delete succeeds: the soak
+  found 5 such pairs out of order in 18,000 changes.
 
 ## What the first real runs showed
 

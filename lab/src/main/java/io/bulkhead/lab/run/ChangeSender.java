@@ -105,13 +105,14 @@ final class ChangeSender implements AutoCloseable {
             return;
         }
         next.recordSend();
-        // After a delete, a late creation would meet its condition again. But until the flow exists, a delete fails or
-        // returns the revision of an earlier delete.
-        boolean deletesNewFlow = condition == 0 && next.request.flow() == null;
-        if (deletesNewFlow) {
-            next.minRevision = previous.priorRevision + 1;
+        boolean isAcknowledged = false;
+        if (condition == 0 && next.request.flow() == null) {
+            // After a delete, a late creation would meet its condition again, so the delete goes alone. If it arrives
+            // first it changes nothing, yet succeeds as a repeat of an earlier delete. Only a later answer is reliable.
+            client.submitBatch(List.of(next.request), false);
+        } else {
+            isAcknowledged = submitUntilAnswered(List.of(previous, next));
         }
-        boolean isAcknowledged = submitUntilAnswered(deletesNewFlow ? List.of(next) : List.of(previous, next));
         previous.completion.await();
         if (!isAcknowledged) {
             submitUntilAnswered(List.of(next));
