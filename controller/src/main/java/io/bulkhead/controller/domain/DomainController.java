@@ -118,6 +118,10 @@ public final class DomainController implements Controller {
             context.pipeline.runDeferredActions();
             context.legs.removeDrainedLegs(nowNs);
             context.routes.removeExpiredFailures(nowNs);
+            // With a session, the parent tells the sources.
+            if (!parent.isSessionOpen()) {
+                context.routes.repeatNotifications();
+            }
         }
     }
 

@@ -88,6 +88,15 @@ final class RouteTable {
         recordFailure(label, nowNs);
     }
 
+    /** Tells the upstream neighbours of every failed route again. One that had no leader has missed the news. */
+    void repeatNotifications() {
+        for (Route route : routes.values()) {
+            if (route.isFailed) {
+                route.entryPorts.forEach(port -> neighbours.notifyUpstream(port, route.label));
+            }
+        }
+    }
+
     /** Marks a route as failed without telling anyone. */
     void recordFailure(int label, long nowNs) {
         recentFailures.add(label, nowNs);

@@ -133,6 +133,22 @@ class HopTest {
     }
 
     @Test
+    void keepsNotifyingUpstreamWhileTheParentIsAbsent() {
+        domain.installTransitHop(100, 100);
+        domain.controller.getParentHandler().onDisconnected(domain.parent);
+        domain.setBranchUp(1, false);
+        domain.runFor(1_000_000_000);
+        domain.dataPlane.sentFrames.clear();
+
+        domain.runFor(1_000_000_000);
+
+        assertThat(domain.dataPlane.sentFrames)
+                .filteredOn(frame -> frame.message().getFailedRoutesList().contains(100))
+                .extracting(SentFrame::boundaryPort)
+                .containsOnly(WEST);
+    }
+
+    @Test
     void keepsHopOnSilentSwitchButReservesAroundIt() {
         Hop hop = domain.installTransitHop(100, 100);
         domain.dataPlane.getListener().onSwitchUnavailable(1, "timeout");
