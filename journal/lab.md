@@ -50,6 +50,19 @@ flow about 400 ms apart during a 5 s outage of the parent, so waiting for the fi
 - The first soak halved bandwidths. A flow of 17 kbit/s then lost one in 16 of the lab's fixed 20 packets a second to
   its own meter, as it should. The soak now doubles a bandwidth and returns to the original.
 
+## The first 30-minute soak
+
+8 domains, 1,500 flows, 368 events and 17,999 changes, on 4 cores that other jobs also used: the cluster at times got
+0.4 of a core, and 31 events were more than 1 s late. It did not pass.
+
+- No acknowledged request was lost, no link was overloaded, and no bystander changed its path.
+- 174 paths that had been cut and repaired were removed 5 to 10 s after the repair. In the case examined, the cut lasted
+  0.3 s while the parent was failing over. The route was removed once its failure reached the new leader, and
+  its flows lost packets for 1.1 s until the replacement was installed. This is not fixed.
+- At the end, during such starvation, 66 flows were pending and 16 falsely refused.
+- Resident memory stayed between 9,027 and 10,143 MiB from minute 8 on. Disk use grew linearly to 24 MiB for a parent
+  replica and 1 MiB for a domain replica. Snapshots start at 16 MiB of payload, so this run did not show disk use level off.
+
 ## Label floods
 
 Sweeping 1,000 forged labels spreads the link's capacity so thinly that no single meter is exceeded. So `label_flood`
