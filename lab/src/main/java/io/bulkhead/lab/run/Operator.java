@@ -57,11 +57,17 @@ public final class Operator implements AutoCloseable {
      */
     void recordFinalListing() throws IOException {
         requests.close();
-        stream.close();
         states.checkStream();
         try (BulkheadClient listingClient = cluster.createClient(LISTING_RETRY_TIMEOUT)) {
+            states.trackChanges();
             listingClient.forEachFlow(FlowQuery.INCLUDING_DELETED, states::recordListedFlow);
+            stream.close();
+            // A large listing takes seconds. A flow that changed meanwhile would disagree with the switches at the end.
+            for (String flowId : states.copyChangedFlowIds()) {
+                states.recordListedFlow(listingClient.getFlow(flowId, Duration.ZERO));
+            }
         } catch (IOException e) {
+            stream.close();
             progress.report("the final listing failed: " + e.getMessage());
         }
     }

@@ -31,11 +31,26 @@ final class StateLog implements FlowEventListener {
     private final Set<String> resolvedFlowIds = new HashSet<>();
     private final long creationTimeNs = LabClock.getTimeNs();
     private int indexedEntryCount;
+    private @Nullable Set<String> changedFlowIds;
     private @Nullable IOException failure;
 
     @Override
     public synchronized void onEvent(FlowEvent event) {
         entries.add(new Entry(LabClock.getTimeNs(), event.id(), event.revision(), event.state(), event.reason()));
+        if (changedFlowIds != null && event.state() == FlowState.DELETED) {
+            changedFlowIds.remove(event.id());
+        } else if (changedFlowIds != null) {
+            changedFlowIds.add(event.id());
+        }
+    }
+
+    synchronized void trackChanges() {
+        changedFlowIds = new HashSet<>();
+    }
+
+    /** Returns the flows that have had an event since {@link #trackChanges}, except the deleted ones. */
+    synchronized List<String> copyChangedFlowIds() {
+        return changedFlowIds == null ? List.of() : List.copyOf(changedFlowIds);
     }
 
     @Override
