@@ -1,5 +1,7 @@
 package io.bulkhead.deployment;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -48,6 +50,9 @@ public enum JvmOptions {
 
     private static final int MAX_OPTIMIZING_JVMS_PER_CORE = 6;
 
+    /** Below this, the young generations alone exhaust the memory, and the processes stall on page faults. */
+    private static final long MIN_MEMORY_BYTES_PER_JVM = 400L << 20;
+
     private final String options;
 
     JvmOptions(String... options) {
@@ -63,11 +68,21 @@ public enum JvmOptions {
     /**
      * Returns the options for one of {@code jvmCount} processes on this machine. On a crowded machine they omit the
      * optimizing compiler, which would take almost half of the CPU time of the start.
+     * Where memory is short, heaps start small.
      */
     public List<String> getOptionsForSharedMachine(int jvmCount) {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return getOptionsForSharedMachine(jvmCount, system.getAvailableProcessors(), system.getTotalMemorySize());
+    }
+
+    List<String> getOptionsForSharedMachine(int jvmCount, int coreCount, long memoryBytes) {
         List<String> all = new ArrayList<>(getOptions());
-        if (jvmCount > MAX_OPTIMIZING_JVMS_PER_CORE * Runtime.getRuntime().availableProcessors()) {
+        if (jvmCount > MAX_OPTIMIZING_JVMS_PER_CORE * coreCount) {
             all.add("-XX:TieredStopAtLevel=1");
+        }
+        if (memoryBytes < jvmCount * MIN_MEMORY_BYTES_PER_JVM) {
+            all.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
+            all.addAll(List.of("-Xms96m", "-Xmn32m"));
         }
         return all;
     }

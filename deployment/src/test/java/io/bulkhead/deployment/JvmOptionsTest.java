@@ -1,0 +1,18 @@
+package io.bulkhead.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class JvmOptionsTest {
+    private static final long GIB = 1L << 30;
+
+    @Test
+    void shrinksTheYoungGenerationOnlyWhereMemoryIsShort() {
+        assertThat(JvmOptions.DOMAIN.getOptionsForSharedMachine(27, 2, 8 * GIB))
+                .filteredOn(option -> option.startsWith("-Xmn"))
+                .containsExactly("-Xmn32m");
+        assertThat(JvmOptions.DOMAIN.getOptionsForSharedMachine(123, 32, 64 * GIB))
+                .isEqualTo(JvmOptions.DOMAIN.getOptions());
+    }
+}
