@@ -8,27 +8,36 @@ import java.util.List;
 /** The JVM options of each kind of process. The lab and the systemd units both use them. */
 public enum JvmOptions {
     /**
-     * G1, because a full collection of the flow table would pause for longer than an election timeout. The young generation is large so that few collections fall into a reroute storm, and what survives one is long-lived.
+     * G1, because a full collection of the flow table would pause for longer than an election timeout. The young
+     * generation is large so that few collections fall into a reroute storm, and what survives one is long-lived.
+     * Without the trap limits, the compiler would omit the branches that only a failure takes, and recompile in the storm.
      */
     PARENT(
-            "-Xms3g",
-            "-Xmx3g",
-            "-Xmn1g",
+            "-Xms4g",
+            "-Xmx4g",
+            "-Xmn2500m",
+            "-XX:+AlwaysPreTouch",
             "-XX:+UseG1GC",
-            "-XX:ParallelGCThreads=8",
+            "-XX:ParallelGCThreads=16",
             "-XX:MaxTenuringThreshold=1",
-            "-XX:TieredStopAtLevel=1"),
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0"),
     /**
-     * A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. The optimizing compiler is off: a domain's hot path runs for under a second per failure, less than it takes to compile.
+     * A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. The
+     * optimizing compiler is off: a domain's hot path runs for under a second per failure, less than it takes to compile.
+     * The thresholds are low because code that runs once per batch would otherwise be compiled in the first storm.
      */
     DOMAIN(
-            "-Xms256m",
+            "-Xms128m",
             "-Xmx448m",
-            "-Xmn160m",
+            "-Xmn48m",
+            "-XX:+AlwaysPreTouch",
             "-XX:MaxTenuringThreshold=1",
             "-XX:+UseSerialGC",
             "-XX:ActiveProcessorCount=2",
-            "-XX:TieredStopAtLevel=1"),
+            "-XX:TieredStopAtLevel=1",
+            "-XX:CompileThresholdScaling=0.02",
+            "-XX:ReservedCodeCacheSize=96m"),
     GATEWAY("-Xms1g", "-Xmx1g", "-Xmn384m", "-XX:MaxTenuringThreshold=1", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=4"),
     /** Frames die young and table entries live long, so survivors are promoted at once. Lookups miss the TLB. */
     SWITCH_HOST(
@@ -48,10 +57,17 @@ public enum JvmOptions {
             "-XX:MetaspaceSize=128m",
             "-Dio.netty.leakDetection.level=disabled");
 
+    /** Overrides the options that spend memory and CPU time at the start to shorten a reroute storm. */
+    private static final List<String> CHEAP_START =
+            List.of("-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=1");
+
+    /** A network with fewer replicas has no storm that would repay an expensive start. */
+    private static final int MIN_LARGE_NETWORK_JVM_COUNT = 64;
+
     private static final int MAX_OPTIMIZING_JVMS_PER_CORE = 6;
 
-    /** Below this, the young generations alone exhaust the memory, and the processes stall on page faults. */
-    private static final long MIN_MEMORY_BYTES_PER_JVM = 400L << 20;
+    /** Below this, the initial heaps exhaust the memory, and the processes stall on page faults. */
+    private static final long MIN_MEMORY_BYTES_PER_JVM = 450L << 20;
 
     private final String options;
 
@@ -66,9 +82,9 @@ public enum JvmOptions {
     }
 
     /**
-     * Returns the options for one of {@code jvmCount} processes on this machine. On a crowded machine they omit the
-     * optimizing compiler, which would take almost half of the CPU time of the start.
-     * Where memory is short, heaps start small.
+     * Returns the options for one of {@code jvmCount} processes on this machine. For a small network, or on a crowded
+     * machine, they prefer a cheap start: the optimizing compiler alone takes almost half of its CPU time. Where memory
+     * is short, heaps also start small.
      */
     public List<String> getOptionsForSharedMachine(int jvmCount) {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -77,13 +93,22 @@ public enum JvmOptions {
 
     List<String> getOptionsForSharedMachine(int jvmCount, int coreCount, long memoryBytes) {
         List<String> all = new ArrayList<>(getOptions());
-        if (jvmCount > MAX_OPTIMIZING_JVMS_PER_CORE * coreCount) {
-            all.add("-XX:TieredStopAtLevel=1");
+        boolean isMemoryShort = memoryBytes < jvmCount * MIN_MEMORY_BYTES_PER_JVM;
+        boolean isCrowded = jvmCount > MAX_OPTIMIZING_JVMS_PER_CORE * coreCount;
+        boolean startsCheaply = isMemoryShort || isCrowded || jvmCount < MIN_LARGE_NETWORK_JVM_COUNT;
+        if (startsCheaply) {
+            all.addAll(CHEAP_START);
         }
-        if (memoryBytes < jvmCount * MIN_MEMORY_BYTES_PER_JVM) {
-            all.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
-            all.addAll(List.of("-Xms96m", "-Xmn32m"));
+        if (isMemoryShort) {
+            replaceInitialHeap(all, "-Xms96m", "-Xmn32m");
+        } else if (startsCheaply && this == PARENT) {
+            replaceInitialHeap(all, "-Xms1g", "-Xmn512m");
         }
         return all;
+    }
+
+    private static void replaceInitialHeap(List<String> options, String heapOption, String youngOption) {
+        options.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
+        options.addAll(List.of(heapOption, youngOption));
     }
 }

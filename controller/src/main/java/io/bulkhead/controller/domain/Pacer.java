@@ -21,6 +21,11 @@ final class Pacer {
     }
 
     void takeToken(long nowNs) {
-        fullAtNs = (isFull(nowNs) ? nowNs : fullAtNs) + intervalNs;
+        takeToken(nowNs, 0);
+    }
+
+    /** Also delays the next token by {@code extraDelayNs}. */
+    void takeToken(long nowNs, long extraDelayNs) {
+        fullAtNs = (isFull(nowNs) ? nowNs : fullAtNs) + intervalNs + extraDelayNs;
     }
 }

@@ -17,6 +17,12 @@ import java.util.List;
  */
 final class UpdatePipeline {
     static final long BUSY_INTERVAL_NS = 15_000_000;
+    static final long MAX_BUSY_INTERVAL_NS = 100_000_000;
+
+    /** Lengthens the interval after a large batch, because CPU time delays a storm's flows more than waiting does. */
+    private static final long DELAY_PER_CHANGE_NS = 1_000_000;
+
+    private static final long MAX_EXTRA_DELAY_NS = MAX_BUSY_INTERVAL_NS - BUSY_INTERVAL_NS;
 
     /** Enough for all the batches of one update. */
     private static final int BURST_COUNT = 3;
@@ -52,6 +58,7 @@ final class UpdatePipeline {
     private long lastReleaseBatch;
     private long lastFlushedBatch;
     private long lastConfirmedBatch;
+    private long extraDelayNs;
 
     UpdatePipeline(Environment environment, DataPlane dataPlane, NetworkState network) {
         this.log = environment.getLog();
@@ -130,7 +137,8 @@ final class UpdatePipeline {
 
     /** Requires {@link #canSubmitBatch}. */
     void submitBatch(long nowNs) {
-        batchPacer.takeToken(nowNs);
+        extraDelayNs = Math.min(MAX_EXTRA_DELAY_NS, open.switchChanges.size() * DELAY_PER_CHANGE_NS);
+        batchPacer.takeToken(nowNs, extraDelayNs);
         Batch batch = open;
         open = new Batch(batch.number + 1);
         if (batch.writes.isEmpty()) {
@@ -145,7 +153,7 @@ final class UpdatePipeline {
         if (!hasOpenMoves() || !movePacer.hasToken(nowNs)) {
             return;
         }
-        movePacer.takeToken(nowNs);
+        movePacer.takeToken(nowNs, extraDelayNs);
         MoveGroup group = openMoves;
         openMoves = new MoveGroup();
         group.requiredBatch = lastReleaseBatch;

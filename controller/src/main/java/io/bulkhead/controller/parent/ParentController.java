@@ -39,8 +39,11 @@ public final class ParentController implements Controller {
     /** With more updates than this, background work waits. */
     private static final int BUSY_UPDATE_COUNT = 2_000;
 
+    /** Flow histories wait for the last flows of a storm too, which set its 99th percentile. */
+    private static final int MAX_HISTORY_UPDATE_COUNT = 100;
+
     /** A message costs its peer far more than an item in it does, so a busy parent sends fewer and larger ones. */
-    private static final long BUSY_STEP_INTERVAL_NS = 8 * Timing.MS;
+    private static final long BUSY_STEP_INTERVAL_NS = 16 * Timing.MS;
 
     private final Environment environment;
     private final BoundaryTopology topology;
@@ -229,7 +232,7 @@ public final class ParentController implements Controller {
         routes.sendChanges(nowNs);
         childSessions.sendMessages(nowNs);
         flows.writeChanges(batch, feed, gatewaySessions.getAccess());
-        gatewaySessions.getAccess().step(isBusy);
+        gatewaySessions.getAccess().step(updates.getCount() > MAX_HISTORY_UPDATE_COUNT);
         counters.writeChanges(batch);
         batch.append();
         return feed.sendChanges() || hasMore || flows.hasScheduled();

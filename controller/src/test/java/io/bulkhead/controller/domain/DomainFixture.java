@@ -190,17 +190,17 @@ final class DomainFixture {
 
     void runUntilIdle(boolean commitsAppends, boolean confirmsFlushes) {
         boolean isBusy = true;
-        boolean hasWaited = false;
+        long waitedNs = 0;
         while (isBusy) {
             isBusy = controller.step();
             isBusy |= commitsAppends && environment.commitNextAppend();
             isBusy |= confirmsFlushes && dataPlane.confirmNextFlush();
-            if (!isBusy && !hasWaited && getMetric("batch_open") == 1) {
+            if (!isBusy && waitedNs < UpdatePipeline.MAX_BUSY_INTERVAL_NS && getMetric("batch_open") == 1) {
                 environment.advanceTime(UpdatePipeline.BUSY_INTERVAL_NS);
                 isBusy = true;
-                hasWaited = true;
+                waitedNs += UpdatePipeline.BUSY_INTERVAL_NS;
             } else if (isBusy) {
-                hasWaited = false;
+                waitedNs = 0;
             }
         }
     }
