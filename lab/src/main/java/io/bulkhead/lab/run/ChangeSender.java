@@ -125,14 +125,13 @@ final class ChangeSender implements AutoCloseable {
             List<ChangeResult> results = client.submitBatch(
                     batch.stream().map(transmission -> transmission.request).toList(), false);
             for (int index = 0; index < batch.size(); index++) {
-                if (batch.get(index).isAcknowledgedBy(results.get(index))) {
+                if (results.get(index).problem() == null) {
                     batch.get(index).recordAcknowledgement(results.get(index).revision());
                 }
             }
-            ChangeResult lastResult = results.get(batch.size() - 1);
-            Problem problem = lastResult.problem();
+            Problem problem = results.get(batch.size() - 1).problem();
             if (problem == null || !RETRYABLE_STATUSES.contains(problem.status())) {
-                return batch.get(batch.size() - 1).isAcknowledgedBy(lastResult);
+                return problem == null;
             }
             Thread.sleep(RETRY_DELAY.toMillis());
         }
@@ -147,17 +146,11 @@ final class ChangeSender implements AutoCloseable {
     private final class Transmission {
         final Change request;
         final CountDownLatch completion = new CountDownLatch(1);
-        final long priorRevision;
-        long minRevision;
+
         private volatile RequestLog.@Nullable Entry entry;
 
         Transmission(Change request) {
             this.request = request;
-            priorRevision = requests.getLatestRevision(request.id());
-        }
-
-        boolean isAcknowledgedBy(ChangeResult result) {
-            return result.problem() == null && result.revision() >= minRevision;
         }
 
         void recordSend() {

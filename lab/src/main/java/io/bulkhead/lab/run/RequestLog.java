@@ -60,13 +60,9 @@ final class RequestLog {
     /** Returns the revision of the flow's last acknowledged request, or 0 if that left no flow. */
     synchronized long getLiveRevision(String flowId) {
         Entry entry = findLastAcknowledged(flowId);
-        return entry == null || entry.flow == null ? 0 : getLatestRevision(flowId);
-    }
-
-    /** Returns the revision of the flow's last acknowledged put or delete, or 0 if there is none. */
-    synchronized long getLatestRevision(String flowId) {
-        Entry entry = findLastAcknowledged(flowId);
-        return entry == null || entry.acknowledgement == null ? 0 : entry.acknowledgement.revision();
+        return entry == null || entry.flow == null || entry.acknowledgement == null
+                ? 0
+                : entry.acknowledgement.revision();
     }
 
     private @Nullable Entry findLastAcknowledged(String flowId) {
