@@ -15,6 +15,9 @@ import java.util.Objects;
 
 /** The named child processes of one lab. None outlives this JVM. Thread-safe. */
 public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
+    /** With fewer cores, the processes that are not nice can starve a domain's replicas past their timeouts. */
+    private static final int MIN_CORE_COUNT_FOR_NICENESS = 8;
+
     private static final List<String> WATCHDOG_OPTIONS =
             List.of("-Xmx16m", "-XX:+UseSerialGC", "-Xint", "-XX:-UsePerfData");
     private static final int QUOTED_LOG_LINE_COUNT = 15;
@@ -72,7 +75,8 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
      * share as each of hundreds of other threads, so the numerous processes yield to the few that all flows pass.
      */
     private static int getNiceness(String name) {
-        if (name.startsWith("controller-parent-")) {
+        if (name.startsWith("controller-parent-")
+                || Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_NICENESS) {
             return 0;
         }
         return name.startsWith("controller-") ? 10 : 5;
