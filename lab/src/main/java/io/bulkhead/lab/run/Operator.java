@@ -3,6 +3,7 @@ package io.bulkhead.lab.run;
 import io.bulkhead.client.ApiJson;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.EventStream;
+import io.bulkhead.client.Flow;
 import io.bulkhead.client.FlowQuery;
 import io.bulkhead.client.Status;
 import io.bulkhead.lab.Progress;
@@ -64,12 +65,17 @@ public final class Operator implements AutoCloseable {
             stream.close();
             // A large listing takes seconds. A flow that changed meanwhile would disagree with the switches at the end.
             for (String flowId : states.copyChangedFlowIds()) {
-                states.recordListedFlow(listingClient.getFlow(flowId, Duration.ZERO));
+                states.recordListedFlow(readFlowOrTombstone(listingClient, flowId));
             }
         } catch (IOException e) {
             stream.close();
             progress.report("the final listing failed: " + e.getMessage());
         }
+    }
+
+    private static Flow readFlowOrTombstone(BulkheadClient client, String flowId) throws IOException {
+        return ApiJson.MAPPER.treeToValue(
+                client.getJson("/v1/flows/" + flowId, Map.of("include_deleted", "true")), Flow.class);
     }
 
     void writeEvidence(long timeZeroNs, Path outputDirectory) throws IOException {
