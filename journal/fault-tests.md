@@ -1,0 +1,90 @@
+# Independent fault tests
+
+A model that wrote none of the system listed its promises, ran faults against them, and checked the records.
+The machines were virtual, with 1 to 8 cores and 4 GiB per core; their speeds differ by up to a factor of 2.
+
+## Separate machines
+
+`small` ran on ten machines from `lab init --hosts`: one for the switches, gateways and clients, and three each for the parent,
+for `carrier-1`, and for the other domains. Two deployments shared them, and so the faults. One played `lab run` with 10 changes a
+second, for evidence from the switches. The other served a separate client with 24 threads, which made conditional changes with
+idempotency keys, recorded every attempt, and read a quarter of its puts back through the other gateway. The checks: the
+final listing has each flow's last acknowledged revision and content, nothing is pending or unrequested, no read is stale, and
+revisions are unique and follow real time.
+
+| Faults | Acknowledged | Violations | Gap in acknowledgements |
+| --- | --- | --- | --- |
+| Partition of each replica in turn, one-way partitions, all groups' replicas of a machine at once, a three-way split of the parent; power loss of each machine in turn, and of each set of three at once | 41,812 | 0 | 1.1 to 2.2 s for the parent's leader; 16 s for all three, restart included |
+| Corrupt snapshot and log on the parent's leader; a full disk on its leader, then on all three; one replica down and another restarted, then `replica force-recovery` | 20,785 | 0 | 1 to 2 s for one replica; otherwise until the operator acted |
+| After the fixes below (255ca2b): partition and power loss of each machine, power loss of each set of three, a gateway paused for 18 s | 26,553 | 0 | 0.9 to 2.0 s; 18 s for all three; 15 s, the client's timeout, for the gateway |
+
+A replica with a full disk exited with `No space left on device`, and the gateways answered 503. The group with one replica
+down and one restarted had no leader until recovery was forced, and had one 2 s later. No machine was used to test the full or
+corrupt disk of a domain, overload (429), `replica replace` or a restore.
+
+In the last run the switches' evidence had no violation of an invariant, but failed with four `change_sent_late`: the
+lab's client holds a flow's third change until two earlier ones are acknowledged, and the parent was down for 18 s. That is not fixed.
+
+## A group down, and a link cut
+
+One machine with 4 cores. All three runs passed the independent checker.
+
+| Down | Cut | Result |
+| --- | --- | --- |
+| `carrier-1`, killed | its busiest interior link | All 21 transit flows moved, in 1.6 to 2.3 s. All 54 flows refused as `domain_unavailable` were installed after its return. |
+| `grid-03`, paused | the same | 99 transit flows moved in 1.9 to 5.4 s, and 32 were refused in 2.0 to 5.5 s. The 13 that start in it stayed down, and still showed as `installed`. No `domain_unavailable` remained after its return. |
+| the parent, killed | an interior link of `grid-05` | All 45 local flows moved in 18 to 101 ms, and 8 others switched to their standby in 17 to 47 ms. The other 15 waited for the parent. |
+
+The first two miss the 2 s target. Loss is declared only after three rounds of counters, which keeps a stalled switch from
+moving healthy flows, so this was left as a documented limit.
+
+## Soak
+
+`lab soak` on `small`, 30 minutes, 8 cores: 17,999 changes, about 350 events and 36 million packets in each run.
+
+| Seed | Lab's judge | Independent checker |
+| --- | --- | --- |
+| 1, 2 | pass | pass |
+| 3 | pass | 70 violations, all from the lost notification below |
+
+The lab's judge missed those: it excuses a path that was ever damaged, also after the repair. The whole of seed 3 was not repeated
+after the fix; a 25 s extract of it failed 1 of 2 runs before, and 0 of 8 after. An earlier run of seed 2 had one `change_sent_late`.
+
+| Seed 1: peak in the 5 minutes up to minute | 5 | 10 | 15 | 20 | 25 | 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Resident MiB, 3 parent replicas | 1,721 | 2,086 | 2,434 | 2,365 | 1,836 | 1,987 |
+| Resident MiB, 24 domain replicas | 6,221 | 6,454 | 6,506 | 6,501 | 6,658 | 6,612 |
+| Resident MiB, 2 gateways | 631 | 740 | 860 | 883 | 978 | 1,000 |
+| Disk MiB, all replicas | 19 | 33 | 54 | 70 | 86 | 97 |
+
+Memory nearly levels off, with the help of restarts. Disk use does not: in 30 minutes no domain's log reaches its first snapshot at 16 MiB,
+nor the audit log its limit. So another run sent 1,000 changes a second over a level number of flows, without faults. From minute 9 to minute
+18 and about a million changes, a parent replica's disk stayed between 104 and 143 MiB, and the domains' had just begun to fall after snapshots.
+A follower's memory stayed at 1,384 MiB. The leader's still rose by 60 MiB a minute, to 2,171 MiB, within its fixed heap of
+3 GiB; its live data was not measured.
+
+## What failed
+
+| Seen in | Fault | Fix |
+| --- | --- | --- |
+| Soak, seed 3 | The parent was down, and a transit domain was electing a leader during the three announcements of a failed route. The source never switched over. After the repair, the returning parent removed the route under traffic. | A domain without a parent repeats its announcements. |
+| 3 of 100,000 seeds | Probes that a broken OpenFlow connection had lost were counted as sent, so the parent failed a healthy route. | A probe counts once the switch has answered a later request. |
+| A run under CPU starvation | A path that failed while it was in the domain's log never reached the switch, but was reported as installed. The first guess, a new leader's Hello, was wrong: the election preceded the request. | That status is withheld. |
+| Separate machines | `client.json` had an absolute `ca_file`, so a copied lab did not start. | It is relative. |
+| Separate machines | The lab's client took an earlier delete's revision for the acknowledgement of a later one. | It requires a higher revision. Only a scripted run tests this. |
+| 9 of 12 three-minute soaks | The generator halved 16 kbit/s flows to 9, below the 9.6 that they send, and the meters rightly dropped packets. | Its author made it double the bandwidth, which is as strict. |
+| `fiber-cut` on 2 cores and 8 GiB | 1,678 and 2,278 violations: domains timed out, and flows were refused or stayed pending. | See below. |
+
+The first guess for 2 cores was memory, at 7.6 GiB. But the second failure had no major page faults, and smaller heaps (5.2 GiB) still left
+2, 17 and 583 violations. The main cause was that the lab ran domains at niceness 10. Without that, 4 of 4 runs passed the independent
+checker, with a reroute p99 of 3.2 to 9.7 s; the lab's judge failed the slowest.
+
+## The simulator's three relaxed checks
+
+| Check | As strict as the invariant? | Action |
+| --- | --- | --- |
+| A cut-off ingress switch may overload a link | No. It excuses a real overload, which no controller can tell from a dead switch. It was also wider than that limit, since it did not require a lost control connection. | Narrowed, and listed as a limit. |
+| A version that a disconnected switch never saw | No. Without the excuse, 2 of 100,000 seeds fail, and in both a switch loses a healthy path. That is a limit of the system, not a fault of the check. | Kept, and listed as a limit. |
+| No load beyond a hop metered at 1 kbit/s | Yes for `NoOverload`, to within that rate. But nothing caught a healthy path through such a meter. | That is now a `WHOLE_PATH` violation. |
+
+With the stricter checks and all the fixes, seeds 1 to 100,000 passed at 255ca2b.
