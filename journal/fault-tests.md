@@ -31,7 +31,7 @@ One machine with 4 cores. All three runs passed the independent checker.
 
 | Down | Cut | Result |
 | --- | --- | --- |
-| `carrier-1`, killed | its busiest interior link | All 21 transit flows moved, in 1.6 to 2.3 s. All 54 flows refused as `domain_unavailable` were installed after its return. |
+| `carrier-1`, killed | its busiest interior link | All 21 transit flows moved, in 1.6 to 2.3 s. 54 flows were refused as `domain_unavailable`, and none remained so after its return. |
 | `grid-03`, paused | the same | 99 transit flows moved in 1.9 to 5.4 s, and 32 were refused in 2.0 to 5.5 s. The 13 that start in it stayed down, and still showed as `installed`. No `domain_unavailable` remained after its return. |
 | the parent, killed | an interior link of `grid-05` | All 45 local flows moved in 18 to 101 ms, and 8 others switched to their standby in 17 to 47 ms. The other 15 waited for the parent. |
 
@@ -49,6 +49,7 @@ moving healthy flows, so this was left as a documented limit.
 
 The lab's judge missed those: it excuses a path that was ever damaged, also after the repair. The whole of seed 3 was not repeated
 after the fix; a 25 s extract of it failed 1 of 2 runs before, and 0 of 8 after. An earlier run of seed 2 had one `change_sent_late`.
+After the fixes, 7-minute runs of seeds 5 and 6 passed both checkers, and seed 4 failed with one `change_sent_late`.
 
 | Seed 1: peak in the 5 minutes up to minute | 5 | 10 | 15 | 20 | 25 | 30 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -58,8 +59,8 @@ after the fix; a 25 s extract of it failed 1 of 2 runs before, and 0 of 8 after.
 | Disk MiB, all replicas | 19 | 33 | 54 | 70 | 86 | 97 |
 
 Memory nearly levels off, with the help of restarts. Disk use does not: in 30 minutes no domain's log reaches its first snapshot at 16 MiB,
-nor the audit log its limit. So another run sent 1,000 changes a second over a level number of flows, without faults. From minute 9 to minute
-18 and about a million changes, a parent replica's disk stayed between 104 and 143 MiB, and the domains' had just begun to fall after snapshots.
+nor the audit log its limit. So another run sent 1,000 changes a second over a level number of flows, without faults. It made about a million in 18 minutes, with a
+pause of 2. In the second half, a parent replica's disk stayed between 104 and 143 MiB, and the domains' had just begun to fall after snapshots.
 A follower's memory stayed at 1,384 MiB. The leader's still rose by 60 MiB a minute, to 2,171 MiB, within its fixed heap of
 3 GiB; its live data was not measured.
 
@@ -77,7 +78,8 @@ A follower's memory stayed at 1,384 MiB. The leader's still rose by 60 MiB a min
 
 The first guess for 2 cores was memory, at 7.6 GiB. But the second failure had no major page faults, and smaller heaps (5.2 GiB) still left
 2, 17 and 583 violations. The main cause was that the lab ran domains at niceness 10. Without that, 4 of 4 runs passed the independent
-checker, with a reroute p99 of 3.2 to 9.7 s; the lab's judge failed the slowest.
+checker, with a reroute p99 of 3.2 to 9.7 s; the lab's judge failed the slowest with one `path_incomplete`, 1.4 s after the cut.
+That machine was given up before its evidence was saved, so the cause is unknown.
 
 ## The simulator's three relaxed checks
 
