@@ -79,7 +79,8 @@ A follower's memory stayed at 1,384 MiB. The leader's still rose by 60 MiB a min
 The first guess for 2 cores was memory, at 7.6 GiB. But the second failure had no major page faults, and smaller heaps (5.2 GiB) still left
 2, 17 and 583 violations. The main cause was that the lab ran domains at niceness 10. Without that, 4 of 4 runs passed the independent
 checker, with a reroute p99 of 3.2 to 9.7 s; the lab's judge failed the slowest with one `path_incomplete`, 1.4 s after the cut.
-That machine was given up before its evidence was saved, so the cause is unknown.
+That machine was given up before its evidence was saved, so the cause is unknown. At a16faf3, 2 of 3 more runs passed. The third, on the
+machine that had failed every earlier run, again had false refusals and pending flows: 2 cores are not reliably enough for `small`.
 
 ## The simulator's three relaxed checks
 
