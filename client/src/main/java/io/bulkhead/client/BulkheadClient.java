@@ -67,6 +67,15 @@ public final class BulkheadClient implements AutoCloseable {
         return ApiJson.MAPPER.readValue(body, BatchResponse.class).results();
     }
 
+    /**
+     * As {@link #submitBatch(List, boolean)}, under the caller's key. Of all requests with one key, the first to arrive
+     * takes effect. Its repeats get the same results, and any other request gets 422.
+     */
+    public List<ChangeResult> submitBatch(List<Change> changes, String idempotencyKey) throws IOException {
+        byte[] body = sendChange("POST", "/v1/flows:batch", Map.of(), new BatchRequest(changes, false), idempotencyKey);
+        return ApiJson.MAPPER.readValue(body, BatchResponse.class).results();
+    }
+
     /** Returns a flow as soon as it is not pending, or after {@code waitTimeout}. An unknown ID gets 404. */
     public Flow getFlow(String id, Duration waitTimeout) throws IOException {
         byte[] body = gateways.sendRequest(
@@ -147,9 +156,15 @@ public final class BulkheadClient implements AutoCloseable {
 
     private byte[] sendChange(String method, String path, Map<String, String> parameters, @Nullable Object body)
             throws IOException {
+        return sendChange(method, path, parameters, body, UUID.randomUUID().toString());
+    }
+
+    private byte[] sendChange(
+            String method, String path, Map<String, String> parameters, @Nullable Object body, String idempotencyKey)
+            throws IOException {
         RequestBody content =
                 RequestBody.create(body == null ? new byte[0] : ApiJson.MAPPER.writeValueAsBytes(body), JSON);
-        String idempotencyKey = UUID.randomUUID().toString();
+
         return gateways.sendRequest(
                 path,
                 parameters,

@@ -49,7 +49,7 @@ final class RatisSettings {
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(tuning.segmentBytes()));
         // Each term starts a segment, so a failover waits for this many bytes to be written.
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf("128KB"));
-        Log.setSegmentCacheNumMax(properties, 2);
+        Log.setSegmentCacheNumMax(properties, 16);
         Log.setPurgeGap(properties, 1);
         return properties;
     }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -23,24 +24,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies committed entries to the store, on Ratis's updater thread, and takes snapshots on another thread. */
 final class StoreStateMachine extends BaseStateMachine {
-    /** Ratis's header and in-memory index for one entry, so that many empty entries also cause a snapshot. */
-    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    private static final long SNAPSHOT_POLL_INTERVAL_MS = 1_000;
 
     private static final long APPLY_POLL_INTERVAL_NS = 1_000_000;
     private static final CompletableFuture<Message> EMPTY_REPLY = CompletableFuture.completedFuture(Message.EMPTY);
 
     private final SnapshotStore snapshots;
     private final Leadership leadership;
-    private final Tuning tuning;
+    private final SnapshotPolicy snapshotPolicy;
     private final Executor backgroundExecutor;
     private final Consumer<Exception> onFailure;
     private final AtomicBoolean snapshotRunning = new AtomicBoolean();
+
+    /** Guards {@code tables}, {@code tablesPosition} and {@code snapshotPolicy}. */
     private final Object applyLock = new Object();
+
     private volatile LifeCycle.State state = LifeCycle.State.RUNNING;
-    private volatile long snapshotBytes;
+
     private volatile Tables tables = new Tables();
     private EntryCodec codec = new EntryCodec();
-    private long logBytesSinceSnapshot;
+
+    /** The last entry that {@code tables} includes, or null if the latest snapshot includes it too. */
+    private @Nullable TermIndex tablesPosition;
 
     StoreStateMachine(
             SnapshotStore snapshots,
@@ -50,7 +55,7 @@ final class StoreStateMachine extends BaseStateMachine {
             Consumer<Exception> onFailure) {
         this.snapshots = snapshots;
         this.leadership = leadership;
-        this.tuning = tuning;
+        snapshotPolicy = new SnapshotPolicy(tuning);
         this.backgroundExecutor = backgroundExecutor;
         this.onFailure = onFailure;
     }
@@ -59,6 +64,7 @@ final class StoreStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage) throws IOException {
         super.initialize(server, groupId, storage);
         reinitialize();
+        scheduleSnapshotPoll();
     }
 
     @Override
@@ -71,10 +77,13 @@ final class StoreStateMachine extends BaseStateMachine {
         snapshots.refresh();
         SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
         if (snapshot != null) {
-            tables = SnapshotStore.read(snapshot.getFile().getPath());
+            synchronized (applyLock) {
+                tables = SnapshotStore.read(snapshot.getFile().getPath());
+                tablesPosition = null;
+                snapshotPolicy.recordSnapshotStart();
+                snapshotPolicy.recordSnapshotSize(snapshot.getFile().getFileSize());
+            }
             codec = new EntryCodec();
-            snapshotBytes = snapshot.getFile().getFileSize();
-            logBytesSinceSnapshot = 0;
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
         state = LifeCycle.State.RUNNING;
@@ -96,11 +105,15 @@ final class StoreStateMachine extends BaseStateMachine {
         TermIndex position = TermIndex.valueOf(entry);
         ByteString data = entry.getStateMachineLogEntry().getLogData();
         leadership.onCommitted(position);
-        logBytesSinceSnapshot += ENTRY_OVERHEAD_BYTES + data.size();
+
         try {
             synchronized (applyLock) {
+                snapshotPolicy.recordEntry(data.size());
                 if (codec.apply(entry.getTerm(), data, tables)) {
-                    startSnapshotIfDue(position);
+                    tablesPosition = position;
+                    if (snapshotPolicy.isOverdue()) {
+                        startSnapshot();
+                    }
                 }
             }
         } catch (IOException e) {
@@ -146,11 +159,24 @@ final class StoreStateMachine extends BaseStateMachine {
         onFailure.accept(new IOException("cannot write the log", cause));
     }
 
-    /** Waiting for as many log bytes as the snapshot has keeps the cost of snapshots linear in the writes. */
-    private void startSnapshotIfDue(TermIndex position) {
-        if (logBytesSinceSnapshot >= Math.max(tuning.snapshotLogBytes(), snapshotBytes)
-                && snapshotRunning.compareAndSet(false, true)) {
-            logBytesSinceSnapshot = 0;
+    /** The polls end when {@code backgroundExecutor} shuts down. */
+    private void scheduleSnapshotPoll() {
+        CompletableFuture.delayedExecutor(SNAPSHOT_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, backgroundExecutor)
+                .execute(() -> {
+                    synchronized (applyLock) {
+                        if (snapshotPolicy.pollIsDue()) {
+                            startSnapshot();
+                        }
+                    }
+                    scheduleSnapshotPoll();
+                });
+    }
+
+    private void startSnapshot() {
+        TermIndex position = tablesPosition;
+        if (position != null && snapshotRunning.compareAndSet(false, true)) {
+            tablesPosition = null;
+            snapshotPolicy.recordSnapshotStart();
             Tables copy = tables.copy();
             backgroundExecutor.execute(() -> saveSnapshot(copy, position));
         }
@@ -158,7 +184,10 @@ final class StoreStateMachine extends BaseStateMachine {
 
     private void saveSnapshot(Tables contents, TermIndex position) {
         try {
-            snapshotBytes = snapshots.write(contents);
+            long snapshotBytes = snapshots.write(contents);
+            synchronized (applyLock) {
+                snapshotPolicy.recordSnapshotSize(snapshotBytes);
+            }
             RaftServer.Division division = getDivision();
             SingleFileSnapshotInfo previous;
             // Ratis holds this lock while it replaces the snapshot directory with one from the leader.

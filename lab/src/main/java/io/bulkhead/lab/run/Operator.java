@@ -49,7 +49,7 @@ public final class Operator implements AutoCloseable {
     }
 
     ChangeSender createChangeSender() {
-        return new ChangeSender(client, requests, progress);
+        return new ChangeSender(client::submitBatch, requests, progress);
     }
 
     /**

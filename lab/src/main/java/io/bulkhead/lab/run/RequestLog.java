@@ -4,9 +4,7 @@ import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.evidence.RequestRecord;
 import io.bulkhead.model.FlowSpec;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The operator requests of a run, with their acknowledgements. Thread-safe. */
@@ -17,12 +15,11 @@ final class RequestLog {
     final class Entry {
         private final String flowId;
         private final @Nullable FlowSpec flow;
-        private final @Nullable Entry previous;
+
         private final long sentNs = LabClock.getTimeNs();
         private @Nullable Acknowledgement acknowledgement;
 
-        private Entry(String flowId, @Nullable FlowSpec flow, @Nullable Entry previous) {
-            this.previous = previous;
+        private Entry(String flowId, @Nullable FlowSpec flow) {
             this.flowId = flowId;
             this.flow = flow;
         }
@@ -46,30 +43,13 @@ final class RequestLog {
     }
 
     private final List<Entry> entries = new ArrayList<>();
-    private final Map<String, Entry> latestByFlowId = new HashMap<>();
+
     private boolean isClosed;
 
     /** Call this just before the first attempt. A null {@code flow} means a delete. */
     synchronized Entry recordSend(String flowId, @Nullable FlowSpec flow) {
-        Entry entry = new Entry(flowId, flow, latestByFlowId.get(flowId));
-        latestByFlowId.put(flowId, entry);
+        Entry entry = new Entry(flowId, flow);
         entries.add(entry);
-        return entry;
-    }
-
-    /** Returns the revision of the flow's last acknowledged request, or 0 if that left no flow. */
-    synchronized long getLiveRevision(String flowId) {
-        Entry entry = findLastAcknowledged(flowId);
-        return entry == null || entry.flow == null || entry.acknowledgement == null
-                ? 0
-                : entry.acknowledgement.revision();
-    }
-
-    private @Nullable Entry findLastAcknowledged(String flowId) {
-        Entry entry = latestByFlowId.get(flowId);
-        while (entry != null && entry.acknowledgement == null) {
-            entry = entry.previous;
-        }
         return entry;
     }
 
