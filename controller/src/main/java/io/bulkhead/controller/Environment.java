@@ -1,6 +1,8 @@
 package io.bulkhead.controller;
 
 import io.bulkhead.replication.LeaderLog;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -21,4 +23,13 @@ public interface Environment {
 
     /** Runs {@code task} on a worker thread, and then {@code onDone} on the controller's thread. */
     void runOnWorker(Runnable task, Runnable onDone);
+
+    /**
+     * Like {@link #runOnWorker(Runnable, Runnable)}, for a task that takes a hint. Only {@code proposer} may be
+     * nondeterministic. Where several replicas run the controller, one of them runs it and may lie, so {@code task}
+     * must be correct for any array, and have the same effect whether or not {@code proposer} ran before it.
+     */
+    default void runOnWorker(Supplier<int[]> proposer, Consumer<int[]> task, Runnable onDone) {
+        runOnWorker(() -> task.accept(proposer.get()), onDone);
+    }
 }

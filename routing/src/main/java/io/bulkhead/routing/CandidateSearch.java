@@ -96,6 +96,14 @@ final class CandidateSearch {
         return candidate;
     }
 
+    /** Unlike {@link #findCandidate}, changes no state, so null proves nothing. */
+    @Nullable
+    Candidate findCandidateOnce(TopologyView view, IntPredicate hasCapacity) {
+        return needsPair()
+                ? findShorterPair(view, hasCapacity, PairSearch.NO_TOTAL_LIMIT)
+                : findSinglePath(new AbstractPathFinder(demand, view, hasCapacity), getConstraints(), demand.boundUs());
+    }
+
     /** Tries briefly to find a pair whose total latency is at most {@code maxTotalUs}. */
     @Nullable
     Candidate findShorterPair(TopologyView view, IntPredicate hasCapacity, int maxTotalUs) {

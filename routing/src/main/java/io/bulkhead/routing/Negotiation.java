@@ -53,9 +53,29 @@ public final class Negotiation {
 
     /** {@code residualKbps} is by directed boundary link. The links of the last Ask count as held if it was answered. */
     public Step advance(TopologyView view, long[] residualKbps) {
+        return getPlanner(view).advance(view, residualKbps, null);
+    }
+
+    /**
+     * Like {@link #advance(TopologyView, long[])}, but first searches {@code proposedLinks} alone, which is much faster.
+     * They are untrusted: they can choose among compliant candidates, and never cause a refusal or move a survivor.
+     */
+    public Step advance(TopologyView view, long[] residualKbps, int[] proposedLinks) {
+        return getPlanner(view).advance(view, residualKbps, proposedLinks);
+    }
+
+    /**
+     * Returns the directed links of a candidate that also fits {@code outlookKbps}, whose values may change while they
+     * are read. The next {@code advance} must have the same view, and its result does not depend on whether this ran.
+     */
+    public int[] proposeLinks(TopologyView view, long[] residualKbps, long[] outlookKbps) {
+        return getPlanner(view).proposeLinks(view, residualKbps, outlookKbps);
+    }
+
+    private Planner getPlanner(TopologyView view) {
         if (planner == null) {
             planner = new Planner(Demand.resolveSpec(view.topology, spec), options, related);
         }
-        return planner.advance(view, residualKbps);
+        return planner;
     }
 }

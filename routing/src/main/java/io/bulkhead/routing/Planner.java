@@ -50,6 +50,12 @@ final class Planner {
     private int askCount;
     private int answeredCount;
     private boolean isCandidateCompliant;
+    private boolean isRoundClosed;
+
+    /** The candidate of the closed round, if all its requests were answered. */
+    private @Nullable Candidate answered;
+
+    private @Nullable Step finalStep;
 
     Planner(Demand demand, Options options, RelatedPaths related) {
         this.demand = demand;
@@ -66,27 +72,43 @@ final class Planner {
         }
     }
 
-    Step advance(TopologyView view, long[] residualKbps) {
-        Candidate answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
-        Step finalStep = answered == null ? null : readAnswers(answered, view);
-        if (finalStep == null) {
-            finalStep = search.checkEndDomains(view);
+    int[] proposeLinks(TopologyView view, long[] residualKbps, long[] outlookKbps) {
+        if (closeRound(view) != null || !acceptsProposals()) {
+            return IntSets.EMPTY;
         }
-        if (finalStep != null) {
-            return finalStep;
+        IntPredicate hasCapacity = createCapacityTest(outlookKbps).and(createCapacityTest(residualKbps));
+        Candidate held = findCompliantCandidate();
+        Candidate next = held != null ? findShorterCandidate(view, hasCapacity, held) : findPartner(view, hasCapacity);
+        if (next == null && held == null) {
+            next = search.findCandidateOnce(view, hasCapacity);
         }
-        IntPredicate hasCapacity =
-                createCapacityTest(residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks());
-        if (answered != null && isCandidateCompliant) {
-            Candidate shorter = findShorterCandidate(view, hasCapacity, answered);
-            return shorter == null ? createAgreement(answered) : askDomains(shorter);
+        return next == null ? IntSets.EMPTY : next.getLinks();
+    }
+
+    Step advance(TopologyView view, long[] residualKbps, int @Nullable [] proposedLinks) {
+        Step step = closeRound(view);
+        isRoundClosed = false;
+        if (step != null) {
+            return step;
         }
-        Candidate next = null;
-        if (survivor != null) {
-            next = search.findPartner(view, hasCapacity, survivor, demand.boundUs());
+        IntPredicate hasCapacity = createCapacityTest(residualKbps);
+        IntPredicate isProposed = proposedLinks == null || !acceptsProposals()
+                ? null
+                : link -> Ints.contains(proposedLinks, link) && hasCapacity.test(link);
+        Candidate held = findCompliantCandidate();
+        if (held != null) {
+            Candidate shorter = findShorterCandidate(view, isProposed == null ? hasCapacity : isProposed, held);
+            return shorter == null ? createAgreement(held) : askDomains(shorter);
+        }
+        Candidate next = isProposed == null ? null : findPartner(view, isProposed);
+        if (next == null && survivor != null) {
+            next = findPartner(view, hasCapacity);
             if (next == null) {
                 discardSurvivor(survivor);
             }
+        }
+        if (next == null && isProposed != null) {
+            next = search.findCandidateOnce(view, isProposed);
         }
         if (next == null) {
             next = search.findCandidate(view, hasCapacity);
@@ -99,6 +121,32 @@ final class Planner {
             return new Step.Refused(Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), true);
         }
         return askDomains(next);
+    }
+
+    /** Reads the answers, once in each round, and returns the final step if no search is needed. */
+    private @Nullable Step closeRound(TopologyView view) {
+        if (!isRoundClosed) {
+            isRoundClosed = true;
+            answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
+            finalStep = answered == null ? null : readAnswers(answered, view);
+            if (finalStep == null) {
+                finalStep = search.checkEndDomains(view);
+            }
+        }
+        return finalStep;
+    }
+
+    /** Bad proposals must not use up the rounds of the negotiation, or the failures that a domain is allowed. */
+    private boolean acceptsProposals() {
+        return askCount < MAX_ROUND_COUNT / 2 && answeredCount < MAX_FAILURE_COUNT / 2;
+    }
+
+    private @Nullable Candidate findCompliantCandidate() {
+        return isCandidateCompliant ? answered : null;
+    }
+
+    private @Nullable Candidate findPartner(TopologyView view, IntPredicate hasCapacity) {
+        return survivor == null ? null : search.findPartner(view, hasCapacity, survivor, demand.boundUs());
     }
 
     private @Nullable Candidate findShorterCandidate(TopologyView view, IntPredicate hasCapacity, Candidate held) {
@@ -172,7 +220,8 @@ final class Planner {
         candidate = null;
     }
 
-    private IntPredicate createCapacityTest(long[] residualKbps, int[] heldLinks) {
+    private IntPredicate createCapacityTest(long[] residualKbps) {
+        int[] heldLinks = answered == null ? IntSets.EMPTY : answered.getLinks();
         long bandwidthKbps = demand.bandwidthKbps();
         if (demand.spec().getBidirectional()) {
             return RelatedPathRules.createBidirectionalCapacityTest(

@@ -113,13 +113,13 @@ public final class RoutingWarmUp {
                         random.nextInt(32) == 0,
                         createRareBit(topology.getDomainCount()),
                         createRareBit(topology.getLinkCount())));
-        Step step = negotiation.advance(view, residualsKbps);
+        Step step = advanceNegotiation(negotiation, view);
         while (step instanceof Step.Ask ask) {
             // An Ask is sometimes not sent, as when its links no longer fit.
             if (random.nextInt(64) != 0) {
                 ask.requests().forEach(request -> answerRequest(negotiation, request));
             }
-            step = negotiation.advance(view, residualsKbps);
+            step = advanceNegotiation(negotiation, view);
         }
         if (step instanceof Step.Agreed agreed) {
             agreedCount++;
@@ -128,6 +128,10 @@ public final class RoutingWarmUp {
         }
         refusedCount++;
         return List.of();
+    }
+
+    private Step advanceNegotiation(Negotiation negotiation, TopologyView view) {
+        return negotiation.advance(view, residualsKbps, negotiation.proposeLinks(view, residualsKbps, residualsKbps));
     }
 
     private void placeIfLocal(FlowSpec spec, List<PathRecord> heldPaths) {

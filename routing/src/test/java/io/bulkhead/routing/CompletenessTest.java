@@ -10,7 +10,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the hierarchical search with exhaustive search on seeded random networks. */
 class CompletenessTest {
@@ -19,11 +20,13 @@ class CompletenessTest {
 
     private record PlacedFlow(FlowSpec spec, List<FlatPath> paths) {}
 
-    @Test
-    void placesExactlyTheFeasibleFlowsBeforeAndAfterAFailure() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void placesExactlyTheFeasibleFlowsBeforeAndAfterAFailure(boolean hasRandomProposals) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             Random random = new Random(seed);
             SimulatedNetwork simulation = new SimulatedNetwork(RandomNetworks.createNetwork(random));
+            simulation.proposalRandom = hasRandomProposals ? new Random(seed) : null;
             List<PlacedFlow> flows = new ArrayList<>();
             for (int index = 0; index < FLOW_COUNT; index++) {
                 FlowSpec spec = RandomNetworks.createFlow(random, simulation.network).toBuilder()

@@ -60,6 +60,10 @@ final class SimulatedNetwork {
         }
     }
 
+    /** If set, proposals are random links. */
+    @Nullable
+    Random proposalRandom;
+
     SimulatedNetwork(Network network) {
         this.network = network;
         Inventories inventories = Inventories.split(network, new Random(1));
@@ -158,6 +162,16 @@ final class SimulatedNetwork {
         return new Outcome(paths, placement.refusal(), 0);
     }
 
+    private Step advanceNegotiation(Negotiation negotiation) {
+        TopologyView view = getView();
+        int[] links = proposalRandom == null
+                ? negotiation.proposeLinks(view, boundaryResidualsKbps, boundaryResidualsKbps)
+                : proposalRandom
+                        .ints(boundaryResidualsKbps.length, -1, boundaryResidualsKbps.length + 1)
+                        .toArray();
+        return negotiation.advance(view, boundaryResidualsKbps, links);
+    }
+
     Outcome negotiateFlow(FlowSpec spec, List<FlatPath> heldPaths, @Nullable FlatPath survivor, boolean singlePath) {
         Negotiation negotiation = new Negotiation(
                 spec,
@@ -170,10 +184,10 @@ final class SimulatedNetwork {
                 relatedPaths);
         Holds holds = new Holds(spec.getBandwidthKbps(), spec.getBidirectional());
         int roundCount = 0;
-        Step step = negotiation.advance(getView(), boundaryResidualsKbps);
+        Step step = advanceNegotiation(negotiation);
         for (; step instanceof Step.Ask ask; roundCount++) {
             holds.applyAsk(ask, negotiation);
-            step = negotiation.advance(getView(), boundaryResidualsKbps);
+            step = advanceNegotiation(negotiation);
         }
         List<Long> heldLegIds = holds.releaseAll();
         if (step instanceof Step.Invalid invalid) {

@@ -15,7 +15,7 @@ final class BoundaryLedger {
     private final BoundaryTopology topology;
     private final long[] residualsKbps;
 
-    /** The residuals less what finished searches are about to ask for. Workers read and change it; it only advises. */
+    /** The residuals less what finished searches are about to ask for. Workers read and change it, for proposals only. */
     private final long[] outlookKbps;
 
     BoundaryLedger(BoundaryTopology topology) {

@@ -34,7 +34,7 @@ final class Deadlines {
                 .sorted()
                 .toArray();
         long medianNs = lagsNs.length == 0 ? 0 : lagsNs[(lagsNs.length - 1) / 2];
-        long decayedNs = (long) (medianLagNs * Math.exp((double) (measuredNs - nowNs) / DECAY_NS));
+        long decayedNs = (long) (medianLagNs * StrictMath.exp((double) (measuredNs - nowNs) / DECAY_NS));
         medianLagNs = Math.max(decayedNs, medianNs);
         measuredNs = nowNs;
     }

@@ -104,9 +104,7 @@ final class Planner {
             if (update.phase == Update.Phase.SEARCHING) {
                 applyStep(update, step, nowNs);
             }
-            if (step instanceof Step.Ask ask && !update.isTrial) {
-                ledger.announce(ask.directedLinks(), -update.bandwidthKbps);
-            }
+            update.withdrawProposal(ledger);
         }
         searched.clear();
     }
@@ -117,12 +115,15 @@ final class Planner {
             return;
         }
         TopologyView view = network.getView();
+        long[] residualsKbps = ledger.copyResidualsKbps();
 
         for (int index = 0; index < searchable.size(); index += SEARCHES_PER_TASK) {
-            List<Update> task =
-                    List.copyOf(searchable.subList(index, Math.min(searchable.size(), index + SEARCHES_PER_TASK)));
-            environment.runOnWorker(
-                    () -> task.forEach(update -> update.search(view, ledger)), () -> searched.addAll(task));
+            SearchTask task = new SearchTask(
+                    List.copyOf(searchable.subList(index, Math.min(searchable.size(), index + SEARCHES_PER_TASK))),
+                    view,
+                    residualsKbps,
+                    ledger);
+            environment.runOnWorker(task::proposeLinks, task::searchPaths, () -> searched.addAll(task.updates()));
         }
         searchable.clear();
     }

@@ -68,6 +68,9 @@ final class Update {
 
     int[] heldLinks = NO_LINKS;
 
+    /** What this replica's proposal took from its outlook. Replicas differ in it, so nothing else may read it. */
+    private int[] announcedLinks = NO_LINKS;
+
     /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
     BitSet domains = new BitSet();
 
@@ -83,15 +86,32 @@ final class Update {
         bandwidthKbps = flow.spec.getBandwidthKbps();
     }
 
+    /** Runs on a worker. A trial holds nothing, so it needs no proposal. */
+    int[] proposeLinks(TopologyView view, long[] residualsKbps, BoundaryLedger ledger) {
+        if (!isTrial) {
+            withdrawProposal(ledger);
+            announcedLinks = passAnswers().proposeLinks(view, residualsKbps, ledger.getOutlookKbps());
+            ledger.announce(announcedLinks, bandwidthKbps);
+        }
+        return announcedLinks;
+    }
+
+    void withdrawProposal(BoundaryLedger ledger) {
+        ledger.announce(announcedLinks, -bandwidthKbps);
+        announcedLinks = NO_LINKS;
+    }
+
     /** Runs on a worker. */
-    void search(TopologyView view, BoundaryLedger ledger) {
+    void search(TopologyView view, long[] residualsKbps, int[] proposedLinks) {
+        Negotiation running = passAnswers();
+        step = isTrial ? running.advance(view, residualsKbps) : running.advance(view, residualsKbps, proposedLinks);
+    }
+
+    private Negotiation passAnswers() {
         Negotiation running = Objects.requireNonNull(negotiation);
         awaited.passAnswers(running);
         awaited = AwaitedDomains.NONE;
-        step = running.advance(view, ledger.getOutlookKbps());
-        if (step instanceof Step.Ask ask && !isTrial) {
-            ledger.announce(ask.directedLinks(), bandwidthKbps);
-        }
+        return running;
     }
 
     /** Counts the present round as slow, once, and returns the number of slow rounds. */
