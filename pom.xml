@@ -14,6 +14,7 @@
     <module>routing</module>
     <module>transport</module>
     <module>replication</module>
+    <module>agreement</module>
     <module>openflow</module>
     <module>controller</module>
     <module>deployment</module>

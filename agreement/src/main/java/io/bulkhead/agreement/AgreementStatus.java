@@ -1,0 +1,35 @@
+package io.bulkhead.agreement;
+
+/**
+ * A replica's state at one moment, for readiness checks and metrics.
+ *
+ * @param leader the index of the replica that leads the view, or -1 if this replica takes no part in ordering
+ * @param batchIndex the index of the highest batch that is known to have a quorum of votes
+ * @param durableIndex the index of the last store entry on this replica's disk
+ * @param uncommittedAppendCount the appends of this replica's application that are not yet committed
+ */
+public record AgreementStatus(
+        Role role,
+        long generation,
+        long view,
+        int leader,
+        long batchIndex,
+        long durableIndex,
+        long uncommittedAppendCount) {
+    /** What a replica does in its group. */
+    public enum Role {
+        /** Has not proven since its start that its disk is current. */
+        RECOVERING,
+        /** Waits for a generation to start. */
+        WAITING,
+        /** Orders batches and stores entries, but does not execute this generation. */
+        WITNESS,
+        FOLLOWER,
+        LEADER
+    }
+
+    /** Returns whether the replica counts toward quorums, in a generation that has started. */
+    public boolean isReady() {
+        return role != Role.RECOVERING && role != Role.WAITING;
+    }
+}

@@ -1,0 +1,36 @@
+package io.bulkhead.agreement;
+
+import com.google.protobuf.ByteString;
+import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.agreement.wire.SignedInputOrBuilder;
+
+/** An input with its digest, which any thread may compute. */
+public final class HashedInput {
+    private final SignedInput input;
+    private final ByteString digest;
+
+    public HashedInput(SignedInput input) {
+        this.input = input;
+        digest = computeDigest(input);
+    }
+
+    /** Returns what the origin signs. */
+    public static ByteString computeDigest(SignedInputOrBuilder input) {
+        return new Digest("bulkhead input")
+                .add(input.getOriginBytes())
+                .add(input.getGeneration())
+                .add(input.getSession())
+                .add(input.getSequence())
+                .add(input.getBody())
+                .add(input.getCredential())
+                .finish();
+    }
+
+    public SignedInput getInput() {
+        return input;
+    }
+
+    public ByteString getDigest() {
+        return digest;
+    }
+}
