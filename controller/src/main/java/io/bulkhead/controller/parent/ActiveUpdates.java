@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent;
 
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,10 @@ final class ActiveUpdates {
     private final Children children;
     private final FlowTable flows;
     private final RetryQueue retries;
-    private final Set<Update> updates = new ObjectLinkedOpenHashSet<>();
+    /** In the order of their start. Ended ones stay until they are the majority. */
+    private final List<Update> updates = new ArrayList<>();
+
+    private int activeCount;
 
     ActiveUpdates(BoundaryLedger ledger, RouteTable routes, Children children, FlowTable flows, RetryQueue retries) {
         this.ledger = ledger;
@@ -24,11 +28,11 @@ final class ActiveUpdates {
     }
 
     int getCount() {
-        return updates.size();
+        return activeCount;
     }
 
     List<Update> findUpdates(Predicate<Update> predicate) {
-        return updates.stream().filter(predicate).toList();
+        return updates.stream().filter(update -> update.phase != Update.Phase.ENDED && predicate.test(update)).toList();
     }
 
     void recordPhase(Update update, RerouteTimeline.Phase phase, long nowNs) {
@@ -40,15 +44,18 @@ final class ActiveUpdates {
         FlowDamper.chargeFlow(flow, nowNs);
         Update update = new Update(flow, retries.getVersions());
         flow.update = update;
-        updates.add(update);
+        updates.add(update); activeCount++;
         return update;
     }
 
     /** Ends an update whose paths now belong to its flow. */
     void complete(Update update) {
+        if (update.phase == Update.Phase.ENDED) { return; }
         update.phase = Update.Phase.ENDED;
         update.flow.update = null;
-        updates.remove(update);
+        if (--activeCount < updates.size() / 2) {
+            updates.removeIf(candidate -> candidate.phase == Update.Phase.ENDED);
+        }
     }
 
     /** Ends an update and releases all that it holds. No traffic has seen it. */

@@ -20,6 +20,10 @@ final class AwaitedDomains {
         outstandingCount = domains.length;
     }
 
+    int getDomainCount() {
+        return answers.length;
+    }
+
     /** Returns whether this was the last outstanding answer. One from a domain that is not awaited is ignored. */
     boolean addAnswer(int domain, LegAnswer answer) {
         for (int index = 0; index < domains.length; index++) {

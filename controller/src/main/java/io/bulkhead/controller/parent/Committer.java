@@ -4,6 +4,7 @@ import io.bulkhead.controller.Environment;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressPath;
 import io.bulkhead.protocol.IngressStatus;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * and a path is retired only on the ingress's word that it will never select it again.
  */
 final class Committer {
+    /** About the time that a busy ingress needs to adopt an offer. */
+    private static final long REPAIR_TAIL_NS = 150 * Timing.MS;
+
     private final Environment environment;
     private final LogBatch batch;
     private final FlowTable flows;
@@ -27,6 +31,7 @@ final class Committer {
     private final RetryQueue retries;
     private final FailureHandler failures;
     private final DelayQueue<Path> drainingPaths = new DelayQueue<>(Timing.DRAIN_NS);
+ private long repairingUntilNs = Long.MIN_VALUE;
 
     Committer(
             Environment environment,
@@ -45,12 +50,18 @@ final class Committer {
         this.failures = failures;
     }
 
+    /** Returns whether paths that replace failed ones may still be on their way to the switches. */
+    boolean isRepairing(long nowNs) {
+        return nowNs < repairingUntilNs;
+    }
+
     void offerPaths(Update update) {
         Flow flow = update.flow;
         flows.timeline.recordPhase(flow, RerouteTimeline.Phase.VERIFIED, environment.getTimeNs());
-        Flow reverse = flow.reverse;
-        if (reverse == null) {
-            offerPaths(flow, update.survivor, update.newPaths);
+        if (flow.cause == ChangeCause.PATH_FAILURE) {
+            repairingUntilNs = environment.getTimeNs() + REPAIR_TAIL_NS;
+        }
+        Flow reverse = flow.reverse; if (reverse == null) { offerPaths(flow, update.survivor, update.newPaths);
             return;
         }
         // Both offers are in one record, so they become durable together.
@@ -213,7 +224,9 @@ final class Committer {
         } else {
             flows.schedule(owner);
         }
-        if (isChanged && (isReplaced || owner.state != FlowState.INSTALLED || owner.isCompliant())) {
+        if (isReplaced && owner.state == FlowState.INSTALLED && owner.cause == ChangeCause.PATH_FAILURE) {
+            flows.publishRepair(owner, nowNs);
+        } else if (isChanged && (isReplaced || owner.state != FlowState.INSTALLED || owner.isCompliant())) {
             flows.publish(owner);
         }
     }

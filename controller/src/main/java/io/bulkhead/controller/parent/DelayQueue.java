@@ -23,6 +23,14 @@ final class DelayQueue<T> {
         return items.size();
     }
 
+    /** Hands back up to {@code maxCount} items, due or not. */
+    void drainOldest(int maxCount, Consumer<T> consumer) {
+        for (int count = 0; count < maxCount && !items.isEmpty(); count++) {
+            dueTimesNs.dequeueLong();
+            consumer.accept(items.remove());
+        }
+    }
+
     void drainDue(long nowNs, Consumer<T> consumer) {
         while (!items.isEmpty() && dueTimesNs.firstLong() <= nowNs) {
             dueTimesNs.dequeueLong();

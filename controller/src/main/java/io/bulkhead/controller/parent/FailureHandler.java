@@ -37,16 +37,14 @@ final class FailureHandler {
     }
 
     void failLink(int link, long nowNs) {
-        routes.copyRoutesOnLink(2 * link).forEach(route -> failRoute(route, nowNs));
-        routes.copyRoutesOnLink(2 * link + 1).forEach(route -> failRoute(route, nowNs));
+        List<Route> broken = routes.copyRoutesOnLink(2 * link);
+        broken.addAll(routes.copyRoutesOnLink(2 * link + 1));
+        Prefetcher.processItems(broken, Prefetcher::loadRoutes, route -> failRoute(route, nowNs));
     }
 
-    /** A child's word counts only for routes that cross it. Returns false for a route that does not. */
-    boolean failReportedRoute(Child child, Route route, long nowNs) {
+    /** {@code route} must cross {@code child}, whose word counts for no other. */
+    void failReportedRoute(Child child, Route route, long nowNs) {
         int index = route.findDomainIndex(child.number);
-        if (index < 0) {
-            return false;
-        }
         if (nowNs - route.createdNs < YOUNG_ROUTE_NS) {
             for (Path path : route.paths) {
                 if (path.flow.failedUpdateCount++ > 1) {
@@ -56,7 +54,6 @@ final class FailureHandler {
             }
         }
         failRoute(route, nowNs);
-        return true;
     }
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */

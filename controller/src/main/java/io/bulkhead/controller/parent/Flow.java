@@ -69,6 +69,9 @@ final class Flow {
     /** The ingress has confirmed the delete. */
     boolean isRemoved;
 
+    /** The flow has left the {@link FlowTable}, and its record is deleted. */
+    boolean isForgotten;
+
     /** Why the flow's own domain could not route it; null if it could, or has not answered yet. */
     @Nullable
     Refusal domainRefusal;

@@ -27,6 +27,11 @@ final class FlowTable {
 
     private static final int MAX_TOMBSTONE_COUNT = 100_000;
 
+    private static final long MAX_PUBLICATION_DELAY_NS = 1_500 * Timing.MS;
+
+    /** Spreads the postponed records of a storm over steps, so that none delays a request by much. */
+    private static final int MAX_REPAIRS_PER_STEP = 1_000;
+
     /** The packets that a flow selects. */
     record Match(int source, int destination, IpProtocol protocol, int port) {
         Match(EndpointEntry source, EndpointEntry destination, FlowSpec spec) {
@@ -48,7 +53,8 @@ final class FlowTable {
     private final Map<String, Flow> flowsById = new HashMap<>();
     private final Map<Match, Flow> flowsByMatch = new HashMap<>();
     private final Set<Flow> tombstones = new ObjectLinkedOpenHashSet<>();
-    private final ArrayDeque<Flow> scheduledFlows = new ArrayDeque<>();
+    private List<Flow> scheduledFlows = new ArrayList<>();
+ private final DelayQueue<Flow> repairedFlows = new DelayQueue<>(MAX_PUBLICATION_DELAY_NS);
     private final List<Flow> dirtyFlows = new ArrayList<>();
     private final int[] stateCounts = new int[FlowState.values().length];
 
@@ -158,9 +164,13 @@ final class FlowTable {
     }
 
     void drainScheduled(Consumer<Flow> consumer) {
-        for (Flow flow = scheduledFlows.poll(); flow != null; flow = scheduledFlows.poll()) {
-            flow.isScheduled = false;
-            consumer.accept(flow);
+        while (!scheduledFlows.isEmpty()) {
+            List<Flow> drained = scheduledFlows;
+            scheduledFlows = new ArrayList<>();
+            Prefetcher.processItems(drained, Prefetcher::loadFlows, flow -> {
+                flow.isScheduled = false;
+                consumer.accept(flow);
+            });
         }
     }
 
@@ -180,6 +190,27 @@ final class FlowTable {
     void publish(Flow flow) {
         flow.isUnpublished = true;
         markDirty(flow);
+    }
+
+    /**
+     * As {@link #publish}, but later. No flow waits for the record of a finished repair, and a new leader would learn of the
+     * repair from the ingress, so its cost can wait until the other flows of the failure have their paths.
+     */
+    void publishRepair(Flow flow, long nowNs) {
+        flow.isUnpublished = true;
+        repairedFlows.add(flow, nowNs);
+    }
+
+    /** Has postponed repairs logged: all that are overdue, and more unless {@code isRepairing}. */
+    void releaseRepairs(boolean isRepairing, long nowNs) {
+        repairedFlows.drainDue(nowNs, this::markUnpublishedDirty);
+        repairedFlows.drainOldest(isRepairing ? 0 : MAX_REPAIRS_PER_STEP, this::markUnpublishedDirty);
+    }
+
+    private void markUnpublishedDirty(Flow flow) {
+        if (flow.isUnpublished) {
+            markDirty(flow);
+        }
     }
 
     /** Publishes the flow if its state or the reason for its refusal changes. */
@@ -204,11 +235,11 @@ final class FlowTable {
             return;
         }
         List<FlowRecord> published = new ArrayList<>();
-        for (Flow flow : dirtyFlows) {
+        Prefetcher.processItems(dirtyFlows, Prefetcher::loadFlows, flow -> {
             flow.isDirty = false;
-            if (!flowsByKey.containsKey(flow.key)) {
+            if (flow.isForgotten) {
                 batch.delete(LogBatch.FLOW_TABLE, flow.key);
-                continue;
+                return;
             }
             boolean isPublished = flow.isUnpublished && !flow.isSuperseded;
             if (isPublished) {
@@ -220,9 +251,7 @@ final class FlowTable {
             batch.put(LogBatch.FLOW_TABLE, flow.key, record);
             if (isPublished) {
                 published.add(record);
-                access.recordFlowChange(record);
-            }
-        }
+                access.recordFlowChange(record); } });
         dirtyFlows.clear();
         long purgedSequence = counters.getPurgedSequence();
         batch.runAfterCommit(() -> feed.append(published, purgedSequence));
@@ -244,8 +273,7 @@ final class FlowTable {
     }
 
     private void forget(Flow flow) {
-        tombstones.remove(flow);
-        flowsByKey.remove(flow.key);
+        flow.isForgotten = true; tombstones.remove(flow); flowsByKey.remove(flow.key);
         stateCounts[flow.state.getNumber()]--;
         markDirty(flow);
     }

@@ -39,6 +39,7 @@ final class Installer {
     private final Long2ObjectLinkedOpenHashMap<Verification> verificationsByNonce =
             new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Route, Verification> verificationsByRoute = new HashMap<>();
+ private final List<Update> verifiedUpdates = new ArrayList<>();
 
     Installer(
             Environment environment,
@@ -97,11 +98,24 @@ final class Installer {
     private void awaitHops(Update update, int domain) {
         updates.releaseHopHolds(update, domain);
         // The end of a session ends the updates that hold anything in it.
-        Objects.requireNonNull(children.findSession(domain)).runWhenApplied(() -> {
+        Session session = Objects.requireNonNull(children.findSession(domain));
+        if (session.preparingUpdates.isEmpty()) {
+            List<Update> waiters = new ArrayList<>();
+            session.preparingUpdates = waiters;
+            session.runWhenApplied(() -> onHopsApplied(waiters, domain));
+        }
+        session.preparingUpdates.add(update);
+    }
+
+    private void onHopsApplied(List<Update> waiters, int domain) {
+        List<Update> prepared = new ArrayList<>();
+        Prefetcher.processItems(waiters, Prefetcher::loadAwaitedDomains, update -> {
             if (update.phase == Update.Phase.PREPARING && update.awaited.addAcknowledgement(domain)) {
-                verify(update, environment.getTimeNs());
+                prepared.add(update);
             }
         });
+        long nowNs = environment.getTimeNs();
+        Prefetcher.processItems(prepared, Prefetcher::loadUpdates, update -> verify(update, nowNs));
     }
 
     private void verify(Update update, long nowNs) {
@@ -144,7 +158,13 @@ final class Installer {
         verificationsByNonce.remove(nonce);
         verificationsByRoute.remove(verification.route);
         verification.route.isVerified = true;
-        verification.waiters.forEach(this::commitIfVerified);
+        verifiedUpdates.addAll(verification.waiters);
+    }
+
+    /** Commits the updates for which a probe has arrived since the last call, if they await no other. */
+    void commitVerifiedUpdates() {
+        Prefetcher.processItems(verifiedUpdates, Prefetcher::loadUpdates, this::commitIfVerified);
+        verifiedUpdates.clear();
     }
 
     private void commitIfVerified(Update update) {

@@ -39,8 +39,8 @@ public final class ParentController implements Controller {
     /** With more updates than this, background work waits. */
     private static final int BUSY_UPDATE_COUNT = 2_000;
 
-    /** Flow histories wait for the last flows of a storm too, which set its 99th percentile. */
-    private static final int MAX_HISTORY_UPDATE_COUNT = 100;
+    /** Each check visits every update. */
+    private static final long BUSY_TIMEOUT_CHECK_INTERVAL_NS = 200 * Timing.MS;
 
     /** A message costs its peer far more than an item in it does, so a busy parent sends fewer and larger ones. */
     private static final long BUSY_STEP_INTERVAL_NS = 16 * Timing.MS;
@@ -214,7 +214,7 @@ public final class ParentController implements Controller {
             return false;
         }
         steppedNs = nowNs;
-        if (nowNs - timeoutsCheckedNs >= TIMEOUT_CHECK_INTERVAL_NS) {
+        if (nowNs - timeoutsCheckedNs >= (isBusy ? BUSY_TIMEOUT_CHECK_INTERVAL_NS : TIMEOUT_CHECK_INTERVAL_NS)) {
             timeoutsCheckedNs = nowNs;
             checkTimeouts(isBusy, nowNs);
         }
@@ -222,7 +222,8 @@ public final class ParentController implements Controller {
         monitor.advanceRound(isBusy, nowNs);
         auditor.advanceAudits(isBusy, nowNs);
         committer.releaseDrainedPaths(nowNs);
-        retries.scheduleDue(nowNs);
+        installer.commitVerifiedUpdates();
+ retries.scheduleDue(nowNs);
         reconciler.reconcileFlows(nowNs);
         boolean hasMore =
                 !failures.isCoalescing(nowNs) && !childSessions.isWarmingUp(nowNs) && planner.startUpdates(nowNs);
@@ -231,8 +232,10 @@ public final class ParentController implements Controller {
 
         routes.sendChanges(nowNs);
         childSessions.sendMessages(nowNs);
+        boolean isRepairing = committer.isRepairing(nowNs);
+        flows.releaseRepairs(isRepairing, nowNs);
         flows.writeChanges(batch, feed, gatewaySessions.getAccess());
-        gatewaySessions.getAccess().step(updates.getCount() > MAX_HISTORY_UPDATE_COUNT);
+        gatewaySessions.getAccess().step(isBusy || isRepairing);
         counters.writeChanges(batch);
         batch.append();
         return feed.sendChanges() || hasMore || flows.hasScheduled();
@@ -243,7 +246,7 @@ public final class ParentController implements Controller {
         childSessions.checkLags(deadlines, nowNs);
         refusals.expireUpdates(deadlines, nowNs);
         installer.repeatProbes(deadlines, nowNs);
-        failures.publishSlowRepairs(isBusy, nowNs);
+        failures.publishSlowRepairs(isBusy || committer.isRepairing(nowNs), nowNs);
         damper.applyDeferredStatuses(nowNs);
         trust.refresh(nowNs);
         operations.runTick(nowNs);

@@ -19,6 +19,9 @@ final class Path {
     /** Null if the path stays inside its source domain. */
     final @Nullable Route route;
 
+    /** The index in its route's paths, or -1 once it is released. */
+    int routeIndex = -1;
+
     Path(Flow direction, PathRecord record, @Nullable Route route) {
         this.direction = direction;
         flow = direction.owner;

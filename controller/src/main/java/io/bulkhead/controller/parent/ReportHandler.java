@@ -5,6 +5,7 @@ import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.routing.InvalidClaimException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -70,30 +71,13 @@ final class ReportHandler {
         if (report.hasCosts()) {
             network.onAdvertisement(child, report.getCosts(), nowNs);
         }
-        for (int index = 0; index < report.getFailedRoutesCount(); index++) {
-            Route route = routes.findRoute(report.getFailedRoutes(index));
-            if (route != null && !failures.failReportedRoute(child, route, nowNs)) {
-                ignoredClaimCount++;
-            }
-        }
+        handleFailedRoutes(child, report, nowNs);
         // Each label costs time in proportion to its route's paths.
         report.getUnconfirmedRoutesList().stream()
                 .distinct()
                 .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
-        for (ReserveReply reply : report.getRepliesList()) {
-            Flow flow = flows.findByKey(reply.getFlowKey());
-            if (flow != null) {
-                planner.onReply(child, flow, reply);
-            }
-        }
-        for (IngressStatus status : report.getIngressesList()) {
-            Flow flow = flows.findByKey(status.getFlowKey());
-            if (flow != null && flow.source.getDomain() == child.number) {
-                damper.handleStatus(flow, status, nowNs);
-            } else if (flow != null) {
-                ignoredClaimCount++;
-            }
-        }
+        Prefetcher.processItems(report.getRepliesList(), chunk -> Prefetcher.loadReplies(chunk, flows), reply -> handleReply(child, reply));
+        Prefetcher.processItems(report.getIngressesList(), chunk -> Prefetcher.loadStatuses(chunk, flows), status -> handleIngressStatus(child, status, nowNs));
         for (int index = 0; index < report.getRemovedFlowsCount(); index++) {
             Flow flow = flows.findByKey(report.getRemovedFlows(index));
             if (flow != null && flow.source.getDomain() == child.number) {
@@ -116,6 +100,35 @@ final class ReportHandler {
         }
         // Last, so that an update never advances past a failure that the same report names.
         session.onApplied(report.getAppliedSequence());
+    }
+
+    private void handleFailedRoutes(Child child, Report report, long nowNs) {
+        List<Route> reported = new ArrayList<>();
+        for (int index = 0; index < report.getFailedRoutesCount(); index++) {
+            Route route = routes.findRoute(report.getFailedRoutes(index));
+            if (route != null && route.findDomainIndex(child.number) >= 0) {
+                reported.add(route);
+            } else if (route != null) {
+                ignoredClaimCount++;
+            }
+        }
+        Prefetcher.processItems(reported, Prefetcher::loadRoutes, route -> failures.failReportedRoute(child, route, nowNs));
+    }
+
+    private void handleReply(Child child, ReserveReply reply) {
+        Flow flow = flows.findByKey(reply.getFlowKey());
+        if (flow != null) {
+            planner.onReply(child, flow, reply);
+        }
+    }
+
+    private void handleIngressStatus(Child child, IngressStatus status, long nowNs) {
+        Flow flow = flows.findByKey(status.getFlowKey());
+        if (flow != null && flow.source.getDomain() == child.number) {
+            damper.handleStatus(flow, status, nowNs);
+        } else if (flow != null) {
+            ignoredClaimCount++;
+        }
     }
 
     private void handlePortStatus(Child child, PortStatus status, long nowNs) {

@@ -5,7 +5,9 @@ import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,8 @@ final class Route {
     final int[] domains;
 
     final long createdNs;
-    final Set<Path> paths = new ObjectLinkedOpenHashSet<>(2);
+    /** In no particular order. {@link Path#routeIndex} is each one's index. */
+    final List<Path> paths = new ArrayList<>(2);
 
     /** The sum of the bandwidths of {@link #paths}. */
     long rateKbps;

@@ -43,7 +43,7 @@ final class RouteTable {
     private final LingeringHops lingeringHops;
     private final Map<Route.Key, Route> routesByKey = new HashMap<>();
     private final Int2ObjectMap<Route> routesByLabel = new Int2ObjectOpenHashMap<>();
-    private final List<Set<Route>> routesByDirectedLink = new ArrayList<>();
+    private final LinkIndex routesByLink;
     private final List<Route> dirtyRoutes = new ArrayList<>();
 
     RouteTable(BoundaryTopology topology, BoundaryLedger ledger, Counters counters, Children children) {
@@ -52,9 +52,7 @@ final class RouteTable {
         this.counters = counters;
         this.children = children;
         lingeringHops = new LingeringHops(children);
-        for (int link = 0; link < topology.getDirectedLinkCount(); link++) {
-            routesByDirectedLink.add(new ObjectLinkedOpenHashSet<>());
-        }
+        routesByLink = new LinkIndex(topology.getDirectedLinkCount());
     }
 
     void addListener(Listener listener) {
@@ -71,7 +69,7 @@ final class RouteTable {
     }
 
     List<Route> copyRoutesOnLink(int directedLink) {
-        return new ArrayList<>(routesByDirectedLink.get(directedLink));
+        return routesByLink.copyRoutes(directedLink);
     }
 
     boolean isFull() {
@@ -114,9 +112,15 @@ final class RouteTable {
     /** Does nothing for a path that is released already. */
     void releasePath(Path path) {
         Route route = path.route;
-        if (route == null || !route.paths.remove(path)) {
+        if (route == null || path.routeIndex < 0) {
             return;
         }
+        Path last = route.paths.remove(route.paths.size() - 1);
+        if (last != path) {
+            last.routeIndex = path.routeIndex;
+            route.paths.set(last.routeIndex, last);
+        }
+        path.routeIndex = -1;
         route.rateKbps -= path.record.getBandwidthKbps();
         ledger.release(route.links, path.record.getBandwidthKbps());
         markDirty(route);
@@ -155,7 +159,8 @@ final class RouteTable {
 
     private Path attachPath(Flow flow, PathRecord record, Route route) {
         Path path = new Path(flow, record, route);
-        route.paths.add(path);
+        path.routeIndex = route.paths.size();
+ route.paths.add(path);
         route.rateKbps += record.getBandwidthKbps();
         ledger.reserve(route.links, record.getBandwidthKbps());
         return path;
@@ -174,9 +179,7 @@ final class RouteTable {
         listeners.forEach(listener -> listener.onRouteAdded(route));
         routesByKey.put(key, route);
         routesByLabel.put(route.label, route);
-        for (int link : route.links) {
-            routesByDirectedLink.get(link).add(route);
-        }
+        routesByLink.add(route);
         return route;
     }
 
@@ -184,9 +187,7 @@ final class RouteTable {
         listeners.forEach(listener -> listener.onRouteRemoved(route));
         routesByKey.remove(route.key, route);
         routesByLabel.remove(route.label);
-        for (int link : route.links) {
-            routesByDirectedLink.get(link).remove(route);
-        }
+        routesByLink.onRemoved(route);
     }
 
     private void markDirty(Route route) {
