@@ -1,10 +1,8 @@
 package io.bulkhead.controller.parent;
 
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** The updates in progress, and the one way to end them without leaking what they hold. */
@@ -32,7 +30,9 @@ final class ActiveUpdates {
     }
 
     List<Update> findUpdates(Predicate<Update> predicate) {
-        return updates.stream().filter(update -> update.phase != Update.Phase.ENDED && predicate.test(update)).toList();
+        return updates.stream()
+                .filter(update -> update.phase != Update.Phase.ENDED && predicate.test(update))
+                .toList();
     }
 
     void recordPhase(Update update, RerouteTimeline.Phase phase, long nowNs) {
@@ -44,13 +44,16 @@ final class ActiveUpdates {
         FlowDamper.chargeFlow(flow, nowNs);
         Update update = new Update(flow, retries.getVersions());
         flow.update = update;
-        updates.add(update); activeCount++;
+        updates.add(update);
+        activeCount++;
         return update;
     }
 
     /** Ends an update whose paths now belong to its flow. */
     void complete(Update update) {
-        if (update.phase == Update.Phase.ENDED) { return; }
+        if (update.phase == Update.Phase.ENDED) {
+            return;
+        }
         update.phase = Update.Phase.ENDED;
         update.flow.update = null;
         if (--activeCount < updates.size() / 2) {

@@ -31,7 +31,7 @@ final class Committer {
     private final RetryQueue retries;
     private final FailureHandler failures;
     private final DelayQueue<Path> drainingPaths = new DelayQueue<>(Timing.DRAIN_NS);
- private long repairingUntilNs = Long.MIN_VALUE;
+    private long repairingUntilNs = Long.MIN_VALUE;
 
     Committer(
             Environment environment,
@@ -61,7 +61,9 @@ final class Committer {
         if (flow.cause == ChangeCause.PATH_FAILURE) {
             repairingUntilNs = environment.getTimeNs() + REPAIR_TAIL_NS;
         }
-        Flow reverse = flow.reverse; if (reverse == null) { offerPaths(flow, update.survivor, update.newPaths);
+        Flow reverse = flow.reverse;
+        if (reverse == null) {
+            offerPaths(flow, update.survivor, update.newPaths);
             return;
         }
         // Both offers are in one record, so they become durable together.

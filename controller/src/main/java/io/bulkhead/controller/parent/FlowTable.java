@@ -11,7 +11,6 @@ import io.bulkhead.protocol.FlowRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +53,7 @@ final class FlowTable {
     private final Map<Match, Flow> flowsByMatch = new HashMap<>();
     private final Set<Flow> tombstones = new ObjectLinkedOpenHashSet<>();
     private List<Flow> scheduledFlows = new ArrayList<>();
- private final DelayQueue<Flow> repairedFlows = new DelayQueue<>(MAX_PUBLICATION_DELAY_NS);
+    private final DelayQueue<Flow> repairedFlows = new DelayQueue<>(MAX_PUBLICATION_DELAY_NS);
     private final List<Flow> dirtyFlows = new ArrayList<>();
     private final int[] stateCounts = new int[FlowState.values().length];
 
@@ -251,7 +250,9 @@ final class FlowTable {
             batch.put(LogBatch.FLOW_TABLE, flow.key, record);
             if (isPublished) {
                 published.add(record);
-                access.recordFlowChange(record); } });
+                access.recordFlowChange(record);
+            }
+        });
         dirtyFlows.clear();
         long purgedSequence = counters.getPurgedSequence();
         batch.runAfterCommit(() -> feed.append(published, purgedSequence));
@@ -273,7 +274,9 @@ final class FlowTable {
     }
 
     private void forget(Flow flow) {
-        flow.isForgotten = true; tombstones.remove(flow); flowsByKey.remove(flow.key);
+        flow.isForgotten = true;
+        tombstones.remove(flow);
+        flowsByKey.remove(flow.key);
         stateCounts[flow.state.getNumber()]--;
         markDirty(flow);
     }

@@ -39,7 +39,7 @@ final class Installer {
     private final Long2ObjectLinkedOpenHashMap<Verification> verificationsByNonce =
             new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Route, Verification> verificationsByRoute = new HashMap<>();
- private final List<Update> verifiedUpdates = new ArrayList<>();
+    private final List<Update> verifiedUpdates = new ArrayList<>();
 
     Installer(
             Environment environment,

@@ -223,7 +223,7 @@ public final class ParentController implements Controller {
         auditor.advanceAudits(isBusy, nowNs);
         committer.releaseDrainedPaths(nowNs);
         installer.commitVerifiedUpdates();
- retries.scheduleDue(nowNs);
+        retries.scheduleDue(nowNs);
         reconciler.reconcileFlows(nowNs);
         boolean hasMore =
                 !failures.isCoalescing(nowNs) && !childSessions.isWarmingUp(nowNs) && planner.startUpdates(nowNs);

@@ -99,13 +99,13 @@ final class Planner {
      * reserve, so a release queued after a Reserve in the same step would miss it.
      */
     void advanceUpdates(long nowNs) {
-        for (Update update : searched) {
+        Prefetcher.processItems(searched, Prefetcher::loadSteps, update -> {
             Step step = Objects.requireNonNull(update.step);
             if (update.phase == Update.Phase.SEARCHING) {
                 applyStep(update, step, nowNs);
             }
             update.withdrawProposal(ledger);
-        }
+        });
         searched.clear();
     }
 

@@ -76,8 +76,14 @@ final class ReportHandler {
         report.getUnconfirmedRoutesList().stream()
                 .distinct()
                 .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
-        Prefetcher.processItems(report.getRepliesList(), chunk -> Prefetcher.loadReplies(chunk, flows), reply -> handleReply(child, reply));
-        Prefetcher.processItems(report.getIngressesList(), chunk -> Prefetcher.loadStatuses(chunk, flows), status -> handleIngressStatus(child, status, nowNs));
+        Prefetcher.processItems(
+                report.getRepliesList(),
+                chunk -> Prefetcher.loadReplies(chunk, flows),
+                reply -> handleReply(child, reply));
+        Prefetcher.processItems(
+                report.getIngressesList(),
+                chunk -> Prefetcher.loadStatuses(chunk, flows),
+                status -> handleIngressStatus(child, status, nowNs));
         for (int index = 0; index < report.getRemovedFlowsCount(); index++) {
             Flow flow = flows.findByKey(report.getRemovedFlows(index));
             if (flow != null && flow.source.getDomain() == child.number) {
@@ -112,7 +118,8 @@ final class ReportHandler {
                 ignoredClaimCount++;
             }
         }
-        Prefetcher.processItems(reported, Prefetcher::loadRoutes, route -> failures.failReportedRoute(child, route, nowNs));
+        Prefetcher.processItems(
+                reported, Prefetcher::loadRoutes, route -> failures.failReportedRoute(child, route, nowNs));
     }
 
     private void handleReply(Child child, ReserveReply reply) {

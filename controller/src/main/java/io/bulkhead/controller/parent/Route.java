@@ -4,11 +4,9 @@ import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A sequence of boundary links and legs to one endpoint, and the paths that share it. */

@@ -7,13 +7,11 @@ import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +158,7 @@ final class RouteTable {
     private Path attachPath(Flow flow, PathRecord record, Route route) {
         Path path = new Path(flow, record, route);
         path.routeIndex = route.paths.size();
- route.paths.add(path);
+        route.paths.add(path);
         route.rateKbps += record.getBandwidthKbps();
         ledger.reserve(route.links, record.getBandwidthKbps());
         return path;

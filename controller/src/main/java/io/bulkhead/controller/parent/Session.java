@@ -64,7 +64,9 @@ final class Session {
             return;
         }
         connection.send(ParentMessage.newBuilder().setCommands(getOutbox()).build());
-        outbox = null; preparingUpdates = List.of(); sentSequence++;
+        outbox = null;
+        preparingUpdates = List.of();
+        sentSequence++;
         lastSentNs = nowNs;
         unappliedSendTimesNs.enqueue(nowNs);
     }
