@@ -122,9 +122,10 @@ final class FlowCsv {
         }
         try {
             FlowSpec.Builder builder = FlowSpec.newBuilder();
-            columnIndexes.forEach(
-                    (field, index) -> readCell(builder, field, index < cells.size() ? cells.get(index) : ""));
-            sheet.addRow(lineNumber, FlowSpecs.validate(builder.build()));
+            FieldErrors errors = new FieldErrors();
+            columnIndexes.forEach((field, index) ->
+                    errors.runCheck(() -> readCell(builder, field, index < cells.size() ? cells.get(index) : "")));
+            sheet.addRow(lineNumber, FlowSpecs.validate(builder.build(), errors));
         } catch (InvalidFieldException e) {
             sheet.addError(lineNumber, e.getMessage());
         }

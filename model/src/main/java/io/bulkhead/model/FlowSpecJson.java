@@ -44,23 +44,23 @@ public final class FlowSpecJson {
             throw new InvalidFieldException("flow", node.toString(), "must be a JSON object");
         }
         FlowSpec.Builder builder = FlowSpec.newBuilder();
+        FieldErrors errors = new FieldErrors();
         for (Map.Entry<String, JsonNode> property : node.properties()) {
             FlowField field = FlowField.findField(property.getKey());
             JsonNode value = property.getValue();
             if (field == null) {
-                throw new InvalidFieldException(
+                errors.addError(
                         property.getKey(), formatNode(value), "is not one of the fields " + FlowField.describeFields());
-            }
-            if (!value.isNull()) {
-                readField(builder, field, value);
+            } else if (!value.isNull()) {
+                errors.runCheck(() -> readField(builder, field, value));
             }
         }
         for (FlowField field : FlowField.ALL) {
             if (field.isRequired() && !node.hasNonNull(field.getName())) {
-                throw new InvalidFieldException(field.getName(), "", "is required");
+                errors.addError(field.getName(), "", "is required");
             }
         }
-        return FlowSpecs.validate(builder.build());
+        return FlowSpecs.validate(builder.build(), errors);
     }
 
     /** Writes {@code spec} as an object. False flags and empty strings are omitted. */

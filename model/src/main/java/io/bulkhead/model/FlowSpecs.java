@@ -23,37 +23,41 @@ public final class FlowSpecs {
     /**
      * Returns {@code spec} with its lists sorted and distinct, so that equal requests compare equal.
      *
-     * @throws InvalidFieldException for the first invalid field
+     * @throws InvalidFieldException that names every invalid field
      */
     public static FlowSpec validate(FlowSpec spec) {
-        validateId("id", spec.getId());
-        validateId("source", spec.getSource());
-        validateId("destination", spec.getDestination());
+        return validate(spec, new FieldErrors());
+    }
+
+    /** As {@link #validate(FlowSpec)}, after a parser has collected {@code errors}. */
+    static FlowSpec validate(FlowSpec spec, FieldErrors errors) {
+        errors.runCheck(() -> validateId("id", spec.getId()));
+        errors.runCheck(() -> validateId("source", spec.getSource()));
+        errors.runCheck(() -> validateId("destination", spec.getDestination()));
         if (spec.getSource().equals(spec.getDestination())) {
-            throw new InvalidFieldException("destination", spec.getDestination(), "must differ from source");
+            errors.addError("destination", spec.getDestination(), "must differ from source");
         }
         if (spec.getProtocol() == IpProtocol.UNRECOGNIZED) {
-            throw new InvalidFieldException("protocol", String.valueOf(spec.getProtocolValue()), "must be udp or tcp");
+            errors.addError("protocol", String.valueOf(spec.getProtocolValue()), "must be udp or tcp");
         }
-        validateRange("port", spec.getPort(), 1, MAX_PORT);
-        validateRange("bandwidth_kbps", spec.getBandwidthKbps(), 1, MAX_BANDWIDTH_KBPS);
-        validateRange("max_latency_us", spec.getMaxLatencyUs(), 1, MAX_LATENCY_US);
-        validateRange("priority", spec.getPriority(), 0, MAX_PRIORITY);
+        checkRange(errors, "port", spec.getPort(), 1, MAX_PORT);
+        checkRange(errors, "bandwidth_kbps", spec.getBandwidthKbps(), 1, MAX_BANDWIDTH_KBPS);
+        checkRange(errors, "max_latency_us", spec.getMaxLatencyUs(), 1, MAX_LATENCY_US);
+        checkRange(errors, "priority", spec.getPriority(), 0, MAX_PRIORITY);
         if (spec.getDiversityList().contains(Diversity.UNRECOGNIZED)) {
-            throw new InvalidFieldException(
-                    "diversity", spec.getDiversityValueList().toString(), "contains an unknown rule");
+            errors.addError("diversity", spec.getDiversityValueList().toString(), "contains an unknown rule");
         }
         if (spec.getExcludeDomainsCount() > MAX_EXCLUDED_DOMAIN_COUNT) {
-            throw new InvalidFieldException(
+            errors.addError(
                     "exclude_domains",
                     String.join("|", spec.getExcludeDomainsList()),
                     "must have at most " + MAX_EXCLUDED_DOMAIN_COUNT + " entries");
         }
-        spec.getExcludeDomainsList().forEach(domain -> validateId("exclude_domains", domain));
+        errors.runCheck(() -> spec.getExcludeDomainsList().forEach(domain -> validateId("exclude_domains", domain)));
         if (!spec.getDiversityGroup().isEmpty()) {
-            validateId("diversity_group", spec.getDiversityGroup());
+            errors.runCheck(() -> validateId("diversity_group", spec.getDiversityGroup()));
         }
-
+        errors.throwIfAny();
         if (isStrictlyIncreasing(spec.getDiversityList()) && isStrictlyIncreasing(spec.getExcludeDomainsList())) {
             return spec;
         }
@@ -73,10 +77,9 @@ public final class FlowSpecs {
         return value;
     }
 
-    private static void validateRange(String field, int value, int minimum, int maximum) {
+    private static void checkRange(FieldErrors errors, String field, int value, int minimum, int maximum) {
         if (value < minimum || value > maximum) {
-            throw new InvalidFieldException(
-                    field, String.valueOf(value), "must be between " + minimum + " and " + maximum);
+            errors.addError(field, String.valueOf(value), "must be between " + minimum + " and " + maximum);
         }
     }
 

@@ -95,6 +95,18 @@ class FlowFilesTest {
     }
 
     @Test
+    void namesEveryInvalidFieldOfARow() throws IOException {
+        String row = ROW.replace("udp", "icmp").replace("256", "fast").replace(",6,", ",9,");
+
+        assertThat(parseSheet(HEADER + row, Format.CSV).getErrors())
+                .singleElement()
+                .asString()
+                .startsWith(
+                        "line 2: protocol 'icmp': must be one of udp, tcp; bandwidth_kbps 'fast': must be an integer")
+                .endsWith("a unit; priority '9': must be between 0 and 7");
+    }
+
+    @Test
     void namesCauseOfUnreadableSheet() {
         assertThatThrownBy(() -> parseSheet(ROW, Format.CSV)).hasMessageStartingWith("no header");
         assertThatThrownBy(() -> parseSheet(HEADER.replace("_us", "_ms"), Format.CSV))

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             JudgeCommand.class,
             GenerateCommand.class,
             SoakCommand.class,
+            ThroughputCommand.class,
             MaintenanceCommand.class,
             SimulateCommand.class,
             UpCommand.class,

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent;
 
 import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FieldErrors;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
@@ -11,6 +12,7 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.protocol.SubmitReply;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Validates operators' changes and applies them to the flow table. */
@@ -59,13 +61,9 @@ final class RequestHandler {
 
     private Outcome handlePut(FlowChange change, boolean isDryRun) {
         FlowSpec spec = FlowSpecs.validate(change.getPut());
-        EndpointEntry source = resolveEndpoint("source", spec.getSource());
-        EndpointEntry destination = resolveEndpoint("destination", spec.getDestination());
-        for (String domain : spec.getExcludeDomainsList()) {
-            if (topology.findDomain(domain) == null) {
-                throw new InvalidFieldException("exclude_domains", domain, "is not a known domain");
-            }
-        }
+        checkNames(spec);
+        EndpointEntry source = Objects.requireNonNull(topology.findEndpoint(spec.getSource()));
+        EndpointEntry destination = Objects.requireNonNull(topology.findEndpoint(spec.getDestination()));
         Flow stored = flows.findById(spec.getId());
         Flow live = stored == null || stored.isDeleteRequested ? null : stored;
         // Before the precondition, so that the retry of a conditional put succeeds.
@@ -135,12 +133,20 @@ final class RequestHandler {
         return buildAcceptance(flow.revision);
     }
 
-    private EndpointEntry resolveEndpoint(String field, String id) {
-        EndpointEntry endpoint = topology.findEndpoint(id);
-        if (endpoint == null) {
-            throw new InvalidFieldException(field, id, "is not a known endpoint");
+    private void checkNames(FlowSpec spec) {
+        FieldErrors errors = new FieldErrors();
+        if (topology.findEndpoint(spec.getSource()) == null) {
+            errors.addError("source", spec.getSource(), "is not a known endpoint");
         }
-        return endpoint;
+        if (topology.findEndpoint(spec.getDestination()) == null) {
+            errors.addError("destination", spec.getDestination(), "is not a known endpoint");
+        }
+        for (String domain : spec.getExcludeDomainsList()) {
+            if (topology.findDomain(domain) == null) {
+                errors.addError("exclude_domains", domain, "is not a known domain");
+            }
+        }
+        errors.throwIfAny();
     }
 
     private static boolean meetsPrecondition(FlowChange change, @Nullable Flow flow) {

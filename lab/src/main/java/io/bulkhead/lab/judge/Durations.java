@@ -23,7 +23,7 @@ public final class Durations {
     }
 
     /** Returns, for example, {@code p50 3.1 ms, p99 8.0 ms, max never (n = 120)}. */
-    String format() {
+    public String format() {
         if (sortedUs.length == 0) {
             return "none";
         }
@@ -65,7 +65,12 @@ public final class Durations {
         return durationUs >= Tolerances.NEVER ? Double.POSITIVE_INFINITY : durationUs / 1000.0;
     }
 
-    private long getPercentileUs(int percent) {
+    int countAtMost(long durationUs) {
+        return (int) LongStream.of(sortedUs).takeWhile(us -> us <= durationUs).count();
+    }
+
+    /** There must be at least one duration. */
+    long getPercentileUs(int percent) {
         return sortedUs[(int) Math.max(0, ((long) sortedUs.length * percent + 99) / 100 - 1)];
     }
 }

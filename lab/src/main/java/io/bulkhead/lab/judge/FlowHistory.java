@@ -92,6 +92,19 @@ final class FlowHistory {
         return tables.get(index);
     }
 
+    /** Returns the last time up to {@code timeUs} at which the path was complete, or else the time of its appearance. */
+    long findLastCompleteUs(String pathId, long timeUs) {
+        long foundUs = NEVER;
+        for (TableState table : tables) {
+            for (TracedPath path : table.getPaths()) {
+                if (table.startUs() <= timeUs && path.id().equals(pathId)) {
+                    foundUs = path.isComplete() ? table.endUs() : Math.min(foundUs, table.startUs());
+                }
+            }
+        }
+        return Math.min(foundUs, timeUs);
+    }
+
     TableState getFinalTable() {
         return tables.get(tables.size() - 1);
     }

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Judges a run from its evidence alone. Evidence that does not fit the scenario causes an IllegalArgumentException. */
 public final class Judge {
@@ -93,19 +93,22 @@ public final class Judge {
                         .filter(request -> isMeasured(run, request))
                         .mapToLong(request -> Durations.between(
                                 request.sentUs(), Objects.requireNonNullElse(request.ackedUs(), NEVER)))),
-                new Durations(run.flows().stream().flatMapToLong(flow -> measurePuts(run, flow))),
+                new RequestLatencies(run.flows().stream()
+                        .flatMap(flow -> measurePuts(run, flow))
+                        .toList()),
                 cuts,
                 compromises);
     }
 
-    private static LongStream measurePuts(Run run, FlowHistory flow) {
+    private static Stream<RequestLatencies.Sample> measurePuts(Run run, FlowHistory flow) {
         return flow.getRequests().stream()
                 .filter(request -> isMeasured(run, request) && request.flow() != null)
-                .mapToLong(request -> {
+                .map(request -> {
                     long revision = Objects.requireNonNullElse(request.revision(), Long.MAX_VALUE);
                     long resolvedUs = flow.findStateUs(
                             state -> state.revision() >= revision && state.state() != FlowState.PENDING);
-                    return Durations.between(request.sentUs(), resolvedUs);
+                    return new RequestLatencies.Sample(
+                            request.sentUs(), Durations.between(request.sentUs(), resolvedUs));
                 });
     }
 

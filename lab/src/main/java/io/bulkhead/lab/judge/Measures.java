@@ -17,9 +17,21 @@ public record Measures(
         long packetCount,
         long lostPacketCount,
         Durations requestToAcknowledged,
-        Durations requestToInstalled,
+        RequestLatencies requestToInstalled,
         List<Cut> cuts,
         List<Compromise> compromises) {
+    /** Selects the times from request to installed of the puts sent before the first cut, or all if there is none. */
+    public Durations selectRequestsBeforeCut() {
+        return requestToInstalled.selectSentBetween(
+                0, cuts.isEmpty() ? Tolerances.NEVER : cuts.get(0).timeUs());
+    }
+
+    /** Selects those of the puts sent from {@code cut} until 99% of its flows were rerouted. */
+    public Durations selectRequestsDuringStorm(Cut cut) {
+        long stormUs = cut.reroute().getCount() == 0 ? 0 : cut.reroute().getPercentileUs(99);
+        return requestToInstalled.selectSentBetween(cut.timeUs(), cut.timeUs() + stormUs);
+    }
+
     /**
      * The effect of one cut. {@code reroute} has one duration for each affected flow.
      *

@@ -59,10 +59,14 @@ final class RefusalCheck {
         return falselyRefused;
     }
 
-    /** Returns those of {@code flows} that are refused at {@code timeUs}, and for which no paths are found then. */
+    /**
+     * Returns those of {@code flows} that are refused at {@code timeUs}, and for which no paths are found then.
+     * Capacity counts as free after half a grace period: a whole one would reach back to the cut, and so count every flow's old and
+     * new paths together.
+     */
     Set<FlowHistory> findJustifiedRefusals(List<FlowHistory> flows, long timeUs) {
         Set<FlowHistory> justified = new HashSet<>();
-        for (Verdict verdict : searchWitnesses(flows, timeUs, timeUs - Tolerances.GRACE_US, timeUs)) {
+        for (Verdict verdict : searchWitnesses(flows, timeUs, timeUs - Tolerances.GRACE_US / 2, timeUs)) {
             if (verdict.witness().paths().isEmpty()) {
                 justified.add(verdict.history());
             }

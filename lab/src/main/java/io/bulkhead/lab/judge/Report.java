@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.io.JsonFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Formatter;
 import java.util.Locale;
@@ -52,7 +53,13 @@ public final class Report {
                 "Request to acknowledged: %s%n",
                 measures.requestToAcknowledged().format());
         text.format(
-                "Request to installed:    %s%n", measures.requestToInstalled().format());
+                "Request to installed:    %s%n",
+                measures.requestToInstalled().selectAll().format());
+        if (!measures.cuts().isEmpty()) {
+            text.format(
+                    "  before the first cut:  %s%n",
+                    measures.selectRequestsBeforeCut().format());
+        }
         for (Measures.Cut cut : measures.cuts()) {
             text.format(
                     "Cut at %s: %,d flows affected, %,d of them refused%n",
@@ -60,6 +67,9 @@ public final class Report {
             text.format("  reroute:               %s%n", cut.reroute().format());
             text.format("  outage:                %s%n", cut.outage().format());
             text.format("  outage with a standby: %s%n", cut.outageWithStandby().format());
+            text.format(
+                    "  requests in the storm: %s%n",
+                    measures.selectRequestsDuringStorm(cut).format());
         }
         for (Measures.Compromise compromise : measures.compromises()) {
             text.format(
@@ -81,7 +91,7 @@ public final class Report {
         return text.toString();
     }
 
-    /** Writes {@code measures.json} to {@code directory}. */
+    /** Writes {@code measures.json} to {@code directory}, and {@code restoration.svg} for the first cut. */
     public void writeMeasures(Path directory) throws IOException {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         json.put("scenario", scenario).put("passed", !hasViolations());
@@ -92,7 +102,12 @@ public final class Report {
         json.put("installed_at_end", measures.installedCount()).put("refused_at_end", measures.refusedCount());
         json.put("packets", measures.packetCount()).put("lost_packets", measures.lostPacketCount());
         json.set("request_to_acknowledged", measures.requestToAcknowledged().toJson());
-        json.set("request_to_installed", measures.requestToInstalled().toJson());
+        json.set(
+                "request_to_installed",
+                measures.requestToInstalled().selectAll().toJson());
+        json.set(
+                "request_to_installed_before_cut",
+                measures.selectRequestsBeforeCut().toJson());
         ArrayNode cuts = json.putArray("cuts");
         for (Measures.Cut cut : measures.cuts()) {
             ObjectNode element = cuts.addObject().put("t_us", cut.timeUs());
@@ -100,6 +115,9 @@ public final class Report {
             element.set("reroute", cut.reroute().toJson());
             element.set("outage", cut.outage().toJson());
             element.set("outage_with_standby", cut.outageWithStandby().toJson());
+            element.set(
+                    "request_to_installed",
+                    measures.selectRequestsDuringStorm(cut).toJson());
         }
         ArrayNode compromises = json.putArray("compromises");
         for (Measures.Compromise compromise : measures.compromises()) {
@@ -109,6 +127,11 @@ public final class Report {
             element.set("time_to_leave", compromise.timeToLeave().toJson());
         }
         JsonFiles.writeObject(directory.resolve("measures.json"), json);
+        if (!measures.cuts().isEmpty()) {
+            Files.writeString(
+                    directory.resolve("restoration.svg"),
+                    RestorationPlot.formatSvg(measures.cuts().get(0)));
+        }
     }
 
     private static void putCounts(ObjectNode json, Map<Violation, Integer> counts) {

@@ -78,17 +78,19 @@ record Run(
     }
 
     /**
-     * Returns whether the path with this ID had met a failure by {@code timeUs}, or crossed a domain that was compromised
-     * at or shortly before that time. Either excuses its removal and its losses.
+     * Returns whether a failure or a compromised domain explains that the path with this ID is broken at {@code timeUs}.
+     * It must have come at most one grace period before the tables last held the whole path: a path that has worked for
+     * longer since a repair is healthy again.
      */
     boolean isDamaged(FlowHistory flow, String pathId, long timeUs) {
         long limitUs = timeUs + CLOCK_SLACK_US;
+        long fromUs = flow.findLastCompleteUs(pathId, timeUs) - GRACE_US;
         for (TableState table : flow.getTables()) {
             for (TracedPath path : table.getPaths()) {
                 if (path.id().equals(pathId)
                         && table.startUs() <= limitUs
-                        && (faults.findFailureUs(path, table.startUs() - CLOCK_SLACK_US) <= limitUs
-                                || faults.findCompromiseUs(path, timeUs - GRACE_US) <= limitUs)) {
+                        && (faults.findFailureUs(path, Math.max(fromUs, table.startUs() - CLOCK_SLACK_US)) <= limitUs
+                                || faults.findCompromiseUs(path, fromUs) <= limitUs)) {
                     return true;
                 }
             }

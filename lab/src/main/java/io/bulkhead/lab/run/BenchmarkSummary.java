@@ -25,9 +25,13 @@ public final class BenchmarkSummary {
             summary.addCutRow("reroute p99", Measures.Cut::reroute, 99);
             summary.addCutRow("reroute of the slowest flow", Measures.Cut::reroute, 100);
             summary.addCutRow("outage with a standby, p99", Measures.Cut::outageWithStandby, 99);
+            summary.addRow(
+                    "request in the storm, p99",
+                    run -> run.selectRequestsDuringStorm(run.cuts().get(0)).getPercentileMs(99));
         }
         summary.addRow(
-                "request to installed, p99", run -> run.requestToInstalled().getPercentileMs(99));
+                "request before any cut, p99",
+                run -> run.selectRequestsBeforeCut().getPercentileMs(99));
         summary.addRow("initial load", run -> run.initialLoadUs() / 1000.0);
         return summary.table.toString();
     }

@@ -9,6 +9,7 @@ import io.bulkhead.client.Status;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.evidence.EvidenceFiles;
+import io.bulkhead.lab.workload.Scenario;
 import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,10 @@ public final class Operator implements AutoCloseable {
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
 
     private static final Duration LISTING_RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Above this rate a client uses batches. Under faults it does not, since a batch in flight delays the next. */
+    private static final int MAX_SINGLE_CHANGES_PER_MINUTE = 10_000;
+
     private static final List<String> SAVED_RESOURCES = List.of("status", "domains", "alarms");
 
     private final Cluster cluster;
@@ -48,8 +53,11 @@ public final class Operator implements AutoCloseable {
         progress.report("%,d flows installed, %,d refused".formatted(counts.installed(), counts.refused()));
     }
 
-    ChangeSender createChangeSender() {
-        return new ChangeSender(client::submitBatch, requests, progress);
+    ChangeSender createChangeSender(Scenario scenario) {
+        return scenario.changes().size() * 60_000L > MAX_SINGLE_CHANGES_PER_MINUTE * scenario.durationMs()
+                        && scenario.events().isEmpty()
+                ? new BulkChangeSender(client::submitBatch, requests, progress)
+                : new SingleChangeSender(client::submitBatch, requests, progress);
     }
 
     /**
@@ -58,6 +66,10 @@ public final class Operator implements AutoCloseable {
      */
     void recordFinalListing() throws IOException {
         requests.close();
+        long unacknowledgedCount = requests.countUnacknowledged();
+        if (unacknowledgedCount > 0) {
+            progress.report(unacknowledgedCount + " changes were not acknowledged");
+        }
         states.checkStream();
         try (BulkheadClient listingClient = cluster.createClient(LISTING_RETRY_TIMEOUT)) {
             states.trackChanges();

@@ -23,6 +23,7 @@ public record OutputDirectory(Path root) {
             "resources.jsonl",
             "measures.json",
             "report.txt",
+            "restoration.svg",
             "logs",
             "metrics",
             "cluster",

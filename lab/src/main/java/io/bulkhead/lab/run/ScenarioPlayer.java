@@ -110,7 +110,7 @@ final class ScenarioPlayer {
     private List<EventRecord> playTimeline(Operator operator, long timeZeroNs)
             throws IOException, InterruptedException {
         try (EventPlayer events = new EventPlayer(scenario.events(), injector, timeZeroNs, progress);
-                ChangeSender sender = operator.createChangeSender()) {
+                ChangeSender sender = operator.createChangeSender(scenario)) {
             long reportMs = REPORT_INTERVAL_MS;
             for (Change change : scenario.changes()) {
                 Deadlines.sleepUntil(Deadlines.addMillis(timeZeroNs, change.atMs()));

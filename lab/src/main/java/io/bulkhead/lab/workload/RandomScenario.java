@@ -105,7 +105,7 @@ public final class RandomScenario {
                 deletedIds.add(original.getId());
                 changes.add(Change.delete(atMs, original.getId()));
             } else if (modifiedIds.add(original.getId())) {
-                changes.add(Change.put(atMs, modifyFlow(original)));
+                changes.add(Change.put(atMs, modifyFlow(original, network, random)));
             } else {
                 modifiedIds.remove(original.getId());
                 changes.add(Change.put(atMs, original));
@@ -114,14 +114,16 @@ public final class RandomScenario {
         return changes;
     }
 
-    private FlowSpec modifyFlow(FlowSpec flow) {
+    static FlowSpec modifyFlow(FlowSpec flow, Network network, Random random) {
         FlowSpec.Builder builder = flow.toBuilder();
         if (random.nextBoolean()) {
             // The return to the original is the decrease. Below it, a meter could drop the lab's fixed-rate packets.
             builder.setBandwidthKbps(Math.min(FlowSpecs.MAX_BANDWIDTH_KBPS, flow.getBandwidthKbps() * 2));
         } else {
             builder.clearExcludeDomains()
-                    .addExcludeDomains(choose(network.domains()).id());
+                    .addExcludeDomains(network.domains()
+                            .get(random.nextInt(network.domains().size()))
+                            .id());
         }
         return builder.build();
     }

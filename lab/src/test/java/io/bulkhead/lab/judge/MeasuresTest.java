@@ -82,7 +82,30 @@ class MeasuresTest {
 
         assertThat(measures.initialLoadUs()).isEqualTo(1_000_000);
         assertThat(measures.requestToAcknowledged().getPercentileMs(50)).isEqualTo(5);
-        assertThat(measures.requestToInstalled().getPercentileMs(50)).isEqualTo(30);
+        assertThat(measures.requestToInstalled().selectAll().getPercentileMs(50))
+                .isEqualTo(30);
+    }
+
+    @Test
+    void separatesRequestsBeforeTheCutFromThoseInTheStorm() {
+        run.install(createFlow("f"), VIA_A, null).cut(5000, "at").setPaths("f", 5300, VIA_B, null);
+        for (int timeMs : new int[] {4000, 5100, 6000}) {
+            String id = "g" + timeMs;
+            run.change(id, timeMs, 1, createFlow(id)).setState(id, timeMs + timeMs / 100, 1, FlowState.REFUSED);
+        }
+        Measures measures = run.judge().getMeasures();
+
+        assertThat(measures.selectRequestsBeforeCut().getPercentileMs(100)).isEqualTo(40);
+        assertThat(measures.selectRequestsDuringStorm(measures.cuts().get(0)).format())
+                .isEqualTo("p50 51.0 ms, p99 51.0 ms, max 51.0 ms (n = 1)");
+    }
+
+    @Test
+    void plotRisesWhenTheFlowIsRerouted() {
+        run.install(createFlow("f"), VIA_A, null).cut(5000, "at").setPaths("f", 5300, VIA_B, null);
+
+        // The time axis ends at 400 ms, so 300 ms is at x = 80 + 480.
+        assertThat(RestorationPlot.formatSvg(measureCut())).contains("558,340 560,80");
     }
 
     @Test

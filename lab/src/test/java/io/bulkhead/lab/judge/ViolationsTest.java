@@ -20,6 +20,7 @@ import io.bulkhead.lab.evidence.PathRecord.TablePath;
 import io.bulkhead.lab.evidence.StateRecord;
 import io.bulkhead.lab.workload.Action;
 import io.bulkhead.lab.workload.Change;
+import io.bulkhead.lab.workload.Target;
 import io.bulkhead.model.Diversity;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,18 @@ class ViolationsTest {
                 .addPacket("f", 5401, "2", DELIVERED, "sb", "bt");
 
         assertThat(run.judge().getViolationCounts()).isEmpty();
+    }
+
+    @Test
+    void repairedPathIsHealthyAgain() {
+        run.cut(5000, "at")
+                .addEvent(5500, new Action.Repair(new Target.Links(List.of("at"))))
+                .setPaths("f", 8000, null, null)
+                .addPacket("f", 8100, null, NO_RULE)
+                .setPaths("f", 8200, VIA_B, null);
+
+        assertThat(run.judge().getViolationCounts())
+                .containsOnlyKeys(Violation.HEALTHY_PATH_REMOVED, Violation.UNEXPLAINED_LOSS);
     }
 
     @Test

@@ -47,7 +47,7 @@ class ChangeSenderTest {
         RequestLog requests = new RequestLog();
 
         try (ChangeSender sender =
-                new ChangeSender(api, requests, new Progress(new PrintWriter(Writer.nullWriter())))) {
+                new SingleChangeSender(api, requests, new Progress(new PrintWriter(Writer.nullWriter())))) {
             sender.sendChange("f1", flow);
             sender.sendChange("f1", null);
             sender.sendChange("f1", flow);
