@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A* for one flow over one view. The nodes are directed boundary links, so that a path can enter a domain more than
  * once.
  */
-final class AbstractPathFinder {
-    private static final ThreadLocal<SearchTree> TREE = ThreadLocal.withInitial(() -> new SearchTree(0));
+final class AbstractPathFinder implements PairSearch.PathFinder {
 
     private final Demand demand;
     private final BoundaryTopology topology;
@@ -32,10 +31,7 @@ final class AbstractPathFinder {
         this.hasCapacity = hasCapacity;
         topology = demand.topology();
         destinationNode = topology.getDirectedLinkCount();
-        if (TREE.get().getNodeCount() <= destinationNode) {
-            TREE.set(new SearchTree(destinationNode + 1));
-        }
-        tree = TREE.get();
+        tree = SearchTree.getThreadTree(destinationNode + 1);
         sourceLatenciesUs = view.getAccessLatenciesUs(demand.sourceDomain(), demand.sourceEndpoint());
         destinationLatenciesUs = view.getAccessLatenciesUs(demand.destinationDomain(), demand.destinationEndpoint());
         remainingUs = view.getRemainingUs(demand.destinationDomain(), demand.destinationEndpoint());
@@ -77,6 +73,12 @@ final class AbstractPathFinder {
         return null;
     }
 
+    @Override
+    public @Nullable AbstractPath findPath(
+            int side, PathConstraints constraints, int limitUs, @Nullable BitSet penalizedLinks) {
+        return findPath(constraints, limitUs, penalizedLinks);
+    }
+
     /** Without this bound, a search for a destination that a correction cut off would visit the whole graph. */
     private int computeLastLegExcessUs(PathConstraints constraints) {
         int domain = demand.destinationDomain();
@@ -98,6 +100,10 @@ final class AbstractPathFinder {
 
     /** Latencies between endpoints are not advertised, but the triangle inequality bounds them. */
     private int computeInteriorBoundUs() {
+        // The inequality does not hold at an endpoint whose domain is barred from transit.
+        if (!view.isFullyAvailable(demand.sourceDomain())) {
+            return 0;
+        }
         int boundUs = 0;
         for (int portIndex = 0; portIndex < sourceLatenciesUs.length; portIndex++) {
             int sourceUs = sourceLatenciesUs[portIndex];

@@ -22,12 +22,18 @@ import org.jspecify.annotations.Nullable;
  * A boundary link {@code n} has the directed links {@code 2n} and {@code 2n + 1}.
  */
 public final class BoundaryTopology {
+    /** The outside domain of the top group. */
+    public static final int NO_DOMAIN = -1;
+
     private final ParentInventory inventory;
+    private final int outsideDomain;
     private final @Nullable DomainEntry[] domains;
     private final @Nullable EndpointEntry[] endpoints;
     private final @Nullable BoundaryLink[] links;
     private final Map<String, DomainEntry> domainsById = new HashMap<>();
     private final Map<String, EndpointEntry> endpointsById = new HashMap<>();
+    private final Map<String, Integer> ownersByMemberId = new HashMap<>();
+    private final BitSet regions = new BitSet();
     private final BitSet knownSrlgs = new BitSet();
     private final int[] endpointCounts;
     private final int[] endpointIndexes;
@@ -53,10 +59,16 @@ public final class BoundaryTopology {
 
     public BoundaryTopology(ParentInventory inventory) {
         this.inventory = inventory;
-        domains = new DomainEntry[getArraySize(inventory.getDomainsList(), DomainEntry::getNumber)];
+        outsideDomain = inventory.hasOutsideDomain() ? inventory.getOutsideDomain() : NO_DOMAIN;
+        domains = new DomainEntry
+                [Math.max(outsideDomain + 1, getArraySize(inventory.getDomainsList(), DomainEntry::getNumber))];
         for (DomainEntry domain : inventory.getDomainsList()) {
             domains[domain.getNumber()] = domain;
             domainsById.put(domain.getId(), domain);
+            regions.set(domain.getNumber(), domain.getMemberDomainsCount() > 0);
+            List<String> memberIds =
+                    isRegion(domain.getNumber()) ? domain.getMemberDomainsList() : List.of(domain.getId());
+            memberIds.forEach(id -> ownersByMemberId.put(id, domain.getNumber()));
         }
         endpoints = new EndpointEntry[getArraySize(inventory.getEndpointsList(), EndpointEntry::getNumber)];
         endpointCounts = new int[domains.length];
@@ -139,6 +151,30 @@ public final class BoundaryTopology {
         return domainsById.get(id);
     }
 
+    /** Returns the child that is or contains the domain {@code id}, or {@link #NO_DOMAIN}. */
+    public int findOwner(String id) {
+        return ownersByMemberId.getOrDefault(id, NO_DOMAIN);
+    }
+
+    /** Returns whether the child {@code domain} is a region. */
+    public boolean isRegion(int domain) {
+        return regions.get(domain);
+    }
+
+    public boolean hasRegions() {
+        return !regions.isEmpty();
+    }
+
+    /** Returns the number that stands for all domains outside this region, or {@link #NO_DOMAIN}. It is no child. */
+    public int getOutsideDomain() {
+        return outsideDomain;
+    }
+
+    /** Returns whether {@code link} is a port of this region. */
+    public boolean isOuterLink(int link) {
+        return fromDomains[2 * link] == outsideDomain || fromDomains[2 * link + 1] == outsideDomain;
+    }
+
     public DomainEntry getDomain(int number) {
         return Objects.requireNonNull(domains[number], () -> "unknown domain " + number);
     }
@@ -204,10 +240,14 @@ public final class BoundaryTopology {
         return exitIndexes[exit];
     }
 
+    int getLightLatencyUs(int domain, int entryIndex, int exitIndex) {
+        return lightLatenciesUs[domain][entryIndex * exits[domain].length + exitIndex];
+    }
+
     /** Rejects a latency between two port indexes that is below that of light. */
     void checkLatency(int domain, int entryIndex, int exitIndex, int latencyUs) throws InvalidClaimException {
         int[] domainExits = exits[domain];
-        int lightUs = lightLatenciesUs[domain][entryIndex * domainExits.length + exitIndex];
+        int lightUs = getLightLatencyUs(domain, entryIndex, exitIndex);
         if (latencyUs < lightUs) {
             throw new InvalidClaimException(
                     InvalidClaimException.IMPOSSIBLE_LATENCY,

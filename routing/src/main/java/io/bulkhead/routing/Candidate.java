@@ -7,6 +7,7 @@ import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.DomainPlan.Side;
 import io.bulkhead.routing.Findings.SrlgConflict;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,30 +31,34 @@ final class Candidate {
     /** Creates the plans. The target of an end domain is at most {@code toleranceUs} above its lower bound. */
     void createPlans(int toleranceUs) {
         for (int index = 0; index < paths.size(); index++) {
-            int[] avoidedSrlgs = constraints.get(index).avoidedSrlgs;
-            if (paths.size() == 2 && demand.rules().srlg()) {
-                avoidedSrlgs = IntSets.union(avoidedSrlgs, paths.get(1 - index).getBoundarySrlgs());
-            }
-            addSides(index, avoidedSrlgs, toleranceUs);
+            addSides(index, demand.boundUs(), demand.boundUs(), toleranceUs);
         }
     }
 
-    /** Divides the path's slack among its legs, so that it is within the bound if every domain meets its target. */
-    private void addSides(int pathIndex, int[] avoidedSrlgs, int toleranceUs) {
+    /** Divides the path's slack among its legs, so that it is within {@code targetUs} if every domain meets its target. */
+    void addSides(int pathIndex, int targetUs, int limitUs, int toleranceUs) {
         AbstractPath path = paths.get(pathIndex);
-        int slackUs = demand.boundUs() - path.latencyUs;
-        int endLegCount = 0;
-        for (int leg = 0; leg < path.getLegCount(); leg++) {
-            endLegCount += demand.isEndDomain(path.getDomain(leg)) ? 1 : 0;
+        int[] avoidedSrlgs = constraints.get(pathIndex).avoidedSrlgs;
+        if (paths.size() == 2 && demand.rules().srlg()) {
+            avoidedSrlgs = IntSets.union(avoidedSrlgs, paths.get(1 - pathIndex).getBoundarySrlgs());
         }
-        int transitLegCount = path.getLegCount() - endLegCount;
+        int slackUs = targetUs - path.latencyUs;
+        int endLegCount = 0;
+        int transitLegCount = 0;
+        for (int leg = 0; leg < path.getLegCount(); leg++) {
+            int domain = path.getDomain(leg);
+            if (!demand.isOutside(domain)) {
+                endLegCount += demand.isEndDomain(domain) ? 1 : 0;
+                transitLegCount += demand.isEndDomain(domain) ? 0 : 1;
+            }
+        }
         int endShareUs = Math.min(
                 toleranceUs, slackUs / (endLegCount * END_DOMAIN_WEIGHT + transitLegCount) * END_DOMAIN_WEIGHT);
         int transitShareUs = (slackUs - endLegCount * endShareUs) / Math.max(1, transitLegCount);
         for (int leg = 0; leg < path.getLegCount(); leg++) {
             int domain = path.getDomain(leg);
             int[] legs = path.getLegsIn(domain);
-            if (legs[0] != leg) {
+            if (legs[0] != leg || demand.isOutside(domain)) {
                 continue;
             }
             int lowerBoundUs = 0;
@@ -66,8 +71,13 @@ final class Candidate {
                 plan = new DomainPlan(demand, domain);
                 plans.add(plan);
             }
-            plan.sides.add(
-                    new Side(pathIndex, path, legs, avoidedSrlgs, lowerBoundUs + shareUs, lowerBoundUs + slackUs));
+            plan.sides.add(new Side(
+                    pathIndex,
+                    path,
+                    legs,
+                    avoidedSrlgs,
+                    lowerBoundUs + shareUs,
+                    lowerBoundUs + limitUs - path.latencyUs));
         }
     }
 
@@ -183,7 +193,7 @@ final class Candidate {
         return null;
     }
 
-    private int computeHeldLatencyUs(int pathIndex) {
+    int computeHeldLatencyUs(int pathIndex) {
         int latencyUs = 0;
         for (int link : paths.get(pathIndex).links) {
             latencyUs += demand.topology().getLatencyUs(link);
@@ -205,17 +215,31 @@ final class Candidate {
         return first.getLatencyUs() <= second.getLatencyUs() ? List.of(first, second) : List.of(second, first);
     }
 
-    private PathRecord createRecord(int pathIndex, boolean isReversed) {
-        AbstractPath path = paths.get(pathIndex);
-        HeldLeg[] legs = new HeldLeg[path.getLegCount()];
-        int[] srlgs = path.getBoundarySrlgs();
+    /** Returns what the domains hold for each leg of a path; the default instance for a leg outside this region. */
+    HeldLeg[] getHeldLegs(int pathIndex) {
+        HeldLeg[] legs = new HeldLeg[paths.get(pathIndex).getLegCount()];
+        Arrays.fill(legs, HeldLeg.getDefaultInstance());
         for (DomainPlan plan : plans) {
             Side side = findSide(plan, pathIndex);
             for (int index = 0; side != null && index < side.legs.length; index++) {
                 legs[side.legs[index]] = side.heldLegs.get(index);
             }
+        }
+        return legs;
+    }
+
+    PathRecord createRecord(int pathIndex, boolean isReversed) {
+        AbstractPath path = paths.get(pathIndex);
+        HeldLeg[] legs = getHeldLegs(pathIndex);
+        int[] srlgs = path.getBoundarySrlgs();
+        for (DomainPlan plan : plans) {
             srlgs = IntSets.union(srlgs, getHeldSrlgs(plan, pathIndex));
         }
+        long prefixId = 0;
+        if (demand.topology().isRegion(isReversed ? demand.destinationDomain() : demand.sourceDomain())) {
+            prefixId = isReversed ? legs[legs.length - 1].getReversePrefixId() : legs[0].getPrefixId();
+        }
+        boolean hasRoute = path.links.length > 0 || prefixId != 0;
         PathRecord.Builder record = PathRecord.newBuilder()
                 .setBandwidthKbps(demand.spec().getBandwidthKbps())
                 .setLatencyUs(computeHeldLatencyUs(pathIndex))
@@ -223,14 +247,16 @@ final class Candidate {
         for (int srlg : srlgs) {
             record.addSharedSrlgs(srlg);
         }
-        if (path.links.length > 0 && isReversed) {
-            RouteRecord.Builder route = RouteRecord.newBuilder().setEndpoint(demand.sourceEndpoint());
+        if (hasRoute && isReversed) {
+            RouteRecord.Builder route =
+                    RouteRecord.newBuilder().setPrefixId(prefixId).setEndpoint(demand.sourceEndpoint());
             for (int index = path.links.length - 1; index >= 0; index--) {
                 route.addLinks(path.links[index] ^ 1).addLegIds(legs[index].getReverseId());
             }
             record.setRoute(route);
-        } else if (path.links.length > 0) {
-            RouteRecord.Builder route = RouteRecord.newBuilder().setEndpoint(demand.destinationEndpoint());
+        } else if (hasRoute) {
+            RouteRecord.Builder route =
+                    RouteRecord.newBuilder().setPrefixId(prefixId).setEndpoint(demand.destinationEndpoint());
             for (int index = 0; index < path.links.length; index++) {
                 route.addLinks(path.links[index]).addLegIds(legs[index + 1].getId());
             }

@@ -75,7 +75,7 @@ final class CandidateSearch {
         for (int index = 0; index < route.getLinksCount(); index++) {
             links.set(route.getLinks(index) >> 1);
             int domain = demand.topology().getToDomain(route.getLinks(index));
-            domains.set(domain, demand.rules().domain() && !demand.isEndDomain(domain));
+            domains.set(domain, demand.isExclusive(domain));
         }
         PathConstraints constraints = getConstraints().withoutLinks(links).withoutDomains(domains);
         if (demand.rules().srlg()) {
@@ -172,8 +172,16 @@ final class CandidateSearch {
         Candidate candidate =
                 findPaths(new AbstractPathFinder(demand, optimisticView, hasCapacity), requiredConstraints);
         for (AbstractPath path : candidate == null ? List.<AbstractPath>of() : candidate.paths) {
-            for (int leg = 1; leg < path.links.length; leg++) {
+            for (int leg = 0; leg < path.getLegCount(); leg++) {
                 int domain = path.getDomain(leg);
+                if (view.isAvailable(domain) && !view.isFullyAvailable(domain)) {
+                    return refuseFlow(
+                            RefusalReason.DOMAIN_UNAVAILABLE,
+                            "paths may exist through a domain in " + getId(domain) + " that is unavailable");
+                }
+                if (leg == 0 || leg == path.links.length) {
+                    continue;
+                }
                 if (!view.isAvailable(domain) || options.avoidedDomains().get(domain)) {
                     return refuseFlow(
                             RefusalReason.DOMAIN_UNAVAILABLE,

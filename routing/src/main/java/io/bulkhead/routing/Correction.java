@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
                 alternatives.stream()
                         .map(alternative -> new Alternative(alternative.secondBoundsUs, alternative.firstBoundsUs))
                         .toList());
+    }
+
+    boolean assumesSrlg(int srlg) {
+        return Ints.contains(firstAssumedSrlgs, srlg) || Ints.contains(secondAssumedSrlgs, srlg);
     }
 
     boolean isUnconditional() {

@@ -30,6 +30,15 @@ record Demand(
                 DiversityRules.of(spec));
     }
 
+    /** Returns whether at most one of two paths may visit {@code domain}. A region keeps its own domains apart. */
+    boolean isExclusive(int domain) {
+        return rules.domain() && !isEndDomain(domain) && !topology.isRegion(domain) && !isOutside(domain);
+    }
+
+    boolean isOutside(int domain) {
+        return domain == topology.getOutsideDomain();
+    }
+
     boolean isEndDomain(int domain) {
         return domain == sourceDomain || domain == destinationDomain;
     }

@@ -20,7 +20,11 @@ public final class DomainCosts {
     /** By the endpoint's index in the domain. */
     final int[] accessRows;
 
-    private DomainCosts(int[] portLatenciesUs, int[][] accessLatenciesUs, int[] accessRows) {
+    /** These are a region's costs without some of its domains. */
+    final boolean omitsDomains;
+
+    private DomainCosts(int[] portLatenciesUs, int[][] accessLatenciesUs, int[] accessRows, boolean omitsDomains) {
+        this.omitsDomains = omitsDomains;
         this.portLatenciesUs = portLatenciesUs;
         this.accessLatenciesUs = accessLatenciesUs;
         this.accessRows = accessRows;
@@ -53,13 +57,26 @@ public final class DomainCosts {
                 accessRows[endpointIndex] = row;
             }
         }
-        return new DomainCosts(portLatenciesUs, accessLatenciesUs, accessRows);
+        return new DomainCosts(
+                portLatenciesUs,
+                accessLatenciesUs,
+                accessRows,
+                advertisement.getOmitsDomains() && topology.isRegion(domain));
     }
 
     static DomainCosts createZeroCosts(BoundaryTopology topology, int domain) {
         int portCount = topology.exits[domain].length;
         return new DomainCosts(
-                new int[portCount * portCount], new int[1][portCount], new int[topology.getEndpointCount(domain)]);
+                new int[portCount * portCount],
+                new int[1][portCount],
+                new int[topology.getEndpointCount(domain)],
+                false);
+    }
+
+    /** Returns the costs of a region's outside domain, through which no path leads. */
+    static DomainCosts createOutsideCosts(BoundaryTopology topology) {
+        int portCount = topology.exits[topology.getOutsideDomain()].length;
+        return new DomainCosts(createUnreachable(portCount * portCount), new int[0][], new int[0], false);
     }
 
     private static int[] parsePorts(BoundaryTopology topology, int domain, CostAdvertisement advertisement)

@@ -157,6 +157,7 @@ final class DomainPlan {
         }
         findings.corrections.add(correction);
         findings.capacityLimited |= received.getCorrection().getCapacityLimited();
+        findings.inconclusive |= received.getCorrection().getInconclusive();
         if (!correction.contradictsPaths(sides.get(0).path, sides.size() == 2 ? sides.get(1).path : null)) {
             findings.corrections.add(excludeLegs(correction));
             findings.inconclusive = true;

@@ -1,11 +1,16 @@
 package io.bulkhead.routing;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /** What the answers of one negotiation have shown beyond the advertised costs. */
 final class Findings {
+    /** A transit domain is dropped after this many answers that missed their target. */
+    static final int MAX_FAILURE_COUNT = 8;
+
     /** After this many shared SRLGs between two domains, one of them may be inventing them. */
     private static final int MAX_SRLG_CONFLICT_COUNT = 6;
 
@@ -17,6 +22,9 @@ final class Findings {
 
     /** Transit domains whose answers failed too often, or made the search too large. */
     final BitSet droppedDomains = new BitSet();
+
+    /** The domain of each failed answer. */
+    private final IntArrayList failures = new IntArrayList(0);
 
     /** A correction depended on residual capacity. */
     boolean capacityLimited;
@@ -52,7 +60,24 @@ final class Findings {
         }
     }
 
-    int countIncompatibleDomains(int domain) {
+    /** Adds what the answer of {@code plan} shows, after the round's SRLG conflicts have been added. */
+    void reviewPlan(DomainPlan plan, boolean isEndDomain) throws InvalidClaimException {
+        boolean exceedsLimit = countIncompatibleDomains(plan.domain) > 1;
+        if (plan.hasAnswer() && !plan.isWithinTargets()) {
+            plan.addFindings(this);
+            failures.add(plan.domain);
+            exceedsLimit = getFailureCount(plan.domain) >= MAX_FAILURE_COUNT;
+        }
+        if (exceedsLimit && !isEndDomain) {
+            dropDomain(plan.domain);
+        }
+    }
+
+    int getFailureCount(int domain) {
+        return failures.isEmpty() ? 0 : Collections.frequency(failures, domain);
+    }
+
+    private int countIncompatibleDomains(int domain) {
         int count = 0;
         for (SrlgConflict conflict : incompatibilities) {
             count += conflict.involvesDomain(domain) ? 1 : 0;

@@ -28,19 +28,29 @@ final class PairSearch {
             .thenComparingInt(node -> node.first.latencyUs + node.second.latencyUs)
             .thenComparingInt(node -> -node.serial);
 
+    /** Finds the first path of a pair ({@code side} 0) or the second, as {@link AbstractPathFinder} does. */
+    interface PathFinder {
+        @Nullable
+        AbstractPath findPath(int side, PathConstraints constraints, int limitUs, @Nullable BitSet penalizedLinks);
+    }
+
+    /** The constraints of each side in a branch that ended because {@code failedSide} has no path under its own. */
+    record Leaf(List<PathConstraints> limits, int failedSide) {}
+
     private final Demand demand;
     private final BoundaryTopology topology;
-    private final AbstractPathFinder finder;
+    private final PathFinder finder;
     private final Findings findings;
     private final List<Correction> corrections = new ArrayList<>();
     private final PriorityQueue<Node> queue = new PriorityQueue<>(ORDER);
     private final int maxTotalUs;
     private final int maxNodeCount;
+    private @Nullable List<Leaf> leaves;
     private int leastLatencyUs;
     private int nodeCount;
 
     /** {@code maxTotalUs} limits the latency of both paths together; it is {@link #NO_TOTAL_LIMIT} if none is held. */
-    PairSearch(Demand demand, AbstractPathFinder finder, Findings findings, int maxTotalUs) {
+    PairSearch(Demand demand, PathFinder finder, Findings findings, int maxTotalUs) {
         this.maxTotalUs = maxTotalUs;
         maxNodeCount = maxTotalUs == NO_TOTAL_LIMIT ? MAX_NODE_COUNT : MAX_IMPROVEMENT_NODE_COUNT;
         this.demand = demand;
@@ -58,12 +68,35 @@ final class PairSearch {
     /** Returns null if no pair exists under {@code constraints}, or if {@link #isTruncated}. */
     @Nullable
     Candidate findPair(PathConstraints constraints) {
-        AbstractPath shortest = finder.findPath(constraints, Math.min(demand.boundUs(), maxTotalUs / 2), null);
+        AbstractPath shortest = finder.findPath(0, constraints, Math.min(demand.boundUs(), maxTotalUs / 2), null);
         if (shortest == null) {
             return null;
         }
         leastLatencyUs = shortest.latencyUs;
         addNode(constraints, shortest, constraints);
+        return expandNodes();
+    }
+
+    /**
+     * Searches for sides that differ in their terminals and constraints. If it returns null, every pair satisfies the
+     * constraints of one of the leaves that it has added to {@code leafSink}, whatever the terminals.
+     */
+    @Nullable
+    Candidate findPair(PathConstraints firstLimits, PathConstraints secondLimits, List<Leaf> leafSink) {
+        leaves = leafSink;
+        addNode(firstLimits, null, secondLimits);
+        Candidate candidate = expandNodes();
+        queue.forEach(open -> addLeaf(open.firstLimits, open.secondLimits, 0));
+        return candidate;
+    }
+
+    private void addLeaf(PathConstraints firstLimits, PathConstraints secondLimits, int failedSide) {
+        if (leaves != null) {
+            leaves.add(new Leaf(List.of(firstLimits, secondLimits), failedSide));
+        }
+    }
+
+    private @Nullable Candidate expandNodes() {
         while (!queue.isEmpty() && !isTruncated()) {
             Node node = queue.remove();
             if (!branchOnIncompatibility(node) && !branchOnCorrection(node) && !branchOnConflict(node)) {
@@ -82,16 +115,19 @@ final class PairSearch {
     private void addNode(PathConstraints firstLimits, @Nullable AbstractPath knownFirst, PathConstraints secondLimits) {
         nodeCount++;
         AbstractPath first =
-                knownFirst != null ? knownFirst : finder.findPath(firstLimits, getLimitUs(leastLatencyUs), null);
+                knownFirst != null ? knownFirst : finder.findPath(0, firstLimits, getLimitUs(leastLatencyUs), null);
         if (first == null) {
+            addLeaf(firstLimits, secondLimits, 0);
             return;
         }
         int limitUs = getLimitUs(first.latencyUs);
-        AbstractPath second = finder.findPath(secondLimits, limitUs, getSharedLinks(first));
+        AbstractPath second = finder.findPath(1, secondLimits, limitUs, getSharedLinks(first));
         if (second == null) {
-            second = finder.findPath(secondLimits, limitUs, null);
+            second = finder.findPath(1, secondLimits, limitUs, null);
         }
-        if (second != null) {
+        if (second == null) {
+            addLeaf(firstLimits, secondLimits, 1);
+        } else {
             queue.add(new Node(firstLimits, first, secondLimits, second, findConflict(first, second), nodeCount));
         }
     }
@@ -113,7 +149,7 @@ final class PairSearch {
                 }
             }
             int domain = topology.getToDomain(link);
-            if (demand.rules().domain() && !demand.isEndDomain(domain)) {
+            if (demand.isExclusive(domain)) {
                 for (int exit : topology.exits[domain]) {
                     links.set(exit >> 1);
                 }
@@ -127,7 +163,7 @@ final class PairSearch {
         if (demand.rules().domain()) {
             for (int link : second.links) {
                 int domain = topology.getToDomain(link);
-                if (!demand.isEndDomain(domain) && first.visitsDomain(domain)) {
+                if (demand.isExclusive(domain) && first.visitsDomain(domain)) {
                     return limits -> limits.withoutDomain(domain);
                 }
             }
@@ -218,8 +254,8 @@ final class PairSearch {
     }
 
     private void branchOnRisk(Node node, UnaryOperator<PathConstraints> avoidRisk) {
-        // With equal constraints, the two branches mirror each other.
-        if (!node.firstLimits.equals(node.secondLimits)) {
+        // With equal terminals and constraints, the two branches mirror each other.
+        if (leaves != null || !node.firstLimits.equals(node.secondLimits)) {
             addNode(node.firstLimits, node.first, avoidRisk.apply(node.secondLimits));
         }
         addNode(avoidRisk.apply(node.firstLimits), null, node.secondLimits);

@@ -3,29 +3,16 @@ package io.bulkhead.routing;
 import com.google.common.primitives.Ints;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.LegAnswer;
-import io.bulkhead.protocol.LegCredit;
-import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.Findings.SrlgConflict;
 import io.bulkhead.routing.Negotiation.Options;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds of a {@link Negotiation}: read the answers, search again with what they showed, and ask. */
 final class Planner {
     static final int MAX_ROUND_COUNT = 40;
-
-    /** A transit domain is dropped after this many answers that missed their target. */
-    static final int MAX_FAILURE_COUNT = 8;
-
-    /** A full matrix costs a domain one search for each port, and saves rounds only if the domain keeps failing. */
-    private static final int ALL_ROWS_FAILURE_COUNT = 3;
 
     /**
      * Advertised costs cannot show the detours by which two paths avoid each other in an end domain. If these exceed
@@ -37,13 +24,9 @@ final class Planner {
     private static final int PARTNER_TOLERANCE_PERCENT = 20;
 
     private final Demand demand;
-    private final Options options;
-    private final RelatedPaths related;
+    private final RequestFactory requests;
     private final CandidateSearch search;
     private final Findings findings = new Findings();
-
-    /** The domain of each failed answer. */
-    private final IntArrayList failures = new IntArrayList(0);
 
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
@@ -59,8 +42,7 @@ final class Planner {
 
     Planner(Demand demand, Options options, RelatedPaths related) {
         this.demand = demand;
-        this.options = options;
-        this.related = related;
+        requests = new RequestFactory(demand, options.heldPaths(), related);
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
     }
@@ -138,7 +120,7 @@ final class Planner {
 
     /** Bad proposals must not use up the rounds of the negotiation, or the failures that a domain is allowed. */
     private boolean acceptsProposals() {
-        return askCount < MAX_ROUND_COUNT / 2 && answeredCount < MAX_FAILURE_COUNT / 2;
+        return askCount < MAX_ROUND_COUNT / 2 && answeredCount < Findings.MAX_FAILURE_COUNT / 2;
     }
 
     private @Nullable Candidate findCompliantCandidate() {
@@ -188,28 +170,12 @@ final class Planner {
             conflicts.forEach(findings::addSrlgConflict);
             for (DomainPlan plan : answered.plans) {
                 domain = plan.domain;
-                if (plan.hasAnswer() && !plan.isWithinTargets()) {
-                    plan.addFindings(findings);
-                    countFailure(domain);
-                } else if (findings.countIncompatibleDomains(domain) > 1 && !demand.isEndDomain(domain)) {
-                    findings.dropDomain(domain);
-                }
+                findings.reviewPlan(plan, demand.isEndDomain(domain));
             }
             return null;
         } catch (InvalidClaimException exception) {
             return new Step.Invalid(domain, exception.getKind(), exception.getDetail());
         }
-    }
-
-    private void countFailure(int domain) {
-        failures.add(domain);
-        if (!demand.isEndDomain(domain) && getFailureCount(domain) >= MAX_FAILURE_COUNT) {
-            findings.dropDomain(domain);
-        }
-    }
-
-    private int getFailureCount(int domain) {
-        return failures.isEmpty() ? 0 : Collections.frequency(failures, domain);
     }
 
     /** The survivor has no partner. What its domains said was about legs disjoint from it, and no longer applies. */
@@ -221,25 +187,7 @@ final class Planner {
     }
 
     private IntPredicate createCapacityTest(long[] residualKbps) {
-        int[] heldLinks = answered == null ? IntSets.EMPTY : answered.getLinks();
-        long bandwidthKbps = demand.bandwidthKbps();
-        if (demand.spec().getBidirectional()) {
-            return RelatedPathRules.createBidirectionalCapacityTest(
-                    bandwidthKbps, residualKbps, heldLinks, options.heldPaths(), related.reversePaths());
-        }
-        return link -> residualKbps[link] >= bandwidthKbps
-                || Ints.contains(heldLinks, link)
-                || residualKbps[link] + sumCreditsKbps(options.heldPaths(), link) >= bandwidthKbps;
-    }
-
-    static long sumCreditsKbps(List<PathRecord> paths, int directedLink) {
-        long creditKbps = 0;
-        for (PathRecord path : paths) {
-            if (path.getRoute().getLinksList().contains(directedLink)) {
-                creditKbps += Integer.toUnsignedLong(path.getBandwidthKbps());
-            }
-        }
-        return creditKbps;
+        return requests.createCapacityTest(residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks());
     }
 
     private Step askDomains(Candidate next) {
@@ -249,61 +197,7 @@ final class Planner {
             next.adoptHolds(candidate);
         }
         candidate = next;
-        List<Step.DomainRequest> requests = new ArrayList<>(next.plans.size());
-        for (DomainPlan plan : next.plans) {
-            if (!plan.isHeld()) {
-                requests.add(createRequest(plan));
-            }
-        }
-        if (requests.isEmpty()) {
-            // Only the split of the slack changed. An Ask needs a request, so confirm one hold.
-            DomainPlan plan = next.plans.get(0);
-            plan.discardHold();
-            requests.add(createRequest(plan));
-        }
-        return new Step.Ask(next.getLinks(), requests, next.getDomains());
-    }
-
-    private Step.DomainRequest createRequest(DomainPlan plan) {
-        LegRequest.Builder request = LegRequest.newBuilder()
-                .setBandwidthKbps(demand.spec().getBandwidthKbps())
-                .setNodeDisjoint(demand.rules().node())
-                .setSrlgDisjoint(demand.rules().srlg())
-                .setBidirectional(demand.spec().getBidirectional())
-                .setNeedsAllRows(getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
-        if (survivor != null) {
-            visitLegs(survivor, plan.domain, request::addFixedLegIds);
-        }
-        for (PathRecord path : options.heldPaths()) {
-            visitLegs(path, plan.domain, legId -> request.addCredits(createCredit(path, legId)));
-        }
-        RelatedPathRules.addLegs(request, demand, related, plan.domain);
-        return new Step.DomainRequest(plan.domain, plan.createRequest(request));
-    }
-
-    static LegCredit.Builder createCredit(PathRecord path, long legId) {
-        return LegCredit.newBuilder()
-                .setLegId(legId)
-                .setBandwidthKbps(path.getBandwidthKbps())
-                .setFirstLeg(legId == path.getFirstLegId());
-    }
-
-    private void visitLegs(PathRecord path, int domain, LongConsumer visitor) {
-        visitLegs(demand.topology(), demand.sourceDomain(), path, domain, visitor);
-    }
-
-    /** Visits the IDs of the legs in {@code domain} of a path that starts in {@code sourceDomain}. */
-    static void visitLegs(
-            BoundaryTopology topology, int sourceDomain, PathRecord path, int domain, LongConsumer visitor) {
-        if (domain == sourceDomain) {
-            visitor.accept(path.getFirstLegId());
-        }
-        RouteRecord route = path.getRoute();
-        for (int index = 0; index < route.getLinksCount(); index++) {
-            if (topology.getToDomain(route.getLinks(index)) == domain) {
-                visitor.accept(route.getLegIds(index));
-            }
-        }
+        return requests.createAsk(next, survivor == null ? List.of() : List.of(survivor), findings);
     }
 
     private boolean hasLegIn(PathRecord path, int domain) {

@@ -39,23 +39,29 @@ final class RelatedPathRules {
         return link -> {
             long requiredKbps = Ints.contains(heldLinks, link ^ 1) ? 0 : bandwidthKbps;
             return Ints.contains(heldLinks, link)
-                    || (residualKbps[link] + Planner.sumCreditsKbps(forwardPaths, link) >= requiredKbps
-                            && residualKbps[link ^ 1] + Planner.sumCreditsKbps(reversePaths, link ^ 1) >= requiredKbps);
+                    || (residualKbps[link] + RequestFactory.sumCreditsKbps(forwardPaths, link) >= requiredKbps
+                            && residualKbps[link ^ 1] + RequestFactory.sumCreditsKbps(reversePaths, link ^ 1)
+                                    >= requiredKbps);
         };
     }
 
     /** Adds the legs that {@code related} has in {@code domain} to that domain's request. */
     static void addLegs(LegRequest.Builder request, Demand demand, RelatedPaths related, int domain) {
         for (PathRecord path : related.reversePaths()) {
-            Planner.visitLegs(
+            RequestFactory.visitLegs(
                     demand.topology(),
                     demand.destinationDomain(),
                     path,
                     domain,
-                    legId -> request.addReverseCredits(Planner.createCredit(path, legId)));
+                    legId -> request.addReverseCredits(RequestFactory.createCredit(path, legId)));
         }
         for (GroupPath path : related.groupPaths()) {
-            Planner.visitLegs(demand.topology(), path.sourceDomain(), path.record(), domain, request::addGroupLegIds);
+            RequestFactory.visitLegs(
+                    demand.topology(), path.sourceDomain(), path.record(), domain, request::addGroupLegIds);
+            if (domain == path.sourceDomain() && demand.topology().isRegion(domain)) {
+                request.putGroupLegSources(path.record().getFirstLegId(), path.sourceEndpoint())
+                        .putGroupLegSources(path.record().getRoute().getPrefixId(), path.sourceEndpoint());
+            }
         }
     }
 }

@@ -13,5 +13,5 @@ public record RelatedPaths(List<PathRecord> reversePaths, List<GroupPath> groupP
     public static final RelatedPaths NONE = new RelatedPaths(List.of(), List.of());
 
     /** {@code sourceDomain} is the number of the domain that has the path's first leg. */
-    public record GroupPath(int sourceDomain, PathRecord record) {}
+    public record GroupPath(int sourceDomain, int sourceEndpoint, PathRecord record) {}
 }

@@ -15,6 +15,8 @@ final class SearchTree {
 
     private static final long NO_COST = Long.MAX_VALUE;
 
+    private static final ThreadLocal<SearchTree> THREAD_TREE = ThreadLocal.withInitial(() -> new SearchTree(0));
+
     private final LongMinHeap queue = new LongMinHeap();
     private final long[] costs;
     private final int[] predecessors;
@@ -28,6 +30,14 @@ final class SearchTree {
         predecessors = new int[nodeCount];
         settled = new boolean[nodeCount];
         visitedNodes = new int[nodeCount];
+    }
+
+    /** Returns a tree of at least {@code nodeCount} nodes that all searches on the calling thread share. */
+    static SearchTree getThreadTree(int nodeCount) {
+        if (THREAD_TREE.get().getNodeCount() < nodeCount) {
+            THREAD_TREE.set(new SearchTree(nodeCount));
+        }
+        return THREAD_TREE.get();
     }
 
     static int getLatencyUs(long cost) {

@@ -1,12 +1,13 @@
 package io.bulkhead.routing;
 
 import io.bulkhead.model.Refusal;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import java.util.BitSet;
 import java.util.List;
 
-/** What the caller of {@link Negotiation#advance} must do next. Every step but {@link Ask} is final. */
+/** What the caller of {@link Negotiation#advance} or {@link RegionNegotiation#advance} must do next. Every step but {@link Ask} is final. */
 public sealed interface Step {
     /**
      * Hold {@code directedLinks} in place of those of the previous Ask, release the holds in domains outside
@@ -31,6 +32,13 @@ public sealed interface Step {
      * @param keepsSurvivor the one new path is the partner of the survivor
      */
     record Agreed(List<PathRecord> newPaths, List<PathRecord> reversePaths, boolean keepsSurvivor) implements Step {}
+
+    /**
+     * A region's answer to its parent. If it has legs, the links and domains of the last Ask hold exactly those.
+     *
+     * @param reverseLegs for a bidirectional request, the legs of the opposite direction; otherwise empty
+     */
+    record Answered(LegAnswer answer, List<RegionLeg> legs, List<RegionLeg> reverseLegs) implements Step {}
 
     /** The flow has no compliant paths. If {@code capacityLimited}, more capacity might change that. */
     record Refused(Refusal refusal, boolean capacityLimited) implements Step {}

@@ -34,11 +34,15 @@ public final class TopologyView {
     public TopologyView(BoundaryTopology topology, @Nullable DomainCosts[] costs, BitSet usableLinks) {
         this.topology = topology;
         this.costs = costs.clone();
+        if (topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN) {
+            this.costs[topology.getOutsideDomain()] = DomainCosts.createOutsideCosts(topology);
+        }
         this.usableLinks = new boolean[topology.getLinkCount()];
         for (int link = 0; link < this.usableLinks.length; link++) {
-            this.usableLinks[link] = usableLinks.get(link)
-                    && costs[topology.getFromDomain(2 * link)] != null
-                    && costs[topology.getToDomain(2 * link)] != null;
+            // The state of a region's port is a matter for the group above.
+            this.usableLinks[link] = (usableLinks.get(link) || topology.isOuterLink(link))
+                    && isAvailable(topology.getFromDomain(2 * link))
+                    && isAvailable(topology.getToDomain(2 * link));
         }
         distancesUs = new AtomicReferenceArray<>(topology.getDirectedLinkCount());
         firstAccessRows = new int[costs.length];
@@ -54,6 +58,11 @@ public final class TopologyView {
 
     boolean isAvailable(int domain) {
         return costs[domain] != null;
+    }
+
+    /** Returns whether {@code domain} is available, and so is every domain in it. */
+    boolean isFullyAvailable(int domain) {
+        return isAvailable(domain) && !getCosts(domain).omitsDomains;
     }
 
     DomainCosts getCosts(int domain) {
@@ -81,8 +90,10 @@ public final class TopologyView {
         }
         @Nullable DomainCosts[] bestCosts = costs.clone();
         for (int domain = 0; domain < costs.length; domain++) {
-            if (costs[domain] == null) {
+            if (!isFullyAvailable(domain)) {
                 bestCosts[domain] = DomainCosts.createZeroCosts(topology, domain);
+            }
+            if (!isAvailable(domain)) {
                 Arrays.stream(topology.exits[domain]).forEach(exit -> links.set(exit >> 1));
             }
         }
@@ -119,7 +130,7 @@ public final class TopologyView {
     }
 
     /** Threads that race compute the same result, which is cheaper than making one wait. */
-    private int[] getDistancesUs(int targetLink) {
+    int[] getDistancesUs(int targetLink) {
         int[] distances = distancesUs.get(targetLink);
         if (distances == null) {
             distances = computeDistancesUs(targetLink);

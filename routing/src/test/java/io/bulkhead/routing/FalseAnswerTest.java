@@ -69,7 +69,7 @@ class FalseAnswerTest {
         assertThat(outcome.paths())
                 .extracting(path -> path.record().getLatencyUs())
                 .containsExactly(200);
-        assertThat(outcome.roundCount()).isEqualTo(Planner.MAX_FAILURE_COUNT + 1);
+        assertThat(outcome.roundCount()).isEqualTo(Findings.MAX_FAILURE_COUNT + 1);
     }
 
     @Test

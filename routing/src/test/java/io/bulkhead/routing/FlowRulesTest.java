@@ -119,7 +119,7 @@ class FlowRulesTest {
         for (PlacedFlow member : members) {
             int domain =
                     simulation.topology.getEndpoint(member.spec.getSource()).getDomain();
-            member.paths.forEach(path -> groupPaths.add(new GroupPath(domain, path.record())));
+            member.paths.forEach(path -> groupPaths.add(new GroupPath(domain, 0, path.record())));
         }
         return new RelatedPaths(Lists.transform(flow.reversePaths, FlatPath::record), groupPaths);
     }

@@ -35,7 +35,8 @@ final class DiversityGroup {
         paths.removeIf(path -> path.flow == flow);
         avoidedPaths.addAll(paths);
         return paths.stream()
-                .map(path -> new GroupPath(path.direction.source.getDomain(), path.record))
+                .map(path -> new GroupPath(
+                        path.direction.source.getDomain(), path.direction.source.getNumber(), path.record))
                 .toList();
     }
 

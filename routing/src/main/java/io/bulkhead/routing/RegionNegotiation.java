@@ -1,0 +1,218 @@
+package io.bulkhead.routing;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.protocol.CostCorrection;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.protocol.SrlgList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A region's search for the legs that its parent requests, in rounds of requests to its own children. It may move
+ * between threads, but only one may use it at a time.
+ *
+ * <p>Each round looks for a candidate within the targets, and failing that for one within the limits. A search that
+ * finds none ends in leaves that cover every choice of legs, and those become the correction.
+ */
+public final class RegionNegotiation {
+    private static final int MAX_ROUND_COUNT = 24;
+
+    private static final Step.Answered NO_LEG_AT_ALL = new Step.Answered(
+            LegAnswer.newBuilder()
+                    .setCorrection(CostCorrection.getDefaultInstance())
+                    .build(),
+            List.of(),
+            List.of());
+
+    private final RegionRequest request;
+    private final Demand demand;
+    private final BitSet avoidedDomains;
+    private final Findings findings = new Findings();
+    private @Nullable Candidate candidate;
+    private int askCount;
+
+    /** {@code avoidedDomains} may carry no transit leg. The caller must not change them afterwards. */
+    public RegionNegotiation(RegionRequest request, BitSet avoidedDomains) {
+        this.request = request;
+        this.avoidedDomains = avoidedDomains;
+        demand = request.demand;
+    }
+
+    /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
+    public void addAnswer(int domain, LegAnswer answer) {
+        DomainPlan plan = candidate == null ? null : candidate.findPlan(domain);
+        if (plan != null) {
+            plan.setAnswer(answer);
+        }
+    }
+
+    /** Goes on without a child that has failed the last {@link Step.Ask}. No hold of that Ask counts any more. */
+    public void dropDomain(int domain) {
+        findings.dropDomain(domain);
+        candidate = null;
+    }
+
+    /** Returns an Ask, an answer, or {@link Step.Invalid}, after which the search can go on with {@link #dropDomain}. */
+    public Step advance(TopologyView view, long[] residualKbps) {
+        if (request.isImpossible()
+                || !isUsableEnd(view, demand.sourceDomain())
+                || !isUsableEnd(view, demand.destinationDomain())) {
+            return NO_LEG_AT_ALL;
+        }
+        Candidate answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
+        Step.Invalid invalid = answered == null ? null : visitAnswers(answered, DomainPlan::readLegs);
+        if (invalid != null) {
+            return invalid;
+        }
+        Step.Answered offer = answered == null ? null : createOffer(answered, view);
+        if (offer != null && isWithin(offer.answer(), SideRequest::getTargetUs)) {
+            return offer;
+        }
+        if (answered != null) {
+            answered.findSrlgConflicts().forEach(findings::addSrlgConflict);
+            invalid = visitAnswers(answered, plan -> findings.reviewPlan(plan, demand.isEndDomain(plan.domain)));
+        }
+        if (invalid != null) {
+            return invalid;
+        }
+        IntPredicate hasCapacity = request.requests.createCapacityTest(
+                residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks());
+        return searchAgain(new RegionPathFinder(demand, view, hasCapacity), offer);
+    }
+
+    private boolean isUsableEnd(TopologyView view, int domain) {
+        return view.isAvailable(domain) && !findings.droppedDomains.get(domain);
+    }
+
+    private interface PlanVisitor {
+        void visitPlan(DomainPlan plan) throws InvalidClaimException;
+    }
+
+    private static Step.@Nullable Invalid visitAnswers(Candidate answered, PlanVisitor visitor) {
+        for (DomainPlan plan : answered.plans) {
+            try {
+                if (plan.hasAnswer()) {
+                    visitor.visitPlan(plan);
+                }
+            } catch (InvalidClaimException exception) {
+                return new Step.Invalid(plan.domain, exception.getKind(), exception.getDetail());
+            }
+        }
+        return null;
+    }
+
+    /** {@code offer} has the legs that are held, if they are within the limits. */
+    private Step searchAgain(RegionPathFinder finder, Step.@Nullable Answered offer) {
+        List<PairSearch.Leaf> leaves = new ArrayList<>();
+        Candidate next = findCandidate(finder, SideRequest::getTargetUs, leaves);
+        if (next == null && offer == null) {
+            leaves.clear();
+            next = findCandidate(finder, SideRequest::getLimitUs, leaves);
+        }
+        if (next != null && askCount++ < MAX_ROUND_COUNT) {
+            return askDomains(next);
+        }
+        if (next != null) {
+            leaves = List.of(new PairSearch.Leaf(createConstraints(), 0));
+        }
+        CostCorrection.Builder correction = RegionCorrection.build(demand, finder, request.message, leaves);
+        request.message.getSidesList().forEach(side -> correction.addAssumedSrlgs(listAssumedSrlgs(side)));
+        correction
+                .setCapacityLimited(finder.isCapacityLimited() || findings.capacityLimited)
+                .setInconclusive(findings.inconclusive || !findings.droppedDomains.isEmpty());
+        Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
+        return new Step.Answered(
+                result.answer().toBuilder().setCorrection(correction).build(), result.legs(), result.reverseLegs());
+    }
+
+    private List<PathConstraints> createConstraints() {
+        List<SideRequest> sides = request.message.getSidesList();
+        PathConstraints common = findings.applyUnconditionalBounds(
+                request.createConstraints().withoutDomains(avoidedDomains).withoutDomains(findings.droppedDomains),
+                sides.size() == 1);
+        return sides.stream()
+                .map(side -> common.withoutSrlgs(Ints.toArray(side.getAvoidedSrlgsList())))
+                .toList();
+    }
+
+    private @Nullable Candidate findCandidate(
+            RegionPathFinder finder, ToIntFunction<SideRequest> getBoundUs, List<PairSearch.Leaf> leaves) {
+        PairSearch.PathFinder sideFinder = (index, constraints, limitUs, penalizedLinks) -> {
+            SideRequest side = request.message.getSides(index);
+            return finder.findPath(side, constraints, Latency.clampBound(getBoundUs.applyAsInt(side)), penalizedLinks);
+        };
+        List<PathConstraints> constraints = createConstraints();
+        if (constraints.size() == 2) {
+            return new PairSearch(demand, sideFinder, findings, PairSearch.NO_TOTAL_LIMIT)
+                    .findPair(constraints.get(0), constraints.get(1), leaves);
+        }
+        leaves.add(new PairSearch.Leaf(constraints, 0));
+        AbstractPath path = sideFinder.findPath(0, constraints.get(0), Latency.UNBOUNDED, null);
+        return path == null ? null : new Candidate(demand, List.of(path), constraints);
+    }
+
+    /** Returns the avoided SRLGs that have a link between two children, or that a child's correction depends on. */
+    private SrlgList listAssumedSrlgs(SideRequest side) {
+        SrlgList.Builder assumed = SrlgList.newBuilder();
+        for (int srlg : side.getAvoidedSrlgsList()) {
+            if (demand.topology().srlgLinks[srlg].length > 0
+                    || findings.corrections.stream().anyMatch(correction -> correction.assumesSrlg(srlg))) {
+                assumed.addSrlgs(srlg);
+            }
+        }
+        return assumed.build();
+    }
+
+    private Step askDomains(Candidate next) {
+        for (int index = 0; index < next.paths.size(); index++) {
+            SideRequest side = request.message.getSides(index);
+            int lowerBoundUs = next.paths.get(index).latencyUs;
+            int targetUs = Latency.clampBound(side.getTargetUs());
+            int limitUs = Math.max(targetUs, Latency.clampBound(side.getLimitUs()));
+            // Above its target, a side leaves half of the slack to the rest of the path.
+            next.addSides(
+                    index,
+                    lowerBoundUs <= targetUs ? targetUs : (lowerBoundUs + limitUs) / 2,
+                    limitUs,
+                    Latency.UNBOUNDED);
+        }
+        if (candidate != null) {
+            next.adoptHolds(candidate);
+        }
+        candidate = next;
+        Step.Ask ask = request.requests.createAsk(next, request.fixedPaths, findings);
+        int[] innerLinks = Arrays.stream(ask.directedLinks())
+                .filter(link -> !demand.topology().isOuterLink(link >> 1))
+                .toArray();
+        return new Step.Ask(innerLinks, ask.requests(), ask.domains());
+    }
+
+    /** Returns the legs that {@code answered} holds, or null if they do not satisfy the request. */
+    private Step.@Nullable Answered createOffer(Candidate answered, TopologyView view) {
+        if (!answered.isHeldWithinBound(view) || !answered.findSrlgConflicts().isEmpty()) {
+            return null;
+        }
+        Step.Answered offer = RegionOffer.describeCandidate(demand, answered);
+        return isWithin(offer.answer(), SideRequest::getLimitUs) ? offer : null;
+    }
+
+    private boolean isWithin(LegAnswer answer, ToIntFunction<SideRequest> getBoundUs) {
+        int position = 0;
+        for (SideRequest side : request.message.getSidesList()) {
+            long latencyUs = 0;
+            for (int leg = 0; leg < side.getTerminalsCount() / 2; leg++) {
+                latencyUs += answer.getLegs(position++).getLatencyUs();
+            }
+            if (latencyUs > Latency.clampBound(getBoundUs.applyAsInt(side))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,115 @@
+package io.bulkhead.routing;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.protocol.LegCredit;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+
+/**
+ * Turns one flow's candidates into requests to their domains.
+ *
+ * @param heldPaths the flow's present reservations, whose bandwidth the new paths may use
+ */
+record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths related) {
+    /** A full matrix costs a domain one search for each port, and saves rounds only if the domain keeps failing. */
+    private static final int ALL_ROWS_FAILURE_COUNT = 3;
+
+    /** Returns whether a directed link has the bandwidth. The negotiation holds {@code heldLinks} already. */
+    IntPredicate createCapacityTest(long[] residualKbps, int[] heldLinks) {
+        long bandwidthKbps = demand.bandwidthKbps();
+        if (demand.spec().getBidirectional()) {
+            return RelatedPathRules.createBidirectionalCapacityTest(
+                    bandwidthKbps, residualKbps, heldLinks, heldPaths, related.reversePaths());
+        }
+        return link -> residualKbps[link] >= bandwidthKbps
+                || Ints.contains(heldLinks, link)
+                || residualKbps[link] + sumCreditsKbps(heldPaths, link) >= bandwidthKbps;
+    }
+
+    static long sumCreditsKbps(List<PathRecord> paths, int directedLink) {
+        long creditKbps = 0;
+        for (PathRecord path : paths) {
+            if (path.getRoute().getLinksList().contains(directedLink)) {
+                creditKbps += Integer.toUnsignedLong(path.getBandwidthKbps());
+            }
+        }
+        return creditKbps;
+    }
+
+    /** Asks for the legs that {@code candidate} does not hold yet. They must be disjoint from {@code fixedPaths}. */
+    Step.Ask createAsk(Candidate candidate, List<PathRecord> fixedPaths, Findings findings) {
+        List<Step.DomainRequest> requests = new ArrayList<>(candidate.plans.size());
+        for (DomainPlan plan : candidate.plans) {
+            if (!plan.isHeld()) {
+                requests.add(createRequest(plan, fixedPaths, findings));
+            }
+        }
+        if (requests.isEmpty()) {
+            // Only the split of the slack changed. An Ask needs a request, so confirm one hold.
+            DomainPlan plan = candidate.plans.get(0);
+            plan.discardHold();
+            requests.add(createRequest(plan, fixedPaths, findings));
+        }
+        return new Step.Ask(candidate.getLinks(), requests, candidate.getDomains());
+    }
+
+    private Step.DomainRequest createRequest(DomainPlan plan, List<PathRecord> fixedPaths, Findings findings) {
+        BoundaryTopology topology = demand.topology();
+        LegRequest.Builder request = LegRequest.newBuilder()
+                .setBandwidthKbps(demand.spec().getBandwidthKbps())
+                .setNodeDisjoint(demand.rules().node())
+                .setSrlgDisjoint(demand.rules().srlg())
+                .setBidirectional(demand.spec().getBidirectional())
+                .setNeedsAllRows(findings.getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
+        for (PathRecord path : fixedPaths) {
+            visitLegs(topology, demand.sourceDomain(), path, plan.domain, request::addFixedLegIds);
+        }
+        for (PathRecord path : heldPaths) {
+            visitLegs(
+                    topology,
+                    demand.sourceDomain(),
+                    path,
+                    plan.domain,
+                    legId -> request.addCredits(createCredit(path, legId)));
+        }
+        RelatedPathRules.addLegs(request, demand, related, plan.domain);
+        if (topology.isRegion(plan.domain)) {
+            request.setDomainDisjoint(demand.rules().domain());
+            for (String id : demand.spec().getExcludeDomainsList()) {
+                if (topology.findOwner(id) == plan.domain) {
+                    request.addExcludedDomains(id);
+                }
+            }
+        }
+        return new Step.DomainRequest(plan.domain, plan.createRequest(request));
+    }
+
+    static LegCredit.Builder createCredit(PathRecord path, long legId) {
+        return LegCredit.newBuilder()
+                .setLegId(legId)
+                .setBandwidthKbps(path.getBandwidthKbps())
+                .setFirstLeg(legId == path.getFirstLegId());
+    }
+
+    /** Visits the IDs of the legs in {@code domain} of a path, or a part of one, that starts in {@code sourceDomain}. */
+    static void visitLegs(
+            BoundaryTopology topology, int sourceDomain, PathRecord path, int domain, LongConsumer visitor) {
+        RouteRecord route = path.getRoute();
+        if (domain == sourceDomain && path.getFirstLegId() != 0) {
+            visitor.accept(path.getFirstLegId());
+        }
+        if (domain == sourceDomain && route.getPrefixId() != 0) {
+            visitor.accept(route.getPrefixId());
+        }
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            if (topology.getToDomain(route.getLinks(index)) == domain) {
+                visitor.accept(route.getLegIds(index));
+            }
+        }
+    }
+}
