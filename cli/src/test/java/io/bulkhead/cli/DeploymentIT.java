@@ -10,22 +10,31 @@ import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.ClientConfig;
 import io.bulkhead.client.Flow;
 import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
+import io.bulkhead.lab.dataplane.HostStarter;
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.dataplane.SoftwareNetwork;
+import io.bulkhead.lab.dataplane.StateDirectory;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.io.JsonFiles;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.NetworkFile;
 import io.bulkhead.softswitch.core.SwitchLimits;
+import io.bulkhead.softswitch.host.HostLayout;
+import io.bulkhead.transport.Address;
 import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,6 +66,10 @@ final class DeploymentIT {
             "{\"id\": \"rtu\", \"switch\": \"east-3\", \"port\": 9, \"ip\": \"10.99.0.3\"},";
 
     private final PortAllocator ports = new PortAllocator();
+
+    /** A block of its own, since the deployment takes the ports that follow its first. */
+    private final PortAllocator switchPorts = new PortAllocator();
+
     private Path root;
     private Path directory;
     private Path extendedNetwork;
@@ -67,7 +80,8 @@ final class DeploymentIT {
     private int nextFlowPort = 5_000;
 
     @BeforeAll
-    void deployTwoDomainsAndAddTheThird(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root) throws IOException {
+    void deployTwoDomainsAndAddTheThird(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path root)
+            throws IOException, InterruptedException {
         this.root = root;
         servers = new TestDeployment(root);
         directory = servers.deployment.root();
@@ -90,12 +104,7 @@ final class DeploymentIT {
                 .contains("parent: add domain carrier", "west: add boundary link lease-w1");
         servers.start(ProcessNames.getReplicaNames("carrier"));
 
-        switches = SoftwareNetwork.start(
-                directory,
-                NetworkFile.read(extendedNetwork),
-                SwitchLimits.NONE,
-                root.resolve("switches"),
-                servers.processes);
+        startSwitches(NetworkFile.read(extendedNetwork));
         client = new BulkheadClient(ClientConfig.readFile(servers.deployment.getClientFile()), TIMEOUT);
         switches.putFlows(List.of(PHASORS));
         installFlow(PHASORS);
@@ -107,6 +116,7 @@ final class DeploymentIT {
     void stopProcesses() throws IOException {
         servers.close();
         ports.close();
+        switchPorts.close();
         client.close();
         switches.close();
     }
@@ -208,6 +218,7 @@ final class DeploymentIT {
     @Order(6)
     void losesNoPacketAndMovesNoPathThroughout() throws IOException {
         switches.stopTraffic();
+        switches.collectRecordings(LabClock.getTimeNs());
         switches.writeEvidence(timeZeroNs, LabClock.getTimeNs(), root);
 
         assertThat(JsonFiles.readLines(root.resolve("packets.jsonl"), packet -> packet.getString("outcome")))
@@ -259,5 +270,21 @@ final class DeploymentIT {
                 .setBandwidthKbps(256)
                 .setMaxLatencyUs(20_000)
                 .build();
+    }
+
+    private void startSwitches(Network network) throws IOException, InterruptedException {
+        StateDirectory state = new StateDirectory(root.resolve("switches"));
+        state.create(
+                network,
+                new HostLayout(List.of(new Address(Address.LOOPBACK, switchPorts.allocatePort())), 1),
+                SwitchLimits.NONE);
+        HostStarter.launchHosts(directory, network.switches().size(), state, Address.LOOPBACK, servers.processes);
+        switches = new SoftwareNetwork(network, state, Address.LOOPBACK);
+        new Progress(new PrintWriter(Writer.nullWriter()))
+                .waitUntil(
+                        () -> switches.countStartingHosts() == 0
+                                ? Optional.empty()
+                                : Optional.of("the switches are starting"),
+                        TIMEOUT);
     }
 }

@@ -174,9 +174,14 @@ final class LabIT {
     }
 
     @Test
-    void eachHostStartsItsOwnShare() throws IOException {
-        Path hosts = Files.writeString(root.resolve("hosts.txt"), "127.0.0.1 gateway\n127.0.0.2\n");
-        writeScenario(3_000, generated.getScenario("steady").changes());
+    void runCutsAndKillsOnAnotherMachine() throws IOException {
+        Path hosts = Files.writeString(root.resolve("hosts.txt"), "127.0.0.1 gateway switches\n127.0.0.2 * switches\n");
+        writeScenario(
+                8_000,
+                generated.getScenario("steady").changes(),
+                new Event(1_000, new Action.Fail(domain, Failure.KILL, ReplicaSelector.FOLLOWER)),
+                new Event(2_000, new Action.Cut(new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG), false)),
+                new Event(3_000, new Action.Restore(domain, Failure.KILL, Disk.EMPTY)));
         try (PortAllocator ports = new PortAllocator()) {
             runCommand(
                     "lab",
@@ -191,7 +196,8 @@ final class LabIT {
             runCommand("lab", "up", workload, "--directory", lab, "--host", "127.0.0.2");
 
             assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--output", output, "--directory", lab))
-                    .contains("starting 0 controller replicas", "PASS");
+                    .contains("starting 0 controller replicas", "Clock error", "PASS");
+            assertThat(output.resolve("logs/127.0.0.2/switch-host-2.log")).exists();
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,16 +17,21 @@ import org.apache.commons.io.input.BOMInputStream;
 /**
  * Places processes on hosts. Each line of a host list names a host, optionally followed by what it runs: process
  * names, group IDs, or {@code gateway}. A process goes to the hosts that name it, else to those that name its group,
- * else to those that name nothing. Among them it avoids the rest of its group, and then takes the least loaded.
+ * else to those that name nothing or {@code *}. The word {@code switches} is for the lab.
+ * Among them it avoids the rest of its group, and then takes the least loaded.
  */
 public final class HostList implements AddressPlan {
     public static final int DEFAULT_FIRST_PORT = 17_000;
+
+    private static final String ANY_PROCESS = "*";
+    private static final String SWITCHES = "switches";
 
     private record Host(String name, Set<String> selectors) {}
 
     private final List<Host> hosts;
     private final int firstPort;
     private final Map<String, String> hostByProcess = new HashMap<>();
+    private final Map<String, List<String>> hostsByOwner = new HashMap<>();
     private final Map<String, Integer> nextPortByHost = new HashMap<>();
 
     private HostList(List<Host> hosts, int firstPort) {
@@ -64,12 +70,24 @@ public final class HostList implements AddressPlan {
         nextPortByHost.merge(address.host(), Math.max(firstPort, address.port() + 1), Math::max);
     }
 
-    /** Throws unless each selector is one of {@code groups}, one of their replicas, or a gateway. */
+    public Address allocateAddress(String host) {
+        Address address = new Address(host, nextPortByHost.getOrDefault(host, firstPort));
+        reserve(address);
+        return address;
+    }
+
+    /** Returns the hosts that run a lab's software switches. */
+    public List<String> listSwitchHosts() {
+        return selectHosts(SWITCHES);
+    }
+
+    /** Throws unless each selector is one of {@code groups}, one of their replicas, a gateway, or a keyword. */
     public void checkSelectors(List<String> groups) {
         for (Host host : hosts) {
             for (String selector : host.selectors) {
                 String owner = ProcessNames.getOwner(selector);
-                if (!groups.contains(owner) && !owner.equals(ProcessNames.GATEWAYS)) {
+                if (!groups.contains(owner)
+                        && !Set.of(ProcessNames.GATEWAYS, SWITCHES, ANY_PROCESS).contains(owner)) {
                     throw new IllegalArgumentException(
                             "host " + host.name + " names '" + selector + "', which is no group and no process");
                 }
@@ -83,10 +101,9 @@ public final class HostList implements AddressPlan {
         if (host == null) {
             host = chooseHost(process);
             hostByProcess.put(process, host);
+            getGroupHosts(process).add(host);
         }
-        Address address = new Address(host, nextPortByHost.getOrDefault(host, firstPort));
-        reserve(address);
-        return address;
+        return allocateAddress(host);
     }
 
     private String chooseHost(String process) {
@@ -97,12 +114,13 @@ public final class HostList implements AddressPlan {
         }
         if (candidates.isEmpty()) {
             candidates = hosts.stream()
-                    .filter(host -> host.selectors.isEmpty())
+                    .filter(host -> host.selectors.isEmpty() || host.selectors.contains(ANY_PROCESS))
                     .map(Host::name)
                     .toList();
         }
+        List<String> groupHosts = getGroupHosts(process);
         return candidates.stream()
-                .min(Comparator.comparingLong((String host) -> countProcesses(host, owner))
+                .min(Comparator.comparingInt((String host) -> Collections.frequency(groupHosts, host))
                         .thenComparingInt(host -> nextPortByHost.getOrDefault(host, firstPort)))
                 .orElseThrow(() -> new IllegalArgumentException("the host list has no host for " + process));
     }
@@ -114,10 +132,7 @@ public final class HostList implements AddressPlan {
                 .toList();
     }
 
-    private long countProcesses(String host, String owner) {
-        return hostByProcess.entrySet().stream()
-                .filter(entry -> entry.getValue().equals(host)
-                        && ProcessNames.getOwner(entry.getKey()).equals(owner))
-                .count();
+    private List<String> getGroupHosts(String process) {
+        return hostsByOwner.computeIfAbsent(ProcessNames.getOwner(process), owner -> new ArrayList<>());
     }
 }

@@ -2,11 +2,12 @@ package io.bulkhead.cli.lab;
 
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.lab.cluster.LabDirectory;
-import io.bulkhead.lab.workload.Workload;
-import io.bulkhead.lab.workload.WorkloadFiles;
+import io.bulkhead.lab.cluster.Layout;
+import io.bulkhead.lab.cluster.SwitchPlacement;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,7 +35,8 @@ final class LabInitCommand implements Callable<Integer> {
             names = "--hosts",
             required = true,
             paramLabel = "FILE",
-            description = "A host list, as for 'bulkhead init'. The first gateway's host also runs the switches.")
+            description =
+                    "A host list, as for 'bulkhead init'. The hosts that name 'switches' share the switches. Default: the first gateway's host.")
     private Path hostsFile;
 
     @Option(
@@ -50,15 +52,36 @@ final class LabInitCommand implements Callable<Integer> {
             description = "The address on which processes listen, such as 0.0.0.0. Default: their host's name.")
     private @Nullable String bindAddress;
 
+    @Option(
+            names = "--process-per-switch",
+            description = "Runs each switch as its own process, instead of one process for each host.")
+    private boolean isProcessPerSwitch;
+
+    @Option(
+            names = "--switch-threads",
+            defaultValue = "1",
+            paramLabel = "COUNT",
+            description = "The forwarding threads of each host's one switch process. Default: ${DEFAULT-VALUE}.")
+    private int switchThreadCount;
+
     @Override
     public Integer call() throws IOException {
-        Workload workload = WorkloadFiles.read(workloadDirectory);
+        if (switchThreadCount < 1) {
+            throw new IllegalArgumentException("--switch-threads=" + switchThreadCount + "; expected at least 1");
+        }
+        Network network = NetworkFile.read(workloadDirectory.resolve("network.json"));
         LabDirectory directory = new LabDirectory(labDirectory);
-        directory.createDistributed(workload.network(), HostList.read(hostsFile, firstPort), bindAddress);
-        List<String> hosts = directory.readLayout().listHosts();
+        directory.createDistributed(
+                network,
+                HostList.read(hostsFile, firstPort),
+                bindAddress,
+                new SwitchPlacement(isProcessPerSwitch, switchThreadCount));
+        Layout layout = directory.readLayout();
         spec.commandLine()
                 .getOut()
-                .printf("Wrote a deployment for %s. The switches run on %s.%n", String.join(", ", hosts), hosts.get(0));
+                .printf(
+                        "Wrote a deployment for %d machines. Start 'lab run' on %s, and 'lab up --host NAME' on the others.%n",
+                        layout.machines().size(), layout.getFirstMachine());
         return ExitCode.OK;
     }
 }

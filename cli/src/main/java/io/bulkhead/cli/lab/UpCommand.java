@@ -62,7 +62,9 @@ final class UpCommand implements Callable<Integer> {
                 Set.copyOf(isolatableGroups),
                 switchOption.getCheckedKind());
         new SupervisorClient(directory).startLab(options, spec.commandLine().getErr());
-        printUsage(directory, spec.commandLine().getOut());
+        if (host == null || host.equals(directory.readLayout().getFirstMachine())) {
+            printUsage(directory, spec.commandLine().getOut());
+        }
         return ExitCode.OK;
     }
 

@@ -3,12 +3,11 @@ package io.bulkhead.lab.cluster;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.ClientConfig;
 import io.bulkhead.client.Status;
-import io.bulkhead.deployment.JvmOptions;
-import io.bulkhead.gateway.GatewayMain;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.behavior.Attacker;
+import io.bulkhead.lab.clock.ClockLog;
+import io.bulkhead.lab.clock.ClockServer;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
-import io.bulkhead.lab.process.ProcessGroup;
 import io.bulkhead.lab.process.ResourceMonitor;
 import io.bulkhead.lab.proxy.ControlProxy;
 import io.bulkhead.model.network.Network;
@@ -17,15 +16,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One host's share of a lab's processes, which on a single machine is all of them. Closing it stops them. */
+/** A lab as its first machine sees it, which may be its only one. Closing it stops that machine's processes. */
 public final class Cluster implements AutoCloseable {
     /** 27 JVMs that start together on 2 cores all finish late, and at nearly the same time. */
     private static final Duration STARTUP_STALL_TIMEOUT = Duration.ofMinutes(3);
@@ -33,75 +32,55 @@ public final class Cluster implements AutoCloseable {
     private final LabDirectory directory;
     private final Layout layout;
     private final Network network;
-    private final String host;
-    private final ProcessGroup processes;
-    private final ReplicaLauncher launcher;
+    private final Share share;
+    private final Machines machines;
     private final Attacker attacker;
     private final ControlProxy proxy = new ControlProxy();
     private final Map<String, ControllerGroup> groups = new LinkedHashMap<>();
     private @Nullable EmulatedNetwork dataPlane;
+    private @Nullable ClockServer clockServer;
+    private List<String> remoteFailures = List.of();
 
-    /**
-     * Prepares the share of {@code host}, or that of the first host if it is null.
-     *
-     * @param compromisableDomains the domains that a {@code compromise} action may name
-     */
-    public Cluster(LabDirectory directory, @Nullable String host, Path logDirectory, Set<String> compromisableDomains)
-            throws IOException {
+    /** @param compromisableDomains the domains that a {@code compromise} action may name */
+    public Cluster(LabDirectory directory, Path logDirectory, Set<String> compromisableDomains) throws IOException {
         this.directory = directory;
         layout = directory.readLayout();
         network = directory.readNetwork();
-        this.host = host == null ? layout.listHosts().get(0) : host;
-        if (!layout.listHosts().contains(this.host)) {
-            throw new IllegalArgumentException("host=\"" + host + "\"; expected one of " + layout.listHosts());
-        }
-        processes = new ProcessGroup(logDirectory);
-        launcher = new ReplicaLauncher(compromisableDomains, listLocalReplicas().size());
+        share = new Share(directory, layout, layout.getFirstMachine(), logDirectory, compromisableDomains);
+        machines = new Machines(layout, layout.getFirstMachine(), share);
         attacker = new Attacker(directory.getDeployment(), network);
         for (String group : layout.listGroups()) {
-            groups.put(
-                    group,
-                    new ControllerGroup(group, layout.listReplicas(group), directory, launcher, processes, proxy));
+            groups.put(group, new ControllerGroup(group, layout.listReplicas(group), machines, proxy));
         }
     }
 
-    /** Starts the processes, and returns without waiting for elections. */
+    /** Starts this machine's processes, and returns without waiting for them. */
     public void start(SwitchKind switchKind, Progress progress) throws IOException {
-        List<Layout.Replica> replicas = listLocalReplicas();
-        if (isFirstHost()) {
-            for (Layout.ProxyRoute route : layout.proxyRoutes()) {
-                proxy.addRoute(
-                        route.listenAddress().toSocketAddress(),
-                        route.target().toSocketAddress(),
-                        route.processes(),
-                        route.oneWayDelayUs());
-            }
+        for (Layout.ProxyRoute route : layout.proxyRoutes()) {
+            proxy.addRoute(
+                    route.listenAddress().toSocketAddress(),
+                    route.target().toSocketAddress(),
+                    route.processes(),
+                    route.oneWayDelayUs());
         }
-        processes.getClassArchive().build(progress);
-        progress.report("starting " + replicas.size() + " controller replicas");
-        for (Layout.Replica replica : replicas) {
-            getGroup(replica.group()).startReplica(replica);
+        if (hasOtherMachines()) {
+            clockServer = new ClockServer(layout.machines().get(0));
         }
-        for (Layout.Gateway gateway : layout.gateways()) {
-            if (gateway.host().equals(host)) {
-                Path gatewayDirectory =
-                        directory.getDeployment().getProcess(gateway.name()).path();
-                processes.launch(
-                        gateway.name(),
-                        JvmOptions.GATEWAY.getOptionsForSharedMachine(launcher.jvmCount()),
-                        GatewayMain.class,
-                        List.of(gatewayDirectory.toString()));
-            }
-        }
-        if (isFirstHost()) {
-            progress.report("starting %,d switches".formatted(network.switches().size()));
-            dataPlane = switchKind.startSwitches(
-                    directory, network, layout.slowdown().createSwitchLimits(), processes);
-        }
+        share.startControllers(progress);
+        progress.report("starting %,d switches".formatted(network.switches().size()));
+        dataPlane = switchKind.startSwitches(directory, layout, network, share);
     }
 
-    /** Waits until every group on every host has a leader, and the parent sees all domains and boundary links up. */
+    /** Waits until all switches run, every group has a leader, and the parent sees all domains and boundary links up. */
     public void waitUntilReady(Progress progress) throws IOException, InterruptedException {
+        machines.waitUntilJoined(progress);
+        progress.waitUntil(
+                () -> {
+                    checkAlive();
+                    int hostCount = getDataPlane().countStartingHosts();
+                    return hostCount == 0 ? Optional.empty() : Optional.of(hostCount + " switch hosts are starting");
+                },
+                STARTUP_STALL_TIMEOUT);
         List<String> unready = new ArrayList<>(groups.keySet());
         progress.waitUntil(
                 () -> {
@@ -123,7 +102,7 @@ public final class Cluster implements AutoCloseable {
                     STARTUP_STALL_TIMEOUT);
         }
         progress.report("all domains and boundary links are up");
-        processes.getClassArchive().saveRecordings(progress);
+        share.getProcesses().getClassArchive().saveRecordings(progress);
     }
 
     public BulkheadClient createClient(Duration retryTimeout) throws IOException {
@@ -133,17 +112,37 @@ public final class Cluster implements AutoCloseable {
 
     /** Throws if a process has exited that no fault has killed. */
     public void checkAlive() throws IOException {
-        processes.checkAlive();
+        if (!remoteFailures.isEmpty()) {
+            throw new IOException(remoteFailures.get(0));
+        }
+        machines.checkAlive();
     }
 
     public ResourceMonitor startResourceMonitor(Path outputFile) throws IOException {
-        Map<String, Path> dataDirectories = new HashMap<>();
-        for (Layout.Replica replica : listLocalReplicas()) {
-            dataDirectories.put(
-                    replica.name(),
-                    directory.getDeployment().getProcess(replica.name()).getDataDirectory());
+        return share.startResourceMonitor(outputFile);
+    }
+
+    /** Copies the other machines' logs to this one, and stops their processes. */
+    public void releaseOtherMachines(Progress progress) throws IOException {
+        if (clockServer != null) {
+            remoteFailures = machines.releaseOthers(progress);
+            clockServer.close();
+            clockServer = null;
+            progress.report("the other machines have stopped");
         }
-        return new ResourceMonitor(processes, dataDirectories, outputFile);
+    }
+
+    /** Returns the bound on the error of any switch's clock between two times, after {@link #releaseOtherMachines}. */
+    public long readMaxClockErrorNs(long fromNs, long untilNs) throws IOException {
+        long maxErrorNs = 0;
+        for (String machine : directory.getSwitchState().listMachines()) {
+            if (!machine.equals(layout.getFirstMachine())) {
+                maxErrorNs = Math.max(
+                        maxErrorNs,
+                        ClockLog.inDirectory(machines.getLogCopy(machine)).readMaxErrorNs(fromNs, untilNs));
+            }
+        }
+        return maxErrorNs;
     }
 
     /** Writes the Prometheus metrics of each replica that has no failure. */
@@ -170,11 +169,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     public EmulatedNetwork getDataPlane() {
-        if (dataPlane == null) {
-            throw new IllegalStateException(
-                    "the switches run on host " + layout.listHosts().get(0) + ", not on " + host);
-        }
-        return dataPlane;
+        return Objects.requireNonNull(dataPlane, "start has not been called");
     }
 
     public LabDirectory getDirectory() {
@@ -189,8 +184,8 @@ public final class Cluster implements AutoCloseable {
         return network;
     }
 
-    public boolean isFirstHost() {
-        return host.equals(layout.listHosts().get(0));
+    public boolean hasOtherMachines() {
+        return layout.machines().size() > 1;
     }
 
     Attacker getAttacker() {
@@ -198,25 +193,24 @@ public final class Cluster implements AutoCloseable {
     }
 
     boolean isCompromisable(String group) {
-        return launcher.compromisableDomains().contains(group);
+        return share.isCompromisable(group);
     }
 
     boolean isLocal(Layout.Replica replica) {
-        return replica.host().equals(host);
+        return replica.host().equals(layout.getFirstMachine());
     }
 
     @Override
     public void close() {
         try (proxy;
-                processes) {
+                share) {
+            if (clockServer != null) {
+                clockServer.close();
+            }
             if (dataPlane != null) {
                 dataPlane.close();
             }
         }
-    }
-
-    private List<Layout.Replica> listLocalReplicas() {
-        return layout.replicas().stream().filter(this::isLocal).toList();
     }
 
     private static Optional<String> findUnreadyTopology(BulkheadClient client) {

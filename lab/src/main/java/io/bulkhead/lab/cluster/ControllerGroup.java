@@ -1,19 +1,13 @@
 package io.bulkhead.lab.cluster;
 
 import io.bulkhead.deployment.ControllerStatus;
-import io.bulkhead.deployment.ProcessDirectory;
-import io.bulkhead.lab.process.Directories;
-import io.bulkhead.lab.process.ProcessGroup;
 import io.bulkhead.lab.process.ProcessGroup.Signal;
 import io.bulkhead.lab.proxy.ControlProxy;
 import io.bulkhead.lab.workload.Action.Disk;
 import io.bulkhead.lab.workload.Action.Failure;
 import io.bulkhead.lab.workload.Action.ReplicaSelector;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -29,25 +23,14 @@ public final class ControllerGroup {
 
     private final String name;
     private final List<Layout.Replica> replicas;
-    private final LabDirectory directory;
-    private final ReplicaLauncher launcher;
-    private final ProcessGroup processes;
+    private final Machines machines;
     private final ControlProxy proxy;
     private final Set<ActiveFailure> activeFailures = new HashSet<>();
-    private final List<Process> killedProcesses = new ArrayList<>();
 
-    ControllerGroup(
-            String name,
-            List<Layout.Replica> replicas,
-            LabDirectory directory,
-            ReplicaLauncher launcher,
-            ProcessGroup processes,
-            ControlProxy proxy) {
+    ControllerGroup(String name, List<Layout.Replica> replicas, Machines machines, ControlProxy proxy) {
         this.name = name;
         this.replicas = replicas;
-        this.directory = directory;
-        this.launcher = launcher;
-        this.processes = processes;
+        this.machines = machines;
         this.proxy = proxy;
     }
 
@@ -69,27 +52,15 @@ public final class ControllerGroup {
                         .toList();
     }
 
-    /** Copies each replica's disk for {@link Disk#OLD}. A replica is paused meanwhile, so its copy is consistent. */
+    /** Copies each replica's disk for {@link Disk#OLD}, one at a time so that the group keeps a majority. */
     public synchronized void saveDisks() throws IOException, InterruptedException {
         for (Layout.Replica replica : replicas) {
-            Path copy = getSavedDisk(replica);
-            Directories.deleteTree(copy);
-            Files.createDirectories(copy.getParent());
-            processes.sendSignal(Signal.STOP, List.of(replica.name()));
-            try {
-                Directories.copyTree(getDirectory(replica).getDataDirectory(), copy);
-            } finally {
-                processes.sendSignal(Signal.CONT, List.of(replica.name()));
-            }
+            machines.commandReplicas(List.of(replica), ShareCommand.SaveDisks::new);
         }
     }
 
     List<Layout.Replica> listReplicas() {
         return replicas;
-    }
-
-    void startReplica(Layout.Replica replica) throws IOException {
-        processes.launch(replica.name(), launcher.createCommand(replica, getDirectory(replica)));
     }
 
     /** Returns whether every replica has caught up, and one of them leads. */
@@ -111,8 +82,8 @@ public final class ControllerGroup {
     synchronized void applyFailure(List<Layout.Replica> targets, Failure failure)
             throws IOException, InterruptedException {
         switch (failure) {
-            case KILL -> killedProcesses.addAll(processes.kill(getNames(targets)));
-            case PAUSE -> processes.sendSignal(Signal.STOP, getNames(targets));
+            case KILL -> machines.commandReplicas(targets, ShareCommand.Kill::new);
+            case PAUSE -> sendSignal(targets, Signal.STOP);
             case ISOLATE -> proxy.isolate(getNames(targets));
         }
         targets.forEach(replica -> activeFailures.add(new ActiveFailure(replica, failure)));
@@ -125,7 +96,7 @@ public final class ControllerGroup {
                 .toList();
         switch (failure) {
             case KILL -> restartReplicas(targets, disk);
-            case PAUSE -> processes.sendSignal(Signal.CONT, getNames(targets));
+            case PAUSE -> sendSignal(targets, Signal.CONT);
             case ISOLATE -> proxy.reconnect(getNames(targets));
         }
         activeFailures.removeIf(active -> active.failure() == failure);
@@ -137,28 +108,12 @@ public final class ControllerGroup {
     }
 
     private void restartReplicas(List<Layout.Replica> targets, Disk disk) throws IOException, InterruptedException {
-        for (Process process : killedProcesses) {
-            process.waitFor();
-        }
-        killedProcesses.clear();
-        for (Layout.Replica replica : targets) {
-            replaceDisk(replica, disk);
-            startReplica(replica);
-            activeFailures.remove(new ActiveFailure(replica, Failure.PAUSE));
-        }
+        machines.commandReplicas(targets, names -> new ShareCommand.Restart(names, disk));
+        targets.forEach(replica -> activeFailures.remove(new ActiveFailure(replica, Failure.PAUSE)));
     }
 
-    private void replaceDisk(Layout.Replica replica, Disk disk) throws IOException {
-        Path data = getDirectory(replica).getDataDirectory();
-        if (disk == Disk.OLD && !Files.exists(getSavedDisk(replica))) {
-            throw new IOException("disk=old: " + replica.name() + " has no copy from time 0");
-        }
-        if (disk != Disk.KEPT) {
-            Directories.deleteTree(data);
-        }
-        if (disk == Disk.OLD) {
-            Directories.copyTree(getSavedDisk(replica), data);
-        }
+    private void sendSignal(List<Layout.Replica> targets, Signal signal) throws IOException, InterruptedException {
+        machines.commandReplicas(targets, names -> new ShareCommand.SendSignal(names, signal));
     }
 
     private Layout.Replica awaitLeader(List<Layout.Replica> candidates) throws IOException, InterruptedException {
@@ -174,13 +129,5 @@ public final class ControllerGroup {
             Thread.sleep(POLL_INTERVAL.toMillis());
         }
         throw new IOException("group " + name + " elected no leader within " + ELECTION_TIMEOUT.toSeconds() + " s");
-    }
-
-    private ProcessDirectory getDirectory(Layout.Replica replica) {
-        return directory.getDeployment().getProcess(replica.name());
-    }
-
-    private Path getSavedDisk(Layout.Replica replica) {
-        return directory.getLabFile("saved-disks").resolve(replica.name());
     }
 }

@@ -57,9 +57,10 @@ public final class FaultInjector {
             return;
         }
         String group = groupAction.controller();
-        if (!cluster.getGroup(group).listReplicas().stream().allMatch(cluster::isLocal)) {
-            throw new IllegalArgumentException(
-                    "controller=\"" + group + "\" has replicas on other hosts, where the lab cannot inject faults");
+        if (!cluster.getGroup(group).listReplicas().stream().allMatch(cluster::isLocal)
+                && action instanceof Action.Compromise) {
+            throw new IllegalArgumentException("controller=\"" + group
+                    + "\" has replicas on other machines, where the lab cannot compromise them");
         }
         if (action instanceof Action.Fail fail
                 && fail.failure() == Failure.ISOLATE

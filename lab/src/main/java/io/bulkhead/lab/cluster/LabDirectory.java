@@ -1,14 +1,16 @@
 package io.bulkhead.lab.cluster;
 
-import io.bulkhead.deployment.AddressPlan;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.JsonFiles;
+import io.bulkhead.lab.dataplane.HostStarter;
+import io.bulkhead.lab.dataplane.StateDirectory;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.softswitch.host.HostLayout;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,15 +55,26 @@ public record LabDirectory(Path root) {
     public void createLocal(Network network, PortAllocator ports, Set<String> isolatableGroups, Slowdown slowdown)
             throws IOException {
         checkGroups(isolatableGroups, network);
-        AddressPlan placement = (process, service) -> new Address(Address.LOOPBACK, ports.allocatePort());
-        create(network, new LayoutPlanner(listGroups(network), placement, null, isolatableGroups, slowdown));
+        Supplier<Address> addresses = () -> new Address(Address.LOOPBACK, ports.allocatePort());
+        LayoutPlanner planner = new LayoutPlanner(
+                listGroups(network), (process, service) -> addresses.get(), null, isolatableGroups, slowdown);
+        createDeployment(network, planner);
+        HostLayout switchHosts = HostStarter.chooseLocalLayout(network, addresses);
+        createLabFiles(network, planner.getLayout(switchHosts, machine -> addresses.get()), switchHosts);
     }
 
     /** Writes a deployment for several machines. With a null {@code bindAddress}, each listens on its own name. */
-    public void createDistributed(Network network, HostList hosts, @Nullable String bindAddress) throws IOException {
+    public void createDistributed(
+            Network network, HostList hosts, @Nullable String bindAddress, SwitchPlacement switches)
+            throws IOException {
         hosts.checkSelectors(listGroups(network));
         Directories.createEmpty(root);
-        create(network, new LayoutPlanner(listGroups(network), hosts, bindAddress, Set.of(), Slowdown.NONE));
+        LayoutPlanner planner = new LayoutPlanner(listGroups(network), hosts, bindAddress, Set.of(), Slowdown.NONE);
+        createDeployment(network, planner);
+        List<String> switchMachines = hosts.listSwitchHosts();
+        HostLayout switchHosts = switches.createLayout(
+                network, switchMachines.isEmpty() ? List.of(planner.getFirstMachine()) : switchMachines, hosts);
+        createLabFiles(network, planner.getLayout(switchHosts, hosts::allocateAddress), switchHosts);
     }
 
     public boolean exists() {
@@ -83,7 +97,7 @@ public record LabDirectory(Path root) {
     }
 
     public Network readNetwork() throws IOException {
-        return NetworkFile.read(getLabFile("network.json"));
+        return NetworkFile.read(getSwitchState().getNetworkFile());
     }
 
     public Deployment getDeployment() {
@@ -98,12 +112,18 @@ public record LabDirectory(Path root) {
         return root.resolve("lab").resolve(name);
     }
 
-    private void create(Network network, LayoutPlanner planner) throws IOException {
+    StateDirectory getSwitchState() {
+        return new StateDirectory(getLabFile("switches"));
+    }
+
+    private void createDeployment(Network network, LayoutPlanner planner) throws IOException {
         Inventories inventories = Inventories.split(network, new SecureRandom());
         Deployment.create(root, inventories.parent(), inventories.domains(), Deployment.DEFAULT_GATEWAY_COUNT, planner);
-        Files.createDirectories(getLabFile(""));
-        NetworkFile.write(network, getLabFile("network.json"));
-        JsonFiles.write(getLayoutFile(), planner.getLayout());
+    }
+
+    private void createLabFiles(Network network, Layout layout, HostLayout switchHosts) throws IOException {
+        getSwitchState().create(network, switchHosts, layout.slowdown().createSwitchLimits());
+        JsonFiles.write(getLayoutFile(), layout);
     }
 
     private Path getLayoutFile() {

@@ -1,16 +1,21 @@
 package io.bulkhead.lab.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.bulkhead.transport.Address;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Where a lab's processes run.
  *
+ * @param machines where each machine takes commands. The first is that of the first gateway: it runs the client and
+ *     the proxies, and serves its clock at this address instead.
+ * @param token authenticates those commands
  * @param isolatableGroups the groups whose connections all pass through {@code proxyRoutes}
  */
 public record Layout(
+        List<Address> machines,
+        String token,
         List<Replica> replicas,
         List<Gateway> gateways,
         Set<String> isolatableGroups,
@@ -28,12 +33,17 @@ public record Layout(
     /** A proxy that carries traffic while none of {@code processes} is isolated. */
     public record ProxyRoute(Address listenAddress, Address target, Set<String> processes, int oneWayDelayUs) {}
 
-    /** The first host is that of the first gateway. It also runs the switches and the proxies. */
-    public List<String> listHosts() {
-        return Stream.concat(
-                        gateways.stream().map(Gateway::host), replicas.stream().map(Replica::host))
-                .distinct()
-                .toList();
+    @JsonIgnore
+    public String getFirstMachine() {
+        return machines.get(0).host();
+    }
+
+    public Address getMachine(String name) {
+        return machines.stream()
+                .filter(address -> address.host().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("host=\"" + name + "\"; expected one of "
+                        + machines.stream().map(Address::host).toList()));
     }
 
     public List<String> listGroups() {

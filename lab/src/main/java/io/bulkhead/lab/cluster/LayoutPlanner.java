@@ -1,9 +1,11 @@
 package io.bulkhead.lab.cluster;
 
 import io.bulkhead.deployment.AddressPlan;
+import io.bulkhead.deployment.ApiToken;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.deployment.Service;
+import io.bulkhead.softswitch.host.HostLayout;
 import io.bulkhead.transport.Address;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,7 +70,13 @@ final class LayoutPlanner implements AddressPlan {
                 new RouteKey(target, isolatable, delayUs), key -> placement.getListenAddress(process, service));
     }
 
-    Layout getLayout() {
+    /** The first machine is that of the first gateway. */
+    String getFirstMachine() {
+        return getHost(ProcessNames.getGatewayName(1));
+    }
+
+    /** @param allocateAddress returns an unused port on a machine */
+    Layout getLayout(HostLayout switchHosts, Function<String, Address> allocateAddress) {
         List<Layout.Replica> replicas = new ArrayList<>();
         for (String group : groups) {
             for (String name : ProcessNames.getReplicaNames(group)) {
@@ -81,7 +90,15 @@ final class LayoutPlanner implements AddressPlan {
         List<Layout.ProxyRoute> routes = new ArrayList<>();
         proxyAddresses.forEach((key, address) ->
                 routes.add(new Layout.ProxyRoute(address, key.target(), key.processes(), key.oneWayDelayUs())));
-        return new Layout(replicas, gateways, isolatableGroups, routes, slowdown);
+        List<Address> machines = Stream.of(
+                        gateways.stream().map(Layout.Gateway::host),
+                        replicas.stream().map(Layout.Replica::host),
+                        switchHosts.addresses().stream().map(Address::host))
+                .flatMap(Function.identity())
+                .distinct()
+                .map(allocateAddress)
+                .toList();
+        return new Layout(machines, ApiToken.generateSecret(), replicas, gateways, isolatableGroups, routes, slowdown);
     }
 
     private String getHost(String process) {

@@ -13,13 +13,12 @@ import java.util.Set;
  * Chooses the JVM of a replica, at its first start and at every restart.
  *
  * @param compromisableDomains the domains that run the lab's main class; all others run as in a deployment
- * @param jvmCount the number of replicas that share this machine
  */
-record ReplicaLauncher(Set<String> compromisableDomains, int jvmCount) {
+record ReplicaLauncher(Set<String> compromisableDomains, JvmSizing sizing) {
     JavaCommand createCommand(Layout.Replica replica, ProcessDirectory directory) {
         JvmOptions options = replica.group().equals(Network.PARENT_GROUP) ? JvmOptions.PARENT : JvmOptions.DOMAIN;
         return new JavaCommand(
-                options.getOptionsForSharedMachine(jvmCount),
+                sizing.getOptions(options),
                 compromisableDomains.contains(replica.group()) ? CompromisableMain.class : ControllerMain.class,
                 List.of(directory.path().toString()));
     }

@@ -1,7 +1,6 @@
 package io.bulkhead.lab.cluster;
 
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
-import io.bulkhead.lab.dataplane.ProcessLauncher;
 import io.bulkhead.lab.dataplane.SoftwareNetwork;
 import io.bulkhead.lab.dataplane.ovs.OvsNetwork;
 import io.bulkhead.lab.process.Directories;
@@ -24,12 +23,13 @@ public enum SwitchKind {
         }
     }
 
-    EmulatedNetwork startSwitches(
-            LabDirectory directory, Network network, SwitchLimits limits, ProcessLauncher launcher) throws IOException {
+    EmulatedNetwork startSwitches(LabDirectory directory, Layout layout, Network network, Share share)
+            throws IOException {
         if (this == SOFTWARE) {
-            return SoftwareNetwork.start(directory.root(), network, limits, directory.getLabFile("switches"), launcher);
+            share.startSwitchHosts(network);
+            return new SoftwareNetwork(network, directory.getSwitchState(), layout.getFirstMachine());
         }
-        if (!limits.equals(SwitchLimits.NONE)) {
+        if (!layout.slowdown().createSwitchLimits().equals(SwitchLimits.NONE)) {
             throw new IllegalArgumentException("--switch-changes-per-second needs --switch software");
         }
         Path stateDirectory = directory.getLabFile("ovs");

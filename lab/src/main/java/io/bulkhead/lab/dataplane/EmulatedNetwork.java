@@ -24,6 +24,11 @@ public interface EmulatedNetwork extends AutoCloseable {
         REPLAY
     }
 
+    /** Returns the number of switch processes that take no commands yet. Call no other method until it is 0. */
+    default int countStartingHosts() throws IOException {
+        return 0;
+    }
+
     /**
      * Fails {@code elements} at one instant, and blocks until then.
      *
@@ -62,8 +67,11 @@ public interface EmulatedNetwork extends AutoCloseable {
 
     void setTransitPolicy(String domainId, TransitPolicy policy) throws IOException;
 
+    /** Brings all that was recorded until {@code endNs} to this machine, after {@link #stopTraffic}. */
+    default void collectRecordings(long endNs) throws IOException {}
+
     /**
-     * Writes paths.jsonl and packets.jsonl, after {@link #stopTraffic}, for the flows declared through this handle.
+     * Writes paths.jsonl and packets.jsonl, after {@link #collectRecordings}, for the flows declared through this handle.
      * paths.jsonl has each flow's state at {@code timeZeroNs}, and every change until {@code endNs}.
      */
     void writeEvidence(long timeZeroNs, long endNs, Path outputDirectory) throws IOException;

@@ -1,57 +1,84 @@
 package io.bulkhead.lab.dataplane;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.bulkhead.deployment.JsonFiles;
+import io.bulkhead.lab.channel.CommandClient;
+import io.bulkhead.lab.channel.FileTransfer;
+import io.bulkhead.softswitch.host.HostLayout;
+import io.bulkhead.softswitch.link.Wiring;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
-/** Sends commands to all switch hosts of a lab. Thread-safe. */
+/** Sends commands to the switch hosts of a lab, which work concurrently. Thread-safe. */
 final class HostClient {
-    private static final int REPLY_TIMEOUT_MS = 60_000;
+    private final HostLayout layout;
+    private final CommandClient client;
+    private final Wiring wiring;
+    private final int[] partitionBySwitch;
 
-    private final List<Integer> ports = new ArrayList<>();
-    private final byte[] token;
-
-    HostClient(StateDirectory directory, StateDirectory.Settings settings) throws IOException {
-        token = settings.token().getBytes(UTF_8);
-        for (int index = 0; index < settings.layout().addresses().size(); index++) {
-            ports.add(JsonFiles.read(directory.getControlPortFile(index), Integer.class));
-        }
+    HostClient(StateDirectory.Settings settings, Wiring wiring) {
+        this.wiring = wiring;
+        layout = settings.layout();
+        client = new CommandClient(settings.token());
+        partitionBySwitch = layout.assignSwitches(wiring);
     }
 
-    /** Returns the answers of all partitions. The hosts work concurrently. */
+    List<Integer> listHosts() {
+        return IntStream.range(0, layout.addresses().size()).boxed().toList();
+    }
+
+    int getHostOfSwitch(int switchIndex) {
+        return layout.getHostOfPartition(partitionBySwitch[switchIndex]);
+    }
+
+    int getHostOfEndpoint(int endpointIndex) {
+        return getHostOfSwitch(wiring.getSwitchOfEndpoint(endpointIndex));
+    }
+
+    int getHostOfLinkEnd(int linkEnd) {
+        return getHostOfSwitch(wiring.getSwitchOfLinkEnd(linkEnd));
+    }
+
     LongSummaryStatistics broadcastCommand(HostCommand command) throws IOException {
-        byte[] request = HostCommand.MAPPER.writeValueAsBytes(command);
-        List<Socket> sockets = new ArrayList<>();
-        try {
-            for (int port : ports) {
-                Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
-                sockets.add(socket);
-                socket.setSoTimeout(REPLY_TIMEOUT_MS);
-                socket.setTcpNoDelay(true);
-                socket.getOutputStream().write(token);
-                socket.getOutputStream().write(request);
-                socket.shutdownOutput();
+        return sendCommands(listHosts(), host -> command);
+    }
+
+    /** Returns the answers of all partitions of {@code hosts}. */
+    LongSummaryStatistics sendCommands(Collection<Integer> hosts, IntFunction<HostCommand> getCommand)
+            throws IOException {
+        return CommandClient.callAll(hosts, host -> sendCommand(host, getCommand.apply(host))).stream()
+                .flatMapToLong(Arrays::stream)
+                .summaryStatistics();
+    }
+
+    /** Returns those of {@code hosts} that do not execute {@code command}, such as those that are starting. */
+    List<Integer> listFailingHosts(List<Integer> hosts, HostCommand command) throws IOException {
+        List<Optional<Integer>> failures = CommandClient.callAll(hosts, host -> {
+            try {
+                sendCommand(host, command);
+                return Optional.empty();
+            } catch (IOException notRunning) {
+                return Optional.of(host);
             }
-            LongSummaryStatistics answers = new LongSummaryStatistics();
-            for (Socket socket : sockets) {
-                Arrays.stream(HostCommand.MAPPER.readValue(socket.getInputStream(), long[].class))
-                        .forEach(answers);
-            }
-            return answers;
-        } catch (IOException e) {
-            throw new IOException(
-                    "a switch host did not answer " + command.getClass().getSimpleName() + "; see its log: " + e, e);
-        } finally {
-            for (Socket socket : sockets) {
-                socket.close();
-            }
-        }
+        });
+        return failures.stream().flatMap(Optional::stream).toList();
+    }
+
+    /** Copies the recordings of the hosts that are not on {@code localMachine} to {@code directory}. */
+    void fetchRecordings(String localMachine, StateDirectory directory) throws IOException {
+        CommandClient.callAll(
+                layout.addresses().stream()
+                        .filter(address -> !address.host().equals(localMachine))
+                        .toList(),
+                address -> client.sendCommand(
+                        address, new HostCommand.SendRecordings(), FileTransfer.createReader(directory.path())));
+    }
+
+    private long[] sendCommand(int host, HostCommand command) throws IOException {
+        return client.sendCommand(layout.addresses().get(host), command, CommandClient.createJsonReader(long[].class));
     }
 }

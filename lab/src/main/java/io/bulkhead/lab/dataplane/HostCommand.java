@@ -2,8 +2,6 @@ package io.bulkhead.lab.dataplane;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import io.bulkhead.lab.dataplane.EmulatedNetwork.TransitPolicy;
 import io.bulkhead.lab.dataplane.FlowRegistry.Traffic;
 import io.bulkhead.softswitch.link.Condition;
@@ -11,8 +9,8 @@ import io.bulkhead.softswitch.pipeline.Frame;
 import java.util.List;
 
 /**
- * A request to a {@link LabSwitchHost}. A connection carries the token and one command as JSON; the host answers with
- * a JSON array of one number for each of its partitions, which is 0 unless the command says otherwise.
+ * A request to a {@link LabSwitchHost}. The host answers with a JSON array of one number for each of its
+ * partitions, which is 0 unless the command says otherwise.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
@@ -21,10 +19,10 @@ import java.util.List;
     @JsonSubTypes.Type(HostCommand.StopTraffic.class),
     @JsonSubTypes.Type(HostCommand.InjectFrames.class),
     @JsonSubTypes.Type(HostCommand.SetTransitPolicy.class),
-    @JsonSubTypes.Type(HostCommand.FlushRecordings.class)
+    @JsonSubTypes.Type(HostCommand.FlushRecordings.class),
+    @JsonSubTypes.Type(HostCommand.SendRecordings.class)
 })
 sealed interface HostCommand {
-    ObjectMapper MAPPER = new ObjectMapper().disable(SerializationFeature.FAIL_ON_EMPTY_BEANS);
 
     /** Answers with the time at which it takes effect. */
     record SetCondition(List<Integer> linkIndexes, List<Integer> switchIndexes, Condition condition, long timeNs)
@@ -52,4 +50,7 @@ sealed interface HostCommand {
     record SetTransitPolicy(int domainIndex, TransitPolicy policy) implements HostCommand {}
 
     record FlushRecordings() implements HostCommand {}
+
+    /** Answers with the files of the recordings instead of numbers. */
+    record SendRecordings() implements HostCommand {}
 }

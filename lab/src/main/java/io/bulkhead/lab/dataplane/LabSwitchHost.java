@@ -1,9 +1,9 @@
 package io.bulkhead.lab.dataplane;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.collect.Maps;
 import io.bulkhead.deployment.Deployment;
-import io.bulkhead.deployment.JsonFiles;
+import io.bulkhead.lab.channel.CommandServer;
+import io.bulkhead.lab.channel.FileTransfer;
 import io.bulkhead.lab.dataplane.FlowRegistry.Traffic;
 import io.bulkhead.model.network.NetworkFile;
 import io.bulkhead.softswitch.host.Partition;
@@ -11,81 +11,73 @@ import io.bulkhead.softswitch.host.SwitchHost;
 import io.bulkhead.softswitch.host.SwitchHostConfig;
 import io.bulkhead.softswitch.link.Wiring;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.IntFunction;
 
-/** The lab's switch-host process: a {@link SwitchHost} with recorders, traffic and faults, commanded on loopback. */
+/** The lab's switch-host process: a {@link SwitchHost} with recorders, traffic and faults. */
 public final class LabSwitchHost {
-    private static final Logger LOG = LoggerFactory.getLogger(LabSwitchHost.class);
-    private static final int READ_TIMEOUT_MS = 30_000;
 
     /** The lab's parts of one partition, which only its thread uses. */
     private record Agent(Partition partition, Recorder recorder, TrafficSource traffic, FaultInjector faults) {}
 
     private final List<Agent> agents = new ArrayList<>();
-    private final byte[] token;
+    private final List<Path> recordingFiles;
 
-    private LabSwitchHost(StateDirectory directory, int hostIndex) throws IOException {
-        StateDirectory.Settings settings = directory.readSettings();
-        token = settings.token().getBytes(UTF_8);
+    private LabSwitchHost(
+            Deployment deployment, StateDirectory directory, StateDirectory.Settings settings, int hostIndex)
+            throws IOException {
+        recordingFiles = directory.listRecordingFiles(settings.layout(), hostIndex);
+        for (Path file : recordingFiles) {
+            Files.deleteIfExists(file);
+        }
         Wiring wiring = new Wiring(NetworkFile.read(directory.getNetworkFile()));
-        List<Recorder> recorders = IntStream.range(0, settings.layout().getPartitionCount())
-                .mapToObj(partition -> new Recorder(wiring.getNetwork(), directory, partition))
-                .toList();
-        Deployment deployment = new Deployment(Path.of(settings.deploymentDirectory()));
+        Map<Integer, Recorder> recorders = Maps.toMap(
+                settings.layout().listPartitions(hostIndex),
+                partition -> new Recorder(wiring.getNetwork(), directory, partition));
+        IntFunction<Recorder> getRecorder = partition -> Objects.requireNonNull(recorders.get(partition));
         SwitchHost host = SwitchHost.start(
                 new SwitchHostConfig(deployment, wiring, settings.layout(), hostIndex, settings.limits()),
                 LabClock::getTimeNs,
-                recorders::get);
+                getRecorder::apply);
         for (Partition partition : host.getPartitions()) {
             agents.add(new Agent(
                     partition,
-                    recorders.get(partition.getIndex()),
+                    getRecorder.apply(partition.getIndex()),
                     new TrafficSource(wiring, partition.getFabric()),
                     new FaultInjector(wiring, partition)));
         }
     }
 
-    /** The arguments are the state directory and the index of this host. */
+    /** The arguments are the deployment, the state directory and the index of this host. */
     public static void main(String[] arguments) throws IOException {
-        StateDirectory directory = new StateDirectory(Path.of(arguments[0]));
-        int hostIndex = Integer.parseInt(arguments[1]);
-        try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            LabSwitchHost host = new LabSwitchHost(directory, hostIndex);
-            JsonFiles.write(directory.getControlPortFile(hostIndex), server.getLocalPort());
-            while (!server.isClosed()) {
-                host.serveCommand(server.accept());
-            }
+        StateDirectory directory = new StateDirectory(Path.of(arguments[1]));
+        StateDirectory.Settings settings = directory.readSettings();
+        int hostIndex = Integer.parseInt(arguments[2]);
+        LabSwitchHost host = new LabSwitchHost(new Deployment(Path.of(arguments[0])), directory, settings, hostIndex);
+        try (CommandServer<HostCommand> server = new CommandServer<>(
+                settings.layout().addresses().get(hostIndex),
+                settings.token(),
+                HostCommand.class,
+                host::executeCommand)) {
+            server.serveCommands();
         }
     }
 
-    private void serveCommand(Socket socket) {
-        try (socket) {
-            socket.setSoTimeout(READ_TIMEOUT_MS);
-            InputStream input = socket.getInputStream();
-            if (!MessageDigest.isEqual(token, input.readNBytes(token.length))) {
-                throw new IOException("the token is wrong");
-            }
-            HostCommand command = HostCommand.MAPPER.readValue(input.readAllBytes(), HostCommand.class);
-            List<CompletableFuture<Long>> results = agents.stream()
-                    .map(agent -> agent.partition.submit(() -> executeCommand(command, agent)))
-                    .toList();
-            socket.getOutputStream()
-                    .write(HostCommand.MAPPER.writeValueAsBytes(
-                            results.stream().map(CompletableFuture::join).toList()));
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("A command failed", e);
+    private CommandServer.Reply executeCommand(HostCommand command) {
+        if (command instanceof HostCommand.SendRecordings) {
+            return FileTransfer.createReply(recordingFiles);
         }
+        List<CompletableFuture<Long>> results = agents.stream()
+                .map(agent -> agent.partition.submit(() -> executeCommand(command, agent)))
+                .toList();
+        return CommandServer.Reply.createJson(
+                results.stream().map(CompletableFuture::join).toList());
     }
 
     private static long executeCommand(HostCommand command, Agent agent) {

@@ -1,11 +1,11 @@
 package io.bulkhead.lab.dataplane;
 
+import io.bulkhead.lab.dataplane.EmulatedNetwork.Elements;
+import io.bulkhead.lab.dataplane.EmulatedNetwork.TransitPolicy;
 import io.bulkhead.lab.dataplane.FlowRegistry.Traffic;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
-import io.bulkhead.softswitch.core.SwitchLimits;
-import io.bulkhead.softswitch.host.HostLayout;
 import io.bulkhead.softswitch.link.Condition;
 import io.bulkhead.softswitch.link.Wiring;
 import java.io.IOException;
@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,47 +32,36 @@ public final class SoftwareNetwork implements EmulatedNetwork {
     private static final long DRAIN_POLL_INTERVAL_NS = 10_000_000;
 
     private final Network network;
+    private final Wiring wiring;
     private final StateDirectory directory;
+    private final String localMachine;
     private final int partitionCount;
     private final HostClient hosts;
     private final FlowRegistry flows;
     private final TrafficUpdater trafficUpdater;
+    private List<Integer> startingHosts;
     private boolean isSendingTraffic;
 
-    private SoftwareNetwork(Network network, StateDirectory directory) throws IOException {
+    /** Commands the hosts that {@link HostStarter} launches on each machine from {@code directory}. */
+    public SoftwareNetwork(Network network, StateDirectory directory, String localMachine) throws IOException {
         this.network = network;
         this.directory = directory;
+        this.localMachine = localMachine;
+        wiring = new Wiring(network);
         StateDirectory.Settings settings = directory.readSettings();
         partitionCount = settings.layout().getPartitionCount();
-        hosts = new HostClient(directory, settings);
+        hosts = new HostClient(settings, wiring);
         flows = new FlowRegistry(network);
         trafficUpdater = new TrafficUpdater(hosts);
-        // Loads the classes for faults on both sides, which would otherwise delay the first one.
-        hosts.broadcastCommand(new HostCommand.SetCondition(List.of(), List.of(), Condition.UP, 0));
+        startingHosts = hosts.listHosts();
     }
 
-    /** Launches the switch hosts, which keep their settings and recordings in {@code stateDirectory}. */
-    public static EmulatedNetwork start(
-            Path deploymentDirectory,
-            Network network,
-            SwitchLimits limits,
-            Path stateDirectory,
-            ProcessLauncher launcher)
-            throws IOException {
-        return start(deploymentDirectory, network, HostStarter.chooseLayout(network), limits, stateDirectory, launcher);
-    }
-
-    static EmulatedNetwork start(
-            Path deploymentDirectory,
-            Network network,
-            HostLayout layout,
-            SwitchLimits limits,
-            Path stateDirectory,
-            ProcessLauncher launcher)
-            throws IOException {
-        StateDirectory directory = new StateDirectory(stateDirectory);
-        HostStarter.startHosts(deploymentDirectory, network, layout, limits, directory, launcher);
-        return new SoftwareNetwork(network, directory);
+    @Override
+    public synchronized int countStartingHosts() throws IOException {
+        // Also loads the classes for faults on both sides, which would otherwise delay the first one.
+        startingHosts = hosts.listFailingHosts(
+                startingHosts, new HostCommand.SetCondition(List.of(), List.of(), Condition.UP, 0));
+        return startingHosts.size();
     }
 
     @Override
@@ -127,8 +118,9 @@ public final class SoftwareNetwork implements EmulatedNetwork {
         if (side < 0) {
             throw new IllegalArgumentException("link " + linkId + " does not end at switch " + switchId);
         }
-        hosts.broadcastCommand(
-                new HostCommand.InjectFrames(2 * network.getLinkIndex(linkId) + side, frames, framesPerSecond));
+        int linkEnd = 2 * network.getLinkIndex(linkId) + side;
+        HostCommand command = new HostCommand.InjectFrames(linkEnd, frames, framesPerSecond);
+        hosts.sendCommands(List.of(hosts.getHostOfLinkEnd(linkEnd)), host -> command);
     }
 
     @Override
@@ -137,10 +129,15 @@ public final class SoftwareNetwork implements EmulatedNetwork {
     }
 
     @Override
-    public synchronized void writeEvidence(long timeZeroNs, long endNs, Path outputDirectory) throws IOException {
+    public void collectRecordings(long endNs) throws IOException {
         sleepUntil(endNs);
         hosts.broadcastCommand(new HostCommand.FlushRecordings());
-        Recordings recordings = new Recordings(directory, partitionCount, new Wiring(network), flows, timeZeroNs);
+        hosts.fetchRecordings(localMachine, directory);
+    }
+
+    @Override
+    public synchronized void writeEvidence(long timeZeroNs, long endNs, Path outputDirectory) throws IOException {
+        Recordings recordings = new Recordings(directory, partitionCount, wiring, flows, timeZeroNs);
         recordings.writePackets(outputDirectory);
         recordings.writePaths(endNs, outputDirectory);
     }
@@ -152,16 +149,33 @@ public final class SoftwareNetwork implements EmulatedNetwork {
 
     /** Returns the earliest time among the partitions, so that a late one cannot shorten a measured reroute time. */
     private long setCondition(Elements elements, Condition condition, long notBeforeNs) throws IOException {
-        LongSummaryStatistics effectiveNs = hosts.broadcastCommand(new HostCommand.SetCondition(
+        HostCommand.SetCondition command = new HostCommand.SetCondition(
                 elements.linkIds().stream().map(network::getLinkIndex).toList(),
                 elements.switchIds().stream().map(network::getSwitchIndex).toList(),
                 condition,
-                Math.max(notBeforeNs, LabClock.getTimeNs() + FAULT_LEAD_NS)));
+                Math.max(notBeforeNs, LabClock.getTimeNs() + FAULT_LEAD_NS));
+        LongSummaryStatistics effectiveNs = hosts.sendCommands(listAdjacentHosts(command), host -> command);
         if (effectiveNs.getMax() > effectiveNs.getMin()) {
             LOG.warn("A partition applied the fault {} us late", (effectiveNs.getMax() - effectiveNs.getMin()) / 1000);
         }
         sleepUntil(effectiveNs.getMax());
         return effectiveNs.getMin();
+    }
+
+    /** Returns the hosts of the command's switches and their neighbours, and of both ends of its links. */
+    private Set<Integer> listAdjacentHosts(HostCommand.SetCondition command) {
+        Set<Integer> adjacent = new TreeSet<>();
+        for (int linkIndex : command.linkIndexes()) {
+            adjacent.add(hosts.getHostOfLinkEnd(2 * linkIndex));
+            adjacent.add(hosts.getHostOfLinkEnd(2 * linkIndex + 1));
+        }
+        for (int switchIndex : command.switchIndexes()) {
+            adjacent.add(hosts.getHostOfSwitch(switchIndex));
+            wiring.getLinkEnds(switchIndex)
+                    .forEach(linkEnd -> adjacent.add(hosts.getHostOfLinkEnd(Wiring.getOppositeEnd(linkEnd))));
+        }
+        // A command without elements still needs an answer for its time.
+        return adjacent.isEmpty() ? Set.of(0) : adjacent;
     }
 
     private void updateTraffic(@Nullable Traffic change) {

@@ -40,6 +40,7 @@ public final class LabRun implements AutoCloseable {
     private @Nullable Cluster cluster;
     private @Nullable String unexpectedExit;
     private List<Long> cutWallTimesMs = List.of();
+    private long maxClockErrorNs;
     private long peakResidentBytes;
 
     public LabRun(Workload workload, Scenario scenario, OutputDirectory output, Progress progress) {
@@ -101,7 +102,7 @@ public final class LabRun implements AutoCloseable {
     void playScenario(LabDirectory directory, SwitchKind switchKind, Procedure procedure)
             throws IOException, InterruptedException {
         directory.checkNetwork(workload.network());
-        Cluster started = new Cluster(directory, null, output.getLogDirectory(), compromisableDomains);
+        Cluster started = new Cluster(directory, output.getLogDirectory(), compromisableDomains);
         cluster = started;
         FaultInjector injector = new FaultInjector(started);
         scenario.events().forEach(event -> injector.checkAction(event.action()));
@@ -109,8 +110,12 @@ public final class LabRun implements AutoCloseable {
         try (monitor) {
             started.start(switchKind, progress);
             started.waitUntilReady(progress);
-            cutWallTimesMs =
+            ScenarioPlayer.Timing timing =
                     new ScenarioPlayer(started, injector, scenario, progress).play(workload.flows(), procedure, output);
+            cutWallTimesMs = timing.cutWallTimesMs();
+            maxClockErrorNs = timing.maxClockErrorNs();
+        } finally {
+            started.releaseOtherMachines(progress);
         }
         peakResidentBytes = monitor.getPeakResidentBytes();
         try {
@@ -125,7 +130,11 @@ public final class LabRun implements AutoCloseable {
         Report report = Judge.judge(workload, scenario, EvidenceFiles.read(output.root()));
         report.writeMeasures(output.root());
         List<String> lines = new ArrayList<>();
-        lines.add("Peak resident memory: %.1f GiB".formatted(peakResidentBytes / 0x1p30));
+        lines.add("Peak resident memory on this machine: %.1f GiB".formatted(peakResidentBytes / 0x1p30));
+        if (maxClockErrorNs > 0) {
+            lines.add(
+                    "Clock error of the switches on other machines: at most %.3f ms".formatted(maxClockErrorNs / 1e6));
+        }
         RerouteTimeline.read(output.getMetricsDirectory())
                 .ifPresent(timeline -> lines.addAll(timeline.formatLines(cutWallTimesMs)));
         lines.add(report.format());

@@ -28,7 +28,13 @@ final class ScenarioPlayer {
     /** Half the judge's grace period, so that a request sent at the last instant is still within it at the end. */
     private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(1);
 
+    /** Lets each machine log its clock's error up to the end. */
+    private static final long CLOCK_LOG_DELAY_MS = 2_000;
+
     private static final long REPORT_INTERVAL_MS = 30_000;
+
+    /** @param cutWallTimesMs the wall-clock times of the cuts, in milliseconds since the epoch */
+    record Timing(List<Long> cutWallTimesMs, long maxClockErrorNs) {}
 
     private final Cluster cluster;
     private final FaultInjector injector;
@@ -44,8 +50,7 @@ final class ScenarioPlayer {
         dataPlane = cluster.getDataPlane();
     }
 
-    /** Returns the wall-clock times of the cuts, in milliseconds since the epoch. */
-    List<Long> play(List<FlowSpec> flows, Procedure procedure, OutputDirectory output)
+    Timing play(List<FlowSpec> flows, Procedure procedure, OutputDirectory output)
             throws IOException, InterruptedException {
         try (Operator operator = new Operator(cluster, progress)) {
             dataPlane.putFlows(flows);
@@ -74,11 +79,16 @@ final class ScenarioPlayer {
             progress.report("writing the evidence to " + output.root());
             cluster.saveMetrics(output.getMetricsDirectory(), progress);
             operator.saveResources(output.getMetricsDirectory());
+            dataPlane.collectRecordings(endNs);
+            if (cluster.hasOtherMachines()) {
+                Deadlines.sleepUntil(Deadlines.addMillis(endNs, CLOCK_LOG_DELAY_MS));
+                cluster.releaseOtherMachines(progress);
+            }
             operator.writeEvidence(timeZeroNs, output.root());
             dataPlane.writeEvidence(timeZeroNs, endNs, output.root());
             long endUs = LabClock.toEvidenceTimeUs(endNs, timeZeroNs);
             EvidenceFiles.writeEvents(events, scenario.name(), endUs, output.root());
-            return listCutWallTimesMs(events, timeZero);
+            return new Timing(listCutWallTimesMs(events, timeZero), cluster.readMaxClockErrorNs(timeZeroNs, endNs));
         }
     }
 

@@ -46,7 +46,6 @@ public final class FaultServer implements AutoCloseable {
                 getEndpointFile(directory), new Endpoint(server.getAddress().getPort(), token));
     }
 
-    /** The file exists from the moment at which the lab is ready. */
     static Path getEndpointFile(LabDirectory directory) {
         return directory.getLabFile("supervisor.json");
     }

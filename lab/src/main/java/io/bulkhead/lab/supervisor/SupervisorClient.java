@@ -7,8 +7,8 @@ import io.bulkhead.lab.process.Directories;
 import io.bulkhead.lab.process.JavaCommand;
 import io.bulkhead.lab.workload.Action;
 import io.bulkhead.lab.workload.EventJson;
-import io.bulkhead.lab.workload.WorkloadFiles;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.NetworkFile;
 import io.bulkhead.transport.Address;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -37,8 +37,7 @@ public final class SupervisorClient {
 
     /** Starts the lab in the background, copies its progress to {@code output}, and returns once it is ready. */
     public void startLab(SupervisorOptions options, PrintWriter output) throws IOException, InterruptedException {
-        Network network =
-                WorkloadFiles.read(Path.of(options.workloadDirectory())).network();
+        Network network = NetworkFile.read(Path.of(options.workloadDirectory(), "network.json"));
         if (SupervisorLock.findOwner(directory).isPresent()) {
             throw new IOException("a lab is already running in " + directory.root());
         } else if (directory.exists()) {
@@ -48,6 +47,7 @@ public final class SupervisorClient {
             Directories.createEmpty(directory.root());
         }
         Files.deleteIfExists(FaultServer.getEndpointFile(directory));
+        Files.deleteIfExists(SupervisorMain.getReadinessFile(directory));
         Path logFile = Files.createDirectories(directory.getLogDirectory()).resolve("supervisor.log");
         Files.write(logFile, new byte[0]);
         List<String> arguments = List.of(directory.root().toString(), new ObjectMapper().writeValueAsString(options));
@@ -62,7 +62,7 @@ public final class SupervisorClient {
     public String applyAction(Action action) throws IOException, InterruptedException {
         Path endpointFile = FaultServer.getEndpointFile(directory);
         if (SupervisorLock.findOwner(directory).isEmpty() || !Files.exists(endpointFile)) {
-            throw new IOException("no lab is ready in " + directory.root());
+            throw new IOException("no lab is ready in " + directory.root() + ", or this is not its first machine");
         }
         FaultServer.Endpoint endpoint = JsonFiles.read(endpointFile, FaultServer.Endpoint.class);
         HttpRequest request = HttpRequest.newBuilder(
@@ -102,7 +102,7 @@ public final class SupervisorClient {
             boolean isReady = false;
             while (!isReady) {
                 boolean hasExited = supervisor.waitFor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
-                isReady = Files.exists(FaultServer.getEndpointFile(directory));
+                isReady = Files.exists(SupervisorMain.getReadinessFile(directory));
                 log.transferTo(output);
                 output.flush();
                 if (hasExited) {

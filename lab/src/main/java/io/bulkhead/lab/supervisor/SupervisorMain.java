@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
+import io.bulkhead.lab.cluster.JoinedMachine;
 import io.bulkhead.lab.cluster.LabDirectory;
 import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.run.Operator;
@@ -18,7 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 
-/** Runs a cluster until it gets SIGTERM. The arguments are the lab directory and the options as JSON. */
+/** Runs a machine's share of a lab until it gets SIGTERM or the lab's run ends.
+ * The arguments are the lab directory and the options as JSON. */
 public final class SupervisorMain {
     /** Each switch needs 6 sockets in the proxy, so above this size a group gets proxies only on request. */
     private static final int MAX_PROXIED_SWITCH_COUNT = 500;
@@ -46,11 +48,25 @@ public final class SupervisorMain {
     public static void serveFaults(Cluster cluster) throws IOException, InterruptedException {
         FaultServer server = new FaultServer(cluster.getDirectory(), new FaultInjector(cluster));
         try (server) {
+            Files.write(getReadinessFile(cluster.getDirectory()), new byte[0]);
             Thread.currentThread().join();
         }
     }
 
+    static Path getReadinessFile(LabDirectory directory) {
+        return directory.getLabFile("ready");
+    }
+
     private void run() throws IOException, InterruptedException {
+        String machine = options.host();
+        if (machine == null || machine.equals(directory.readLayout().getFirstMachine())) {
+            runFirstMachine();
+        } else {
+            joinLab(machine);
+        }
+    }
+
+    private void runFirstMachine() throws IOException, InterruptedException {
         SupervisorLock lock = new SupervisorLock(directory);
         try (lock;
                 PortAllocator ports = new PortAllocator()) {
@@ -60,19 +76,24 @@ public final class SupervisorMain {
                 directory.createLocal(
                         workload.network(), ports, getIsolatableGroups(workload.network()), Slowdown.NONE);
             }
-            try (Cluster cluster = new Cluster(
-                    directory,
-                    options.host(),
-                    directory.getLogDirectory(),
-                    LabDirectory.listDomains(workload.network()))) {
+            try (Cluster cluster =
+                    new Cluster(directory, directory.getLogDirectory(), LabDirectory.listDomains(workload.network()))) {
                 cluster.start(options.switchKind(), progress);
-                // The other hosts must not wait: the switches, and so readiness, depend on the first.
-                if (cluster.isFirstHost()) {
-                    cluster.waitUntilReady(progress);
-                    initializeOnce(cluster, workload);
-                }
+                cluster.waitUntilReady(progress);
+                initializeOnce(cluster, workload);
                 serveFaults(cluster);
             }
+        }
+    }
+
+    /** Reports that it is ready without waiting for the first machine, which the operator may start later. */
+    private void joinLab(String machine) throws IOException, InterruptedException {
+        SupervisorLock lock = new SupervisorLock(directory);
+        try (lock;
+                JoinedMachine joined = new JoinedMachine(directory, machine)) {
+            joined.startControllers(progress);
+            Files.createFile(getReadinessFile(directory));
+            joined.serveCommands(progress);
         }
     }
 
@@ -88,7 +109,7 @@ public final class SupervisorMain {
                 operator.loadFlows(workload.flows());
             }
         }
-        if (cluster.getLayout().listHosts().size() == 1) {
+        if (!cluster.hasOtherMachines()) {
             for (String group : cluster.getLayout().listGroups()) {
                 cluster.getGroup(group).saveDisks();
             }

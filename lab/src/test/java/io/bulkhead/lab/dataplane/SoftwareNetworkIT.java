@@ -20,12 +20,14 @@ import io.bulkhead.model.network.Inventories;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.host.HostLayout;
 import io.bulkhead.transport.Address;
+import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,7 @@ final class SoftwareNetworkIT {
     private static final long PHASE_MS = 400;
 
     private final List<ScriptedController> controllers = new ArrayList<>();
+    private final PortAllocator ports = new PortAllocator();
     private final List<Process> processes = new ArrayList<>();
 
     @TempDir
@@ -69,14 +72,14 @@ final class SoftwareNetworkIT {
         for (String id : SWITCH_IDS) {
             controllers.add(new ScriptedController(deployment, id));
         }
-        HostLayout layout = new HostLayout(HostStarter.findFreeAddresses(2), 2);
-        network = SoftwareNetwork.start(
-                deployment.root(),
-                NETWORK,
-                layout,
-                SwitchLimits.NONE,
-                directory.resolve("switches"),
-                this::launchProcess);
+        Supplier<Address> addresses = () -> new Address(Address.LOOPBACK, ports.allocatePort());
+        StateDirectory state = new StateDirectory(directory.resolve("switches"));
+        state.create(NETWORK, new HostLayout(List.of(addresses.get(), addresses.get()), 2), SwitchLimits.NONE);
+        HostStarter.launchHosts(deployment.root(), SWITCH_IDS.size(), state, Address.LOOPBACK, this::launchProcess);
+        network = new SoftwareNetwork(NETWORK, state, Address.LOOPBACK);
+        while (network.countStartingHosts() > 0) {
+            Thread.sleep(20);
+        }
         for (ScriptedController controller : controllers) {
             controller.acceptSwitch();
         }
@@ -98,6 +101,7 @@ final class SoftwareNetworkIT {
         for (ScriptedController controller : controllers) {
             controller.close();
         }
+        ports.close();
     }
 
     @Test
@@ -183,7 +187,9 @@ final class SoftwareNetworkIT {
     private Evidence finishRun() throws IOException, InterruptedException {
         Thread.sleep(PHASE_MS);
         network.stopTraffic();
-        network.writeEvidence(timeZeroNs, LabClock.getTimeNs(), directory);
+        long endNs = LabClock.getTimeNs();
+        network.collectRecordings(endNs);
+        network.writeEvidence(timeZeroNs, endNs, directory);
         EvidenceFiles.writeEvents(List.of(), "test", 0, directory);
         EvidenceFiles.writeRequests(List.of(), directory);
         EvidenceFiles.writeStates(List.of(), directory);

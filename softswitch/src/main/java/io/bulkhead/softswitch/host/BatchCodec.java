@@ -9,8 +9,8 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects one partition's traffic to each other partition into batches. A batch is the target partition, the sender's
@@ -29,13 +29,13 @@ final class BatchCodec implements Uplink {
     private static final int SPARE_ANNOTATION_COUNT = 12;
 
     private final int localPartition;
-    private final ByteBuf[] openBatches;
+    private final @Nullable ByteBuf[] batchesByPartition;
+    private final List<ByteBuf> openBatches = new ArrayList<>();
     private final List<byte[]> sealedBatches = new ArrayList<>();
 
     BatchCodec(int localPartition, int partitionCount) {
         this.localPartition = localPartition;
-        openBatches = new ByteBuf[partitionCount];
-        Arrays.setAll(openBatches, partition -> Unpooled.buffer());
+        batchesByPartition = new ByteBuf[partitionCount];
     }
 
     static int getTargetPartition(byte[] batch) {
@@ -112,7 +112,12 @@ final class BatchCodec implements Uplink {
     }
 
     private ByteBuf startItem(int partition, byte kind) {
-        ByteBuf batch = openBatches[partition];
+        ByteBuf batch = batchesByPartition[partition];
+        if (batch == null) {
+            batch = Unpooled.buffer();
+            batchesByPartition[partition] = batch;
+            openBatches.add(batch);
+        }
         if (batch.readableBytes() >= SEAL_LENGTH) {
             sealBatch(batch);
         }

@@ -6,11 +6,13 @@ import io.bulkhead.transport.Address;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
  * How a network is divided among hosts, all of which must have the same layout. Each thread runs one partition, which
- * is a set of whole domains, so only boundary links cross threads.
+ * is a set of whole domains, so only boundary links cross threads. If there are as many partitions as switches,
+ * each has one switch instead.
  *
  * @param addresses the UDP address of each host; a single host does not use its own
  */
@@ -31,8 +33,17 @@ public record HostLayout(List<Address> addresses, int threadsPerHost) {
         return partition % addresses.size();
     }
 
+    public List<Integer> listPartitions(int hostIndex) {
+        return IntStream.range(0, threadsPerHost)
+                .mapToObj(thread -> thread * addresses.size() + hostIndex)
+                .toList();
+    }
+
     /** Returns each switch's partition: domains go, largest first, to the partition with the fewest switches. */
     public int[] assignSwitches(Wiring wiring) {
+        if (getPartitionCount() == wiring.getNetwork().switches().size()) {
+            return IntStream.range(0, getPartitionCount()).toArray();
+        }
         int[] domainBySwitch = IntStream.range(0, wiring.getNetwork().switches().size())
                 .map(wiring::getDomainOfSwitch)
                 .toArray();
@@ -50,6 +61,19 @@ public record HostLayout(List<Address> addresses, int threadsPerHost) {
                 });
         return Arrays.stream(domainBySwitch)
                 .map(domain -> partitionByDomain[domain])
+                .toArray();
+    }
+
+    /** Returns the other hosts that share a link with {@code hostIndex}. */
+    int[] listNeighbours(Wiring wiring, int hostIndex) {
+        int[] partitionBySwitch = assignSwitches(wiring);
+        IntUnaryOperator getHost = linkEnd -> getHostOfPartition(partitionBySwitch[wiring.getSwitchOfLinkEnd(linkEnd)]);
+        return IntStream.range(0, wiring.getLinkEndCount())
+                .filter(linkEnd -> getHost.applyAsInt(linkEnd) == hostIndex)
+                .map(Wiring::getOppositeEnd)
+                .map(getHost)
+                .filter(host -> host != hostIndex)
+                .distinct()
                 .toArray();
     }
 

@@ -36,9 +36,12 @@ public final class SwitchHost implements AutoCloseable {
     private SwitchHost(SwitchHostConfig config, LongSupplier clock) {
         this.config = config;
         this.clock = clock;
-        // The tunnels have the extra thread; Netty starts it only if they exist.
+        // The tunnels share a single partition's thread, or have an extra one, which Netty starts only if they exist.
+        int partitionCount = config.layout().threadsPerHost();
         threads = new MultiThreadIoEventLoopGroup(
-                config.layout().threadsPerHost() + 1, new DefaultThreadFactory("switch"), NioIoHandler.newFactory());
+                partitionCount == 1 ? 1 : partitionCount + 1,
+                new DefaultThreadFactory("switch"),
+                NioIoHandler.newFactory());
     }
 
     /**
@@ -99,7 +102,7 @@ public final class SwitchHost implements AutoCloseable {
 
     private void startPartitions() throws IOException {
         if (config.layout().addresses().size() > 1) {
-            tunnels = new Tunnels(config.layout(), config.hostIndex(), threads.next(), this::receiveBatch);
+            tunnels = new Tunnels(config, threads.next(), this::receiveBatch);
             tunnels.startReceiving();
         }
         for (Partition partition : partitions.values()) {

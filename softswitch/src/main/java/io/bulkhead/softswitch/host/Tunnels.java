@@ -1,7 +1,6 @@
 package io.bulkhead.softswitch.host;
 
 import io.bulkhead.softswitch.link.ReliableChannel;
-import io.bulkhead.transport.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -16,15 +15,16 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.Future;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A host's UDP socket, with a {@link ReliableChannel} to each host. It has a thread of its own. */
+/** A host's UDP socket, with a {@link ReliableChannel} to each host that it shares a link with. */
 final class Tunnels {
     private static final Logger LOG = LoggerFactory.getLogger(Tunnels.class);
     private static final int SOCKET_BUFFER_BYTES = 4 << 20;
@@ -32,18 +32,22 @@ final class Tunnels {
     private static final int MAX_DATAGRAMS_PER_READ = 64;
 
     private final HostLayout layout;
-    private final List<InetSocketAddress> addresses;
-    private final List<ReliableChannel> peers = new ArrayList<>();
+    private final Map<Integer, ReliableChannel> peersByHost = new HashMap<>();
+    private final Map<InetSocketAddress, ReliableChannel> peersByAddress = new HashMap<>();
     private final Channel socket;
-    private final Future<?> timer;
+    private boolean isTimerScheduled;
     private boolean hasReportedOverflow;
 
-    Tunnels(HostLayout layout, int hostIndex, EventLoop eventLoop, Consumer<byte[]> batchReceiver) throws IOException {
-        this.layout = layout;
-        addresses = layout.addresses().stream().map(Address::toSocketAddress).toList();
+    Tunnels(SwitchHostConfig config, EventLoop eventLoop, Consumer<byte[]> batchReceiver) throws IOException {
+        layout = config.layout();
+        int hostIndex = config.hostIndex();
         long session = new SecureRandom().nextLong() | 1;
-        for (InetSocketAddress address : addresses) {
-            peers.add(new ReliableChannel(session, datagram -> sendDatagram(datagram, address), batchReceiver));
+        for (int host : layout.listNeighbours(config.wiring(), hostIndex)) {
+            InetSocketAddress address = layout.addresses().get(host).toSocketAddress();
+            ReliableChannel peer =
+                    new ReliableChannel(session, datagram -> sendDatagram(datagram, address), batchReceiver);
+            peersByHost.put(host, peer);
+            peersByAddress.put(address, peer);
         }
         ChannelFuture binding = new Bootstrap()
                 .group(eventLoop)
@@ -56,14 +60,13 @@ final class Tunnels {
                         new FixedRecvByteBufAllocator(ReliableChannel.MAX_DATAGRAM_LENGTH)
                                 .maxMessagesPerRead(MAX_DATAGRAMS_PER_READ))
                 .handler(new DatagramHandler())
-                .bind(addresses.get(hostIndex))
+                .bind(layout.addresses().get(hostIndex).toSocketAddress())
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
             throw new IOException(
                     "cannot bind UDP address " + layout.addresses().get(hostIndex), binding.cause());
         }
         socket = binding.channel();
-        timer = eventLoop.scheduleWithFixedDelay(this::runTimers, 0, TIMER_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     void startReceiving() {
@@ -71,7 +74,7 @@ final class Tunnels {
     }
 
     void close() {
-        timer.cancel(false);
+
         socket.close().awaitUninterruptibly();
     }
 
@@ -80,19 +83,37 @@ final class Tunnels {
         socket.eventLoop().execute(() -> {
             for (byte[] batch : batches) {
                 int host = layout.getHostOfPartition(BatchCodec.getTargetPartition(batch));
-                if (!peers.get(host).offerMessage(batch) && !hasReportedOverflow) {
+                if (!Objects.requireNonNull(peersByHost.get(host)).offerMessage(batch) && !hasReportedOverflow) {
                     hasReportedOverflow = true;
-                    LOG.warn("Losing frames: the host at {} does not acknowledge them", addresses.get(host));
+                    LOG.warn(
+                            "Losing frames: the host at {} does not acknowledge them",
+                            layout.addresses().get(host));
                 }
             }
             long nowNs = System.nanoTime();
-            peers.forEach(peer -> peer.flush(nowNs));
+            peersByHost.values().forEach(peer -> peer.flush(nowNs));
+            scheduleTimer();
         });
     }
 
+    /** The timer runs only on demand, since a machine may have hundreds of hosts that are mostly idle. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The task is never cancelled, and a closed socket ends it.
+    private void scheduleTimer() {
+        if (!isTimerScheduled && socket.isOpen()) {
+            isTimerScheduled = true;
+            socket.eventLoop().schedule(this::runTimers, TIMER_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
     private void runTimers() {
+        isTimerScheduled = false;
         long nowNs = System.nanoTime();
-        peers.forEach(peer -> peer.advanceTime(nowNs));
+        for (ReliableChannel peer : peersByHost.values()) {
+            peer.advanceTime(nowNs);
+            if (peer.isAwaitingAcknowledgement()) {
+                scheduleTimer();
+            }
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failures to exceptionCaught.
@@ -103,9 +124,10 @@ final class Tunnels {
     private final class DatagramHandler extends SimpleChannelInboundHandler<DatagramPacket> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-            int host = addresses.indexOf(packet.sender());
-            if (host >= 0) {
-                peers.get(host).receiveDatagram(packet.content().nioBuffer(), System.nanoTime());
+            ReliableChannel peer = peersByAddress.get(packet.sender());
+            if (peer != null) {
+                peer.receiveDatagram(packet.content().nioBuffer(), System.nanoTime());
+                scheduleTimer();
             }
         }
 

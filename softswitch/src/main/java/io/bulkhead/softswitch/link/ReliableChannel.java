@@ -76,7 +76,11 @@ public final class ReliableChannel {
         }
     }
 
-    /** Retransmits and acknowledges; call it every few milliseconds. */
+    public boolean isAwaitingAcknowledgement() {
+        return !unacknowledged.isEmpty();
+    }
+
+    /** Retransmits and acknowledges; call it a few milliseconds after any traffic, until all is acknowledged. */
     public void advanceTime(long nowNs) {
         if (!unacknowledged.isEmpty() && nowNs >= retransmitNs) {
             long sequence = oldestSequence;

@@ -77,7 +77,7 @@ class OvsHostsIT {
         assumeTrue(OvsNetwork.isOnPath("socat"), "Skipped: socat is not installed");
         LabDirectory lab = new LabDirectory(directory.resolve("lab"));
         lab.createLocal(NETWORK, addResource(new PortAllocator()), Set.of(), Slowdown.NONE);
-        cluster = addResource(new Cluster(lab, null, lab.getLogDirectory(), Set.of()));
+        cluster = addResource(new Cluster(lab, lab.getLogDirectory(), Set.of()));
         cluster.start(SwitchKind.OVS, progress);
         cluster.waitUntilReady(progress);
         switches = (OvsNetwork) cluster.getDataPlane();
