@@ -14,11 +14,13 @@ public final class JoinedMachine implements AutoCloseable {
     private final LabDirectory directory;
     private final Layout layout;
     private final String machine;
+    private final Progress progress;
     private final Share share;
     private final CommandServer<ShareCommand> server;
 
-    public JoinedMachine(LabDirectory directory, String machine) throws IOException {
+    public JoinedMachine(LabDirectory directory, String machine, Progress progress) throws IOException {
         this.directory = directory;
+        this.progress = progress;
         this.machine = machine;
         layout = directory.readLayout();
         server = new CommandServer<>(
@@ -26,12 +28,12 @@ public final class JoinedMachine implements AutoCloseable {
         share = new Share(directory, layout, machine, directory.getLogDirectory(), Set.of());
     }
 
-    public void startControllers(Progress progress) throws IOException {
+    public void startControllers() throws IOException {
         share.startControllers(progress);
     }
 
     /** Starts the switches once the first machine's clock is known, and returns when that machine ends its run. */
-    public void serveCommands(Progress progress) throws IOException, InterruptedException {
+    public void serveCommands() throws IOException, InterruptedException {
         ResourceMonitor monitor =
                 share.startResourceMonitor(share.getLogDirectory().resolve("resources.jsonl"));
         ClockFollower clock = new ClockFollower(
@@ -56,6 +58,9 @@ public final class JoinedMachine implements AutoCloseable {
     }
 
     private CommandServer.Reply executeCommand(ShareCommand command) throws IOException, InterruptedException {
+        if (command instanceof ShareCommand.SendLogs) {
+            share.getProcesses().getClassArchive().saveRecordings(progress);
+        }
         CommandServer.Reply reply = share.executeCommand(command);
         if (command instanceof ShareCommand.Stop) {
             server.close();

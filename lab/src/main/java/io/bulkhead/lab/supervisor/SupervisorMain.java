@@ -90,10 +90,10 @@ public final class SupervisorMain {
     private void joinLab(String machine) throws IOException, InterruptedException {
         SupervisorLock lock = new SupervisorLock(directory);
         try (lock;
-                JoinedMachine joined = new JoinedMachine(directory, machine)) {
-            joined.startControllers(progress);
+                JoinedMachine joined = new JoinedMachine(directory, machine, progress)) {
+            joined.startControllers();
             Files.createFile(getReadinessFile(directory));
-            joined.serveCommands(progress);
+            joined.serveCommands();
         }
     }
 
