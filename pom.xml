@@ -15,8 +15,10 @@
     <module>transport</module>
     <module>replication</module>
     <module>agreement</module>
+    <module>attestation</module>
     <module>openflow</module>
     <module>controller</module>
+    <module>replay</module>
     <module>deployment</module>
     <module>node</module>
     <module>gateway</module>

@@ -1,6 +1,8 @@
 package io.bulkhead.controller;
 
+import io.bulkhead.protocol.Alarm;
 import io.bulkhead.replication.LeaderLog;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -20,6 +22,11 @@ public interface Environment {
     RandomGenerator getRandom();
 
     LeaderLog getLog();
+
+    /** Returns the present alarms about the group's own replicas, without their times. */
+    default List<Alarm> listReplicaAlarms() {
+        return List.of();
+    }
 
     /** Runs {@code task} on a worker thread, and then {@code onDone} on the controller's thread. */
     void runOnWorker(Runnable task, Runnable onDone);

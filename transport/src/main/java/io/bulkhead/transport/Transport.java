@@ -3,13 +3,17 @@ package io.bulkhead.transport;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** The I/O threads of a process, and the message servers and clients that run on them. */
@@ -43,6 +47,23 @@ public final class Transport implements AutoCloseable {
             Address address, MessageProtocol<I, O> protocol) throws IOException {
         return new MessageClient(
                 group.next(), credentials.createClientContext(protocol.isAllowed()), address, protocol);
+    }
+
+    /** Returns an executor that runs its tasks in order on one I/O thread, and drops them after {@link #close}. */
+    public Executor createExecutor() {
+        EventLoop loop = group.next();
+        return task -> {
+            try {
+                loop.execute(task);
+            } catch (RejectedExecutionException e) {
+                // The connections that the task would use are closed.
+            }
+        };
+    }
+
+    /** Runs {@code task} on an I/O thread, with a delay of {@code intervalMs} between runs, until {@link #close}. */
+    public void repeat(long intervalMs, Runnable task) {
+        Future<?> unused = group.scheduleWithFixedDelay(task, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
     }
 
     /** Closes every server, client and connection. */

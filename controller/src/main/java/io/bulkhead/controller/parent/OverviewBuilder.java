@@ -62,6 +62,9 @@ final class OverviewBuilder {
                 addAlarm(alarms, "link_unconfirmed", link.getId(), "its two ends do not corroborate each other");
             }
         }
+        environment
+                .listReplicaAlarms()
+                .forEach(alarm -> addAlarm(alarms, alarm.getKind(), alarm.getSubject(), alarm.getDetail()));
         alarmsByKey = alarms;
         return overview.addAllAlarms(alarms.values());
     }

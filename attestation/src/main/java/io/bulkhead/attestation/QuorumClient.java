@@ -1,0 +1,130 @@
+package io.bulkhead.attestation;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
+import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.attestation.wire.ReplicaOutput;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.MessageProtocol;
+import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.Transport;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one session with the parent group open, over connections to all its replicas. It has no I/O or clock of its own.
+ * Unless a method is thread-safe, it must run on the client's executor.
+ */
+public final class QuorumClient<I extends Message, O extends MessageLite>
+        implements ConnectionListener<ReplicaOutput, SignedInput> {
+    public static final long TICK_INTERVAL_MS = 100;
+
+    /** A restarted process must not repeat the number of a session that it signed and no replica has executed. */
+    private static final long MAX_SESSION_STEP = 1 << 24;
+
+    /** A replica may be hostile. The size covers the commands that synchronize a child of 200,000 flows. */
+    private static final PeerLimits REPLICA_LIMITS = new PeerLimits(32 << 20, 128 << 20, 128 << 20, 20_000, 20_000);
+
+    private final ReplicaLinks links = new ReplicaLinks();
+    private final InputSigner signer;
+    private final RandomGenerator random;
+    private final Executor executor;
+    private final QuorumProtocol<I, O> protocol;
+    private @Nullable ClientSession<I, O> session;
+    private long lastSession;
+    private boolean isEnabled;
+
+    /** @param executor runs tasks in order, and never on the caller's stack */
+    public QuorumClient(InputSigner signer, RandomGenerator random, Executor executor, QuorumProtocol<I, O> protocol) {
+        this.signer = signer;
+        this.random = random;
+        this.executor = executor;
+        this.protocol = protocol;
+    }
+
+    /** Returns a disabled client that runs on an I/O thread of {@code transport}, and ends with it. */
+    public static <I extends Message, O extends MessageLite> QuorumClient<I, O> connect(
+            Transport transport, Credentials credentials, Collection<Address> replicas, QuorumProtocol<I, O> protocol)
+            throws IOException {
+        Executor executor = transport.createExecutor();
+        QuorumClient<I, O> client =
+                new QuorumClient<>(new CertificateSigner(credentials), new SecureRandom(), executor, protocol);
+        var replicaProtocol = new MessageProtocol<>(
+                ReplicaOutput.parser(),
+                peer -> peer.isControllerOf(Identity.PARENT_GROUP),
+                REPLICA_LIMITS,
+                executor,
+                client);
+        for (Address address : replicas) {
+            transport.connect(address, replicaProtocol);
+        }
+        transport.repeat(TICK_INTERVAL_MS, () -> executor.execute(client::tick));
+        return client;
+    }
+
+    /** Thread-safe. A disabled client has no session, and keeps its connections. */
+    public void setEnabled(boolean enabled) {
+        executor.execute(() -> {
+            isEnabled = enabled;
+            updateSession();
+        });
+    }
+
+    /** Thread-safe. */
+    public int getConnectionCount() {
+        return links.getConnectionCount();
+    }
+
+    /** Must be called every {@link #TICK_INTERVAL_MS}. A session that has ended is replaced only here. */
+    public void tick() {
+        if (session != null) {
+            session.checkProgress();
+            session = session.hasEnded() ? null : session;
+        }
+        updateSession();
+    }
+
+    @Override
+    public void onConnected(Connection<SignedInput> connection, Identity peer) {
+        links.addConnection(connection, peer.name());
+    }
+
+    @Override
+    public void onMessage(Connection<SignedInput> connection, ReplicaOutput message) {
+        String replica = links.findReplica(connection);
+        if (replica != null && message.hasOffer()) {
+            links.setOffer(connection, message.getOffer());
+            updateSession();
+        } else if (replica != null && session != null) {
+            session.addOutput(replica, message.getOutput());
+        }
+    }
+
+    @Override
+    public void onDisconnected(Connection<SignedInput> connection) {
+        links.removeConnection(connection);
+        updateSession();
+    }
+
+    private void updateSession() {
+        long generation = isEnabled ? links.findGeneration() : 0;
+        if (session != null && session.getGeneration() != generation) {
+            session.end(isEnabled ? "two replicas now offer generation " + generation : "the client is disabled");
+            session = null;
+        }
+        if (session == null && generation != 0) {
+            lastSession =
+                    Math.max(lastSession, links.findLastSession(generation)) + random.nextLong(1, MAX_SESSION_STEP);
+            session = new ClientSession<>(generation, lastSession, links, signer, executor, protocol);
+            session.open();
+        }
+    }
+}

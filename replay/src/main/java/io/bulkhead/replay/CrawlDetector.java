@@ -1,0 +1,54 @@
+package io.bulkhead.replay;
+
+import io.bulkhead.agreement.OrderedBatch;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finds a leader that holds back one kind of event for almost as long as its deadline allows. A storm or a pause also
+ * delays an honest leader, so most events must be late in several successive windows.
+ */
+final class CrawlDetector {
+    private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_LATE_WINDOW_COUNT = 3;
+
+    private final String events;
+    private final Ordering ordering;
+    private int leader = -1;
+    private long windowStartNs;
+    private int eventCount;
+    private int lateEventCount;
+    private int lateWindowCount;
+
+    /** @param events names the events in the evidence */
+    CrawlDetector(String events, Ordering ordering) {
+        this.events = events;
+        this.ordering = ordering;
+    }
+
+    void recordEvent(OrderedBatch batch, long delayNs) {
+        if (batch.leader() != leader) {
+            leader = batch.leader();
+            lateWindowCount = 0;
+            startWindow(batch.timeNs());
+        } else if (batch.timeNs() - windowStartNs >= WINDOW_NS) {
+            lateWindowCount = 2 * lateEventCount > eventCount ? lateWindowCount + 1 : 0;
+            if (lateWindowCount == MAX_LATE_WINDOW_COUNT) {
+                lateWindowCount = 0;
+                ordering.suspectLeader(
+                        leader,
+                        "it delayed most " + events + " by more than " + TimeUnit.NANOSECONDS.toMillis(MAX_DELAY_NS)
+                                + " ms, in " + MAX_LATE_WINDOW_COUNT + " successive windows");
+            }
+            startWindow(batch.timeNs());
+        }
+        eventCount++;
+        lateEventCount += delayNs > MAX_DELAY_NS ? 1 : 0;
+    }
+
+    private void startWindow(long nowNs) {
+        windowStartNs = nowNs;
+        eventCount = 0;
+        lateEventCount = 0;
+    }
+}

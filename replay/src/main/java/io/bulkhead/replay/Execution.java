@@ -1,0 +1,158 @@
+package io.bulkhead.replay;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.agreement.GenerationStart;
+import io.bulkhead.agreement.OrderedBatch;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.replay.wire.Completion;
+import io.bulkhead.replay.wire.LeaderData;
+import io.bulkhead.replication.LeaderLog;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjDoubleConsumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's run of one generation, on the controller's thread. All that the controller sees comes from the batches. */
+final class Execution implements Generation, LeaderLog {
+    /** With more tasks than this, the leader's workers may be the cause of a delay. */
+    private static final int MAX_UNQUEUED_TASK_COUNT = 4;
+
+    /**
+     * The effects of a batch, which must wait until {@code requiredCount} appends are committed.
+     *
+     * @param endReason why the generation ends after this batch, if it does
+     */
+    record Result(
+            List<PendingOutput> outputs,
+            long requiredCount,
+            boolean hasWork,
+            @Nullable String endReason) {}
+
+    private final long generation;
+    private final Ordering ordering;
+    private final RandomGenerator random;
+    private final StoreMirror store;
+    private final CommitQueue commits = new CommitQueue();
+    private final TaskTable tasks;
+    private final GroupAlarms alarms;
+    private final CrawlDetector searchDelays;
+    private final StateMachine machine;
+    private final SessionTable sessions;
+    private long timeNs;
+    private long wallTimeMs;
+    private @Nullable String endReason;
+
+    Execution(GenerationStart start, StoreContents contents, ReplayContext context, Consumer<Completion> onProposed)
+            throws InvalidProtocolBufferException {
+        generation = start.generation();
+        timeNs = start.timeNs();
+        wallTimeMs = start.wallTimeMs();
+        ordering = context.ordering();
+        random = new SeededRandom(start.seed());
+        store = new StoreMirror(contents, context.executors().workers());
+        tasks = new TaskTable(context.executors(), onProposed);
+        alarms = new GroupAlarms(context.replicaNames());
+        searchDelays = new CrawlDetector("search results", ordering);
+        machine = context.factory().createMachine(store.readContents(), this);
+        sessions = new SessionTable(
+                machine, context.factory(), alarms, context.executors().helpers());
+    }
+
+    Result executeBatch(OrderedBatch batch, LeaderData data) {
+        timeNs = batch.timeNs();
+        wallTimeMs = batch.wallTimeMs();
+        batch.depositions().forEach(deposition -> alarms.addDeposition(deposition, timeNs));
+        List<WorkerTask> dueTasks = tasks.takeDueTasks(data.getCompletionsList(), timeNs);
+        commits.runCallbacks(data.getCommittedCount(), timeNs);
+        sessions.executeInputs(batch.inputs(), timeNs);
+        completeTasks(batch, dueTasks);
+        boolean hasWork = machine.step();
+        hasWork |= commits.runCallbacks(data.getCommittedCount(), timeNs);
+        return new Result(sessions.finishBatch(timeNs), commits.getAssumedCount(), hasWork, endReason);
+    }
+
+    void setLeader(boolean isLeader) {
+        tasks.setLeader(isLeader);
+    }
+
+    void collectMetrics(ObjDoubleConsumer<String> collector) {
+        collector.accept("bulkhead_replica_sessions", sessions.getSessionCount());
+        machine.collectMetrics(collector);
+    }
+
+    private void completeTasks(OrderedBatch batch, List<WorkerTask> dueTasks) {
+        // Helpers take the tasks from the front.
+        Lists.reverse(dueTasks).forEach(WorkerTask::runBody);
+        boolean isQueued = tasks.getCount() + dueTasks.size() > MAX_UNQUEUED_TASK_COUNT;
+        for (WorkerTask task : dueTasks) {
+            task.complete();
+            if (task.takesProposal() && !isQueued) {
+                searchDelays.recordEvent(batch, timeNs - task.startedNs);
+            }
+        }
+    }
+
+    @Override
+    public long getTimeNs() {
+        return timeNs;
+    }
+
+    @Override
+    public long getWallTimeMs() {
+        return wallTimeMs;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public LeaderLog getLog() {
+        return this;
+    }
+
+    @Override
+    public long getTerm() {
+        return generation;
+    }
+
+    @Override
+    public void append(List<Write> writes, Runnable onCommit) {
+        commits.addWaiter(!writes.isEmpty(), timeNs, onCommit);
+        if (!writes.isEmpty()) {
+            store.append(writes);
+            ordering.append(generation, writes);
+        }
+    }
+
+    @Override
+    public void runOnWorker(Runnable task, Runnable onDone) {
+        tasks.startTask(timeNs, null, unused -> task.run(), onDone);
+    }
+
+    @Override
+    public void runOnWorker(Supplier<int[]> proposer, Consumer<int[]> task, Runnable onDone) {
+        tasks.startTask(timeNs, proposer, task, onDone);
+    }
+
+    @Override
+    public List<Alarm> listReplicaAlarms() {
+        return alarms.listAlarms(timeNs);
+    }
+
+    @Override
+    public StoreContents readContents() {
+        return store.readContents();
+    }
+
+    @Override
+    public void end(String reason) {
+        endReason = reason;
+    }
+}

@@ -1,0 +1,153 @@
+package io.bulkhead.replay;
+
+import io.bulkhead.agreement.HashedInput;
+import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.attestation.InputSigner;
+import io.bulkhead.attestation.wire.ConnectionLoss;
+import io.bulkhead.attestation.wire.Offer;
+import io.bulkhead.attestation.wire.Output;
+import io.bulkhead.attestation.wire.ReplicaOutput;
+import io.bulkhead.attestation.wire.SessionInput;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.Role;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/**
+ * One replica's connections to its children, gateways and administrators. It submits their inputs, and sends them the
+ * released outputs. Thread-safe: the listener's methods run on I/O threads.
+ */
+public final class PeerEndpoint implements ConnectionListener<SignedInput, ReplicaOutput> {
+    private static final class Link {
+        final Identity peer;
+        final String origin;
+        volatile long generation;
+        volatile long session;
+
+        Link(Identity peer) {
+            this.peer = peer;
+            origin = peer.toString();
+        }
+    }
+
+    private final Ordering ordering;
+    private final InputSigner signer;
+    private final long reportSession;
+    private final Map<Connection<ReplicaOutput>, Link> links = new ConcurrentHashMap<>();
+    private final Map<String, Connection<ReplicaOutput>> connectionsByOrigin = new LinkedHashMap<>();
+    private final Map<String, Long> lastSessionsByOrigin = new HashMap<>();
+    private final LongSupplier currentGeneration;
+    private long offeredGeneration;
+    private long reportGeneration;
+    private long reportCount;
+
+    /**
+     * @param reportSession the session of this replica's own inputs; higher at every start of the process
+     * @param currentGeneration returns the generation whose inputs this replica orders, whether or not it executes them
+     */
+    public PeerEndpoint(Ordering ordering, InputSigner signer, long reportSession, LongSupplier currentGeneration) {
+        this.ordering = ordering;
+        this.signer = signer;
+        this.reportSession = reportSession;
+        this.currentGeneration = currentGeneration;
+    }
+
+    @Override
+    public synchronized void onConnected(Connection<ReplicaOutput> connection, Identity peer) {
+        Link link = new Link(peer);
+        links.put(connection, link);
+        Connection<ReplicaOutput> earlier = connectionsByOrigin.put(link.origin, connection);
+        if (earlier != null) {
+            earlier.close("it has a newer connection");
+        }
+        sendOffer(link.origin);
+    }
+
+    @Override
+    public void onMessage(Connection<ReplicaOutput> connection, SignedInput input) {
+        Link link = Objects.requireNonNull(links.get(connection));
+        if (!input.getOrigin().equals(link.origin)) {
+            connection.close("the origin of an input is not " + link.origin);
+            return;
+        }
+        link.generation = input.getGeneration();
+        link.session = input.getSession();
+        ordering.submit(new HashedInput(input));
+    }
+
+    @Override
+    public synchronized void onDisconnected(Connection<ReplicaOutput> connection) {
+        Link link = Objects.requireNonNull(links.remove(connection));
+        if (connectionsByOrigin.remove(link.origin, connection)
+                && link.session != 0
+                && link.generation == currentGeneration.getAsLong()) {
+            reportLoss(link);
+        }
+    }
+
+    public void closeConnections(Predicate<Identity> isSelected, String reason) {
+        links.forEach((connection, link) -> {
+            if (isSelected.test(link.peer)) {
+                connection.close(reason);
+            }
+        });
+    }
+
+    public long countConnections(Role role) {
+        return links.values().stream().filter(link -> link.peer.role() == role).count();
+    }
+
+    /** Tells the peers which generation this replica executes; 0 for none. */
+    synchronized void offerGeneration(long generation) {
+        offeredGeneration = generation;
+        lastSessionsByOrigin.clear();
+        List.copyOf(connectionsByOrigin.keySet()).forEach(this::sendOffer);
+    }
+
+    /** An output for a peer that is not connected is dropped. The other replicas send it too. */
+    synchronized void sendOutput(String origin, Output output) {
+        if (output.getSequence() == 0 && output.getGeneration() == offeredGeneration) {
+            lastSessionsByOrigin.put(origin, output.getSession());
+            sendOffer(origin);
+        }
+        sendMessage(origin, ReplicaOutput.newBuilder().setOutput(output));
+    }
+
+    private void sendOffer(String origin) {
+        Offer.Builder offer = Offer.newBuilder()
+                .setGeneration(offeredGeneration)
+                .setLastSession(lastSessionsByOrigin.getOrDefault(origin, 0L));
+        sendMessage(origin, ReplicaOutput.newBuilder().setOffer(offer));
+    }
+
+    private void sendMessage(String origin, ReplicaOutput.Builder message) {
+        Connection<ReplicaOutput> connection = connectionsByOrigin.get(origin);
+        if (connection != null) {
+            connection.send(message.build());
+        }
+    }
+
+    private void reportLoss(Link link) {
+        if (link.generation != reportGeneration) {
+            reportGeneration = link.generation;
+            reportCount = 0;
+        }
+        SessionInput body = SessionInput.newBuilder()
+                .setConnectionLoss(
+                        ConnectionLoss.newBuilder().setOrigin(link.origin).setSession(link.session))
+                .build();
+        ordering.publish(new HashedInput(signer.signInput(SignedInput.newBuilder()
+                .setGeneration(reportGeneration)
+                .setSession(reportSession)
+                .setSequence(reportCount++)
+                .setBody(body.toByteString()))));
+    }
+}

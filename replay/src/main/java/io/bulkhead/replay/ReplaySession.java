@@ -1,0 +1,153 @@
+package io.bulkhead.replay;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.bulkhead.attestation.wire.Output;
+import io.bulkhead.attestation.wire.SessionInput;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.Role;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A peer's session, which the controller uses like a connection. Its state depends only on the ordered inputs. */
+final class ReplaySession<I extends Message, O extends MessageLite> implements Connection<O> {
+    private static final long WINDOW_BYTES = 4 << 20;
+    private static final long KEEP_ALIVE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** One connection loss is reported by all replicas within their heartbeat timeout. */
+    private static final long LOSS_REPORT_LIFETIME_NS = TimeUnit.SECONDS.toNanos(30);
+
+    /** The controller's thread decodes a smaller message faster than it hands it over. */
+    private static final int MIN_HELPER_MESSAGE_BYTES = 2 << 10;
+
+    final Identity peer;
+    final long number;
+
+    private final String origin;
+    private final StateMachine.Endpoint<I, O> endpoint;
+    private final Parser<I> parser;
+    private final Consumer<PendingOutput> outbox;
+    private final Map<String, Long> lossTimesNsByReplica = new HashMap<>();
+    private long inputCount = 1;
+    private long outputCount;
+    private long keptAliveOutputCount;
+    private long keptAliveNs;
+    private long sentBytes;
+    private long acknowledgedBytes;
+    private boolean isClosed;
+
+    ReplaySession(Identity peer, long number, StateMachine.Endpoint<I, O> endpoint, Consumer<PendingOutput> outbox) {
+        this.peer = peer;
+        this.number = number;
+        this.endpoint = endpoint;
+        this.outbox = outbox;
+        origin = peer.toString();
+        parser = DiscardUnknownFieldsParser.wrap(endpoint.parser());
+    }
+
+    @Override
+    public void send(O message) {
+        if (!isClosed) {
+            sentBytes += peer.role() == Role.GATEWAY ? message.getSerializedSize() : 0;
+            addOutput(Output.newBuilder(), message);
+        }
+    }
+
+    /** Only gateways receive bulk data. The size of a message to a child is not worth the controller's time. */
+    @Override
+    public boolean isWritable() {
+        return sentBytes - acknowledgedBytes < WINDOW_BYTES;
+    }
+
+    @Override
+    public void close(String reason) {
+        if (!isClosed) {
+            addOutput(Output.newBuilder().setCloseReason(reason), null);
+            isClosed = true;
+        }
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void open(long nowNs) {
+        keptAliveNs = nowNs;
+        addOutput(Output.newBuilder(), null);
+        endpoint.handler().onConnected(this, peer.getPeerName());
+    }
+
+    void notifyDisconnection() {
+        endpoint.handler().onDisconnected(this);
+    }
+
+    void countInput(SessionInput input) {
+        inputCount++;
+        acknowledgedBytes = Math.max(acknowledgedBytes, input.getAcknowledgedBytes());
+    }
+
+    /** Starts to decode {@code bytes}, and returns the action that passes the message to the controller. */
+    Runnable prepareDelivery(ByteString bytes, Executor helpers) {
+        if (bytes.size() > endpoint.maxMessageBytes()) {
+            return () -> close("a message has " + bytes.size() + " bytes; the limit is " + endpoint.maxMessageBytes());
+        }
+        FutureTask<@Nullable I> decoding = new FutureTask<>(() -> decodeMessage(bytes));
+        if (bytes.size() >= MIN_HELPER_MESSAGE_BYTES) {
+            helpers.execute(decoding);
+        }
+        return () -> {
+            if (!isClosed) {
+                decoding.run();
+                I message = Futures.getUnchecked(decoding);
+                if (message == null) {
+                    close("a message is malformed");
+                } else {
+                    endpoint.handler().onMessage(this, message);
+                }
+            }
+        };
+    }
+
+    /** One replica may lie, so the session ends only when two have lost their connection to the peer. */
+    void recordConnectionLoss(String replica, long nowNs) {
+        lossTimesNsByReplica.values().removeIf(timeNs -> nowNs - timeNs > LOSS_REPORT_LIFETIME_NS);
+        lossTimesNsByReplica.put(replica, nowNs);
+        if (lossTimesNsByReplica.size() > 1) {
+            close("two replicas have lost their connection to " + peer.name());
+        }
+    }
+
+    void keepAlive(long nowNs) {
+        if (nowNs - keptAliveNs >= KEEP_ALIVE_INTERVAL_NS) {
+            if (outputCount == keptAliveOutputCount) {
+                addOutput(Output.newBuilder(), null);
+            }
+            keptAliveOutputCount = outputCount;
+            keptAliveNs = nowNs;
+        }
+    }
+
+    private @Nullable I decodeMessage(ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            return null;
+        }
+    }
+
+    private void addOutput(Output.Builder header, @Nullable MessageLite message) {
+        header.setSession(number).setSequence(outputCount++).setInputCount(inputCount);
+        outbox.accept(new PendingOutput(origin, header, message));
+    }
+}

@@ -1,0 +1,68 @@
+package io.bulkhead.replay;
+
+import com.google.common.util.concurrent.Futures;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One of the controller's worker tasks. Its body runs exactly once, on whichever thread gets to it first. */
+final class WorkerTask {
+    static final int[] NO_PROPOSAL = new int[0];
+
+    final long number;
+    final long startedNs;
+
+    private final @Nullable Supplier<int[]> proposer;
+    private final Runnable onDone;
+    private final FutureTask<?> body;
+    private volatile int @Nullable [] agreedProposal;
+
+    WorkerTask(long number, long startedNs, @Nullable Supplier<int[]> proposer, Consumer<int[]> task, Runnable onDone) {
+        this.number = number;
+        this.startedNs = startedNs;
+        this.proposer = proposer;
+        this.onDone = onDone;
+        body = new FutureTask<>(() -> runExclusively(task), null);
+    }
+
+    boolean takesProposal() {
+        return proposer != null;
+    }
+
+    /** The leader's part, on a worker. Returns when the task can be completed without a long wait. */
+    int[] computeProposal() {
+        if (proposer == null) {
+            awaitBody();
+            return NO_PROPOSAL;
+        }
+        synchronized (this) {
+            return agreedProposal == null ? proposer.get() : NO_PROPOSAL;
+        }
+    }
+
+    void setAgreedProposal(int[] proposal) {
+        agreedProposal = proposal;
+    }
+
+    /** Returns at once if another thread has started the body. */
+    void runBody() {
+        body.run();
+    }
+
+    /** Runs on the controller's thread, and throws if the body has thrown. */
+    void complete() {
+        awaitBody();
+        onDone.run();
+    }
+
+    private void awaitBody() {
+        body.run();
+        Futures.getUnchecked(body);
+    }
+
+    private synchronized void runExclusively(Consumer<int[]> task) {
+        task.accept(Objects.requireNonNullElse(agreedProposal, NO_PROPOSAL));
+    }
+}

@@ -1,0 +1,53 @@
+package io.bulkhead.transport;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Provider;
+import java.security.Signature;
+import org.conscrypt.Conscrypt;
+import org.jspecify.annotations.Nullable;
+
+/** Signs digests with the present key of a process, in BoringSSL: the JDK's ECDSA is 20 times slower. Thread-safe. */
+public final class DigestSigner {
+    static final String ALGORITHM = "NONEwithECDSA";
+    static final Provider PROVIDER = Conscrypt.newProvider();
+
+    /** A key and its DER certificate, which a rotation replaces together. */
+    public record SigningKey(ByteString certificate, PrivateKey key) {
+        public ByteString sign(ByteString digest) {
+            try {
+                Signature signature = Signature.getInstance(ALGORITHM, PROVIDER);
+                signature.initSign(key);
+                signature.update(digest.toByteArray());
+                return UnsafeByteOperations.unsafeWrap(signature.sign());
+            } catch (GeneralSecurityException e) {
+                throw new IllegalStateException("cannot sign with " + ALGORITHM, e);
+            }
+        }
+    }
+
+    private final Credentials credentials;
+    private @Nullable KeyMaterial material;
+    private @Nullable SigningKey key;
+
+    public DigestSigner(Credentials credentials) {
+        this.credentials = credentials;
+    }
+
+    public synchronized SigningKey getKey() {
+        KeyMaterial current = credentials.getMaterial();
+        if (key == null || !current.equals(material)) {
+            try {
+                key = new SigningKey(ByteString.copyFrom(current.certificate().getEncoded()), (PrivateKey)
+                        KeyFactory.getInstance("EC", PROVIDER).translateKey(current.key()));
+            } catch (GeneralSecurityException e) {
+                throw new IllegalStateException("cannot use the key of " + current.getIdentity(), e);
+            }
+        }
+        material = current;
+        return key;
+    }
+}
