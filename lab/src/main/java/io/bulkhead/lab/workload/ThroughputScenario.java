@@ -3,7 +3,6 @@ package io.bulkhead.lab.workload;
 import io.bulkhead.model.FlowSpec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -51,14 +50,13 @@ public final class ThroughputScenario {
         return List.copyOf(steps);
     }
 
-    /** Changes a random third of the flows in turn. The others are bystanders. */
+    /** Changes the first third of the flows in turn. The others are bystanders. */
     public Scenario generate(Workload workload, long seed) {
         if (workload.flows().isEmpty()) {
             throw new IllegalArgumentException("the workload has no flows to change");
         }
         Random random = new Random(seed);
-        List<FlowSpec> flows = new ArrayList<>(workload.flows());
-        Collections.shuffle(flows, random);
+        List<FlowSpec> flows = workload.flows();
         Queue<FlowSpec> unchanged = new ArrayDeque<>(flows.subList(0, (flows.size() + 2) / 3));
         Queue<FlowSpec> changed = new ArrayDeque<>();
         int maxChangedCount = unchanged.size() / 4;
