@@ -98,8 +98,11 @@ final class CommandProcessor {
     }
 
     private void scheduleAcknowledgement(ParentSession session, Commands commands) {
-        PendingCommands pending = session.addPending(commands.getSequence(), commands.getHopsCount() > 0);
+        PendingCommands pending = session.addPending(commands.getSequence(), commands.getAwaited());
         UpdatePipeline pipeline = context.pipeline;
+        if (commands.getAwaited() || commands.getRemovedFlowsCount() > 0) {
+            pipeline.markAwaited();
+        }
         int changeCount = commands.getRemovedFlowsCount() + commands.getFailedRoutesCount() + commands.getHopsCount();
         if (changeCount == 0 && commands.getIngressesCount() == 0) {
             session.confirm(pending);

@@ -16,9 +16,11 @@ import java.util.function.ObjDoubleConsumer;
 
 /** The state machine of a domain's leader: the child side of the parent's protocol, over the domain's switches. */
 public final class DomainController implements Controller {
-    static final long CLEANUP_INTERVAL_NS = 250_000_000;
+    private static final long CLEANUP_INTERVAL_NS = 250_000_000;
 
-    private static final long MAX_CLEANUP_INTERVAL_NS = 2_000_000_000;
+    static final long MAX_CLEANUP_INTERVAL_NS = 2_000_000_000;
+    private static final long NOTIFICATION_INTERVAL_NS = 250_000_000;
+    private static final long STORM_DURATION_NS = 750_000_000;
     private static final int MAX_LOCAL_SEARCHES_PER_STEP = 32;
 
     private final DomainContext context;
@@ -31,6 +33,8 @@ public final class DomainController implements Controller {
     private final ParentClient parent;
     private final GatewayService gateways;
     private long cleanedAtNs;
+    private long failedAtNs;
+    private long notifiedAtNs;
 
     /** Restores the desired state of {@code dataPlane} from {@code store}, and then starts it. */
     public DomainController(
@@ -43,6 +47,8 @@ public final class DomainController implements Controller {
         localRouter = new LocalRouter(context, flows, updater, routingQueue);
         parent = new ParentClient(context, hops, flows, new CommandProcessor(context, hops, flows, updater));
         cleanedAtNs = environment.getTimeNs();
+        notifiedAtNs = cleanedAtNs;
+        failedAtNs = cleanedAtNs - STORM_DURATION_NS;
         gateways = new GatewayService(context, flows);
         context.drains.restore(store);
         context.legs.restore(store);
@@ -65,27 +71,22 @@ public final class DomainController implements Controller {
     public boolean step() {
         long nowNs = context.environment.getTimeNs();
         if (applyFailures(nowNs)) {
-            // Switchovers and bad news leave before any search starts.
-            context.neighbours.sendDueFrames(nowNs);
             parent.sendReport(nowNs, false);
         }
         localRouter.routeFlows(nowNs, MAX_LOCAL_SEARCHES_PER_STEP);
         boolean hasCommands = parent.processInput(nowNs);
         context.neighbours.sendDueFrames(nowNs);
         parent.sendReport(nowNs, hasCommands);
+        // With a session, the parent tells the sources.
+        if (!parent.isSessionOpen() && nowNs - notifiedAtNs >= NOTIFICATION_INTERVAL_NS) {
+            notifiedAtNs = nowNs;
+            context.routes.repeatNotifications();
+        }
         if (nowNs - cleanedAtNs >= CLEANUP_INTERVAL_NS) {
             cleanUp(nowNs, hasCommands);
         }
-        if (hasUnsubmittedChanges() && context.pipeline.canSubmitBatch(nowNs)) {
-            flows.writeDirtyFlows();
-            context.pipeline.submitBatch(nowNs);
-        }
-        context.pipeline.submitMoves(nowNs);
+        context.pipeline.submitDueChanges(nowNs);
         return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork();
-    }
-
-    private boolean hasUnsubmittedChanges() {
-        return flows.hasDirtyFlows() || context.pipeline.hasOpenChanges();
     }
 
     /** Returns whether the network changed or a route failed. */
@@ -95,13 +96,21 @@ public final class DomainController implements Controller {
         if (!isNetworkChanged && !context.routes.hasNewFailure()) {
             return false;
         }
-        if (network.takeNewFailure()) {
+        boolean hasNetworkFailure = network.takeNewFailure();
+        if (hasNetworkFailure) {
             hops.failBrokenHops(nowNs);
-            context.neighbours.sendDueFrames(nowNs);
-            failures.removePathsWithBrokenLegs(nowNs);
         }
-        context.routes.takeNewFailures().forEach(failures::removePathsOnRoute);
-        failures.flushSwitchovers();
+        if (hasNetworkFailure || context.routes.hasNewFailure()) {
+            failedAtNs = nowNs;
+            // The upstream domains' switchovers wait for these frames, so they do not wait for this domain's.
+            context.neighbours.sendDueFrames(nowNs);
+            context.dataPlane.flush(() -> {});
+            if (hasNetworkFailure) {
+                failures.findPathsWithBrokenLegs(nowNs);
+            }
+            context.routes.takeNewFailures().forEach(failures::findPathsOnRoute);
+            failures.removeBrokenPaths(parent.isSessionOpen());
+        }
         if (isNetworkChanged) {
             parent.markNetworkChanged(context.interior.updateRouter(context.interior.router));
             context.neighbours.updatePortStates(nowNs);
@@ -112,16 +121,15 @@ public final class DomainController implements Controller {
 
     /** Does the work that no flow waits for, in one batch, and not during a storm. */
     private void cleanUp(long nowNs, boolean hasCommands) {
-        boolean isIdle = !hasCommands && context.pipeline.isIdle(nowNs) && !hasUnsubmittedChanges();
+        boolean isIdle = !hasCommands
+                && nowNs - failedAtNs >= STORM_DURATION_NS
+                && context.pipeline.isIdle(nowNs)
+                && !context.pipeline.hasOpenChanges();
         if (isIdle || nowNs - cleanedAtNs >= MAX_CLEANUP_INTERVAL_NS) {
             cleanedAtNs = nowNs;
             context.pipeline.runDeferredActions();
             context.legs.removeDrainedLegs(nowNs);
             context.routes.removeExpiredFailures(nowNs);
-            // With a session, the parent tells the sources.
-            if (!parent.isSessionOpen()) {
-                context.routes.repeatNotifications();
-            }
         }
     }
 
@@ -145,7 +153,8 @@ public final class DomainController implements Controller {
         collector.accept("bulkhead_domain_reserved_kbps", (double) context.interior.getReservedKbps());
         collector.accept("bulkhead_domain_batches_in_flight", context.pipeline.getInFlightCount());
         collector.accept(
-                "bulkhead_domain_batch_open", hasUnsubmittedChanges() || context.pipeline.hasOpenMoves() ? 1 : 0);
+                "bulkhead_domain_batch_open",
+                context.pipeline.hasOpenChanges() || context.pipeline.hasOpenMoves() ? 1 : 0);
         collector.accept("bulkhead_domain_batches_total", (double) context.pipeline.getBatchCount());
         collector.accept("bulkhead_domain_reserves_total", (double) context.holds.getRequestCount());
         collector.accept("bulkhead_domain_rejected_reserves_total", (double) context.holds.getRejectionCount());

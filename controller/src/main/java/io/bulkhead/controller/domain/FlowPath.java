@@ -27,6 +27,13 @@ final class FlowPath {
     /** It has failed, so that no entry may select it, even one of a batch that is still in the log. */
     boolean isBroken;
 
+    /** The data plane was given it, so it is in no batch that has yet to reach the switch. */
+    boolean wasProgrammed;
+
+    /** Set once it has lost its entry. */
+    @Nullable
+    RetiringPath retirement;
+
     FlowPath(
             IngressFlow flow,
             long version,

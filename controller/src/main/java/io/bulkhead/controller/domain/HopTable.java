@@ -12,12 +12,30 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The routes that enter this domain by a boundary port. The parent admitted their rates against holds. */
 final class HopTable {
-    private record InstalledHop(Hop hop, InstalledLeg installedLeg, Route route, int meterId) {
-        Leg leg() {
+    private static final class InstalledHop {
+        final InstalledLeg installedLeg;
+        final Route route;
+        final int meterId;
+
+        /** Its rate is 0 once it has been removed. */
+        Hop hop;
+
+        boolean isDirty;
+        boolean isProgrammed;
+
+        InstalledHop(Hop hop, InstalledLeg installedLeg, Route route, int meterId) {
+            this.hop = hop;
+            this.installedLeg = installedLeg;
+            this.route = route;
+            this.meterId = meterId;
+        }
+
+        Leg getLeg() {
             return installedLeg.leg;
         }
     }
@@ -31,6 +49,7 @@ final class HopTable {
     private final ReportBuffer reports;
     private final IdPool[] meterPools;
     private final Long2ObjectMap<InstalledHop> hops = new Long2ObjectLinkedOpenHashMap<>();
+    private List<InstalledHop> dirtyHops = new ArrayList<>();
 
     HopTable(DomainContext context) {
         interior = context.interior;
@@ -78,7 +97,7 @@ final class HopTable {
         }
         InstalledLeg installedLeg = legs.acquire(leg);
         legs.logLeg(installedLeg);
-        writeHop(addHop(hop, installedLeg, meterPools[leg.getStartSwitch()].allocate()));
+        markDirty(addHop(hop, installedLeg, meterPools[leg.getStartSwitch()].allocate()));
     }
 
     private boolean isValid(Hop hop, Leg leg) {
@@ -108,34 +127,75 @@ final class HopTable {
     private void changeRate(InstalledHop present, long rateKbps) {
         long increaseKbps = rateKbps - present.hop.getRateKbps();
         if (increaseKbps >= 0) {
-            interior.reserve(present.leg(), increaseKbps);
+            interior.reserve(present.getLeg(), increaseKbps);
         } else {
-            interior.release(present.leg(), -increaseKbps);
-            pipeline.markRelease();
+            interior.release(present.getLeg(), -increaseKbps);
         }
-        Hop hop = present.hop.toBuilder().setRateKbps(rateKbps).build();
-        InstalledHop changed = new InstalledHop(hop, present.installedLeg, present.route, present.meterId);
-        hops.put(getKey(hop), changed);
-        writeHop(changed);
+        present.hop = present.hop.toBuilder().setRateKbps(rateKbps).build();
+        markDirty(present);
     }
 
-    private void writeHop(InstalledHop installed) {
-        StoredHop stored = StoredHop.newBuilder()
-                .setHop(installed.hop)
-                .setMeterId(installed.meterId)
-                .build();
-        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_HOPS, getKey(installed.hop), stored));
-        pipeline.addSwitchChange(() -> programHop(installed));
-        pipeline.onConfirmed(() -> {
-            if (isUnconfirmed(installed)) {
-                reports.addUnconfirmedRoute(installed.route.label);
+    private void markDirty(InstalledHop installed) {
+        if (dirtyHops.isEmpty()) {
+            pipeline.addEarlyChange(this::writeDirtyHops);
+        }
+        if (!installed.isDirty) {
+            installed.isDirty = true;
+            dirtyHops.add(installed);
+        }
+    }
+
+    /** No traffic relies on a hop's change before its acknowledgement, so the switch need not wait for the log. */
+    private void writeDirtyHops() {
+        List<InstalledHop> changedHops = dirtyHops;
+        List<InstalledHop> removedHops = new ArrayList<>();
+        dirtyHops = new ArrayList<>();
+        for (InstalledHop installed : changedHops) {
+            installed.isDirty = false;
+            Hop hop = installed.hop;
+            StoredHop stored = null;
+            if (hop.getRateKbps() != 0) {
+                stored = StoredHop.newBuilder()
+                        .setHop(hop)
+                        .setMeterId(installed.meterId)
+                        .build();
+                programHop(installed);
+            } else {
+                removedHops.add(installed);
+                if (installed.isProgrammed) {
+                    dataPlane.removeHop(hop.getEntryPort(), hop.getRouteLabel());
+                }
             }
+            pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_HOPS, getKey(hop), stored));
+        }
+
+        pipeline.onConfirmed(() -> {
+            changedHops.forEach(this::confirmChange);
+            removedHops.forEach(this::confirmRemoval);
+        });
+    }
+
+    private void confirmChange(InstalledHop installed) {
+        if (installed.hop.getRateKbps() != 0 && isUnconfirmed(installed)) {
+            reports.addUnconfirmedRoute(installed.route.label);
+        }
+    }
+
+    private void confirmRemoval(InstalledHop installed) {
+        int entrySwitch = installed.getLeg().getStartSwitch();
+        if (!interior.network.isSwitchSettled(entrySwitch, false)) {
+            reports.addUnconfirmedRoute(installed.route.label);
+        }
+        interior.network.runWhenSettled(entrySwitch, false, () -> {
+            legs.release(installed.installedLeg);
+            meterPools[entrySwitch].release(installed.meterId);
         });
     }
 
     private boolean isUnconfirmed(InstalledHop installed) {
-        Leg leg = installed.leg();
-        for (int index = 0; index <= leg.getLinkCount(); index++) {
+        Leg leg = installed.getLeg();
+        boolean areAllReady = interior.network.areAllSwitchesReady();
+        for (int index = 0; !areAllReady && index <= leg.getLinkCount(); index++) {
             if (!interior.network.isSwitchReady(interior.getSwitch(leg, index))) {
                 return true;
             }
@@ -144,6 +204,7 @@ final class HopTable {
     }
 
     private void programHop(InstalledHop installed) {
+        installed.isProgrammed = true;
         Hop hop = installed.hop;
         LegStart start = legs.createStart(installed.installedLeg, hop.getRouteLabel(), hop.getEndpoint());
         dataPlane.putHop(hop.getEntryPort(), hop.getRouteLabel(), installed.meterId, hop.getRateKbps(), start);
@@ -151,29 +212,16 @@ final class HopTable {
 
     private void removeHop(InstalledHop installed) {
         Hop hop = installed.hop;
-        int entrySwitch = installed.leg().getStartSwitch();
         hops.remove(getKey(hop));
         installed.route.entryPorts.remove(hop.getEntryPort());
         routes.release(installed.route);
-        interior.release(installed.leg(), hop.getRateKbps());
-        pipeline.markRelease();
-        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_HOPS, getKey(hop), null));
-        pipeline.addSwitchChange(() -> dataPlane.removeHop(hop.getEntryPort(), hop.getRouteLabel()));
-        pipeline.onConfirmed(() -> {
-            if (!interior.network.isSwitchSettled(entrySwitch, false)) {
-                reports.addUnconfirmedRoute(hop.getRouteLabel());
-            }
-            interior.network.runWhenSettled(entrySwitch, false, () -> {
-                legs.release(installed.installedLeg);
-                meterPools[entrySwitch].release(installed.meterId);
-            });
-        });
+        changeRate(installed, 0);
     }
 
     /** Fails the routes of broken hops. The hops stay, with their capacity, until the parent removes them. */
     void failBrokenHops(long nowNs) {
         for (InstalledHop installed : hops.values()) {
-            if (!installed.route.isFailed() && isBroken(installed.hop, installed.leg())) {
+            if (!installed.route.isFailed() && isBroken(installed.hop, installed.getLeg())) {
                 routes.failRoute(installed.route.label, nowNs);
             }
         }

@@ -72,6 +72,9 @@ final class IngressFlow {
     /** The flow's queue in {@link RoutingQueue}. */
     int queueIndex = NOT_QUEUED;
 
+    /** The parent cannot know of a change since the flow's last record. */
+    boolean isStatusDue;
+
     boolean isDirty;
     boolean isRemoved;
 

@@ -24,6 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The flows that enter here: their paths, and each change's way to the log, the switch and the parent. */
 final class IngressTable {
+    /** A flow as one batch logs it. */
+    private record FlowChange(
+            IngressFlow flow,
+            List<FlowPath> paths,
+            IngressStatus status,
+            int rollbackCount,
+            boolean areEntriesChanged,
+            boolean isStatusDue) {}
+
     private final Interior interior;
     private final UpdatePipeline pipeline;
     private final DataPlane dataPlane;
@@ -122,6 +131,7 @@ final class IngressTable {
         flowsByMatch.remove(flow.match);
         flow.isRemoved = true;
         flow.paths.forEach(resources::withdrawPath);
+        pipeline.markAwaited();
         flow.paths = List.of();
         removals.addRemoval(flow);
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, key, null));
@@ -153,50 +163,59 @@ final class IngressTable {
         changeListener.accept(flow);
     }
 
+    /** Schedules the flow's record and status. */
     void markDirty(IngressFlow flow) {
+        flow.isStatusDue = true;
+        pipeline.markAwaited();
+        markRecordDirty(flow);
+    }
+
+    /** Schedules the record of a change that the parent knows of. */
+    void markRecordDirty(IngressFlow flow) {
+        if (dirtyFlows.isEmpty()) {
+            pipeline.beforeSubmit(this::writeDirtyFlows);
+        }
         if (!flow.isDirty) {
             flow.isDirty = true;
             dirtyFlows.add(flow);
         }
     }
 
-    boolean hasDirtyFlows() {
-        return !dirtyFlows.isEmpty();
-    }
-
-    /** Adds the changed flows to the open batch. Must precede each submit, which may release their old paths. */
-    void writeDirtyFlows() {
+    private void writeDirtyFlows() {
+        List<FlowChange> changes = new ArrayList<>(dirtyFlows.size());
         for (IngressFlow flow : dirtyFlows) {
             flow.isDirty = false;
             if (!flow.isRemoved) {
-                writeFlow(flow);
+                changes.add(writeFlow(flow));
             }
         }
         dirtyFlows.clear();
+        pipeline.addSwitchChange(() -> changes.forEach(this::programChange));
+        pipeline.onConfirmed(() -> changes.forEach(this::confirmChange));
     }
 
-    private void writeFlow(IngressFlow flow) {
+    private FlowChange writeFlow(IngressFlow flow) {
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, flow.key, flow.createRecord()));
-        List<FlowPath> paths = flow.paths;
-        long revision = flow.pathsRevision;
-        int rollbackCount = flow.rollbackCount;
-        boolean areEntriesChanged = !paths.equals(flow.loggedPaths);
-        flow.loggedPaths = paths;
-        pipeline.addSwitchChange(() -> {
-            if (flow.rollbackCount == rollbackCount) {
-                flow.programmedRevision = revision;
-                programEntries(flow, paths);
-            }
-        });
-        IngressStatus status = flow.createStatus();
         // Local routing is about to find paths or a refusal, and the parent has no use for the state in between.
         boolean isFinal = !flow.needsLocalRouting() || flow.refusal != null;
-        pipeline.onConfirmed(() -> {
-            if (flow.rollbackCount == rollbackCount) {
-                flow.isStatusObsolete = FlowPath.omitBrokenPaths(paths).size() < paths.size();
-                confirmStatus(flow, status, areEntriesChanged, isFinal && !flow.isStatusObsolete);
-            }
-        });
+        FlowChange change = new FlowChange(
+                flow,
+                flow.paths,
+                flow.createStatus(),
+                flow.rollbackCount,
+                !flow.paths.equals(flow.loggedPaths),
+                flow.isStatusDue && isFinal);
+        flow.loggedPaths = flow.paths;
+        flow.isStatusDue = false;
+        return change;
+    }
+
+    private void programChange(FlowChange change) {
+        IngressFlow flow = change.flow;
+        if (flow.rollbackCount == change.rollbackCount) {
+            flow.programmedRevision = change.status.getRevision();
+            programEntries(flow, change.paths);
+        }
     }
 
     /** Gives the data plane those of {@code loggedPaths} that have not failed since. */
@@ -212,6 +231,8 @@ final class IngressTable {
         }
         FlowPath active = paths.get(0);
         FlowPath last = paths.get(paths.size() - 1);
+        active.wasProgrammed = true;
+        last.wasProgrammed = true;
         dataPlane.putIngress(
                 flow.match,
                 flow.meterId,
@@ -226,17 +247,30 @@ final class IngressTable {
     }
 
     /** A status releases the paths that it omits, so it waits for an ingress switch that may still use them. */
-    private void confirmStatus(IngressFlow flow, IngressStatus status, boolean areEntriesChanged, boolean isFinal) {
-        flow.loggedStatus = status;
-        if (areEntriesChanged || !flow.retiringPaths.isEmpty()) {
+    private void confirmChange(FlowChange change) {
+        IngressFlow flow = change.flow;
+        if (flow.rollbackCount != change.rollbackCount) {
+            return;
+        }
+        flow.isStatusObsolete = FlowPath.omitBrokenPaths(change.paths).size() < change.paths.size();
+        flow.loggedStatus = change.status;
+        if (change.areEntriesChanged || !flow.retiringPaths.isEmpty()) {
             deferStatusIfUnsettled(flow);
         }
-        if (isFinal && !flow.isRemoved && !flow.isStatusDeferred) {
-            reports.addStatus(status);
+        if (!change.isStatusDue || flow.isRemoved || flow.isStatusDeferred) {
+            return;
+        }
+        if (flow.isStatusObsolete) {
+            markDirty(flow);
+        } else {
+            reports.addStatus(change.status);
         }
     }
 
     private void deferStatusIfUnsettled(IngressFlow flow) {
+        if (interior.network.areAllSwitchesReady()) {
+            return;
+        }
         boolean requiresReady = PathResources.needsNoInteriorLink(flow.retiringPaths);
         if (!flow.isStatusDeferred && !interior.network.isSwitchSettled(flow.getIngressSwitch(), requiresReady)) {
             flow.isStatusDeferred = true;

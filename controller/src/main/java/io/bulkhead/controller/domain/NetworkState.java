@@ -106,6 +106,7 @@ final class NetworkState {
     private final Int2ObjectMap<Link> ports = new Int2ObjectOpenHashMap<>();
     private final List<Damper> recoveringDampers = new ArrayList<>();
     private int connectingCount;
+    private int readyCount;
     private long connectDeadlineNs;
     private boolean isChanged = true;
     private boolean hasNewFailure;
@@ -147,6 +148,7 @@ final class NetworkState {
             connectingCount--;
             connectDeadlineNs = nowNs + CONNECT_TIMEOUT_NS;
         }
+        readyCount += target.session == Session.READY ? 0 : 1;
         target.session = Session.READY;
         target.rejection = null;
         isChanged = true;
@@ -160,6 +162,7 @@ final class NetworkState {
             isChanged = true;
         }
         if (target.session == Session.READY) {
+            readyCount--;
             target.session = Session.UNAVAILABLE;
             hasNewFailure |= target.isDead();
             isChanged = true;
@@ -240,7 +243,7 @@ final class NetworkState {
      * @param requiresReady a switch that seems dead does not count, because the rule in question needs no interior link
      */
     boolean isSwitchSettled(int switchNumber, boolean requiresReady) {
-        return get(switches, switchNumber).isSettled(requiresReady);
+        return areAllSwitchesReady() || get(switches, switchNumber).isSettled(requiresReady);
     }
 
     /** Runs {@code action} once {@link #isSwitchSettled}: until then the switch may still use the rules that it had. */
@@ -281,8 +284,12 @@ final class NetworkState {
         return connectingCount == 0;
     }
 
+    boolean areAllSwitchesReady() {
+        return readyCount == switches.size();
+    }
+
     boolean isSwitchReady(int switchNumber) {
-        return get(switches, switchNumber).session == Session.READY;
+        return areAllSwitchesReady() || get(switches, switchNumber).session == Session.READY;
     }
 
     boolean isSwitchDead(int switchNumber) {
@@ -315,9 +322,7 @@ final class NetworkState {
     }
 
     int countUnreadySwitches() {
-        return (int) switches.values().stream()
-                .filter(candidate -> candidate.session != Session.READY)
-                .count();
+        return switches.size() - readyCount;
     }
 
     int countDownLinks() {

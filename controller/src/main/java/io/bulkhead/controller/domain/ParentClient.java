@@ -112,7 +112,7 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
         // A switchover must not wait behind queued searches.
         long nowNs = context.environment.getTimeNs();
         for (int index = 0; index < commands.getFailedRoutesCount(); index++) {
-            context.routes.recordFailure(commands.getFailedRoutes(index), nowNs);
+            context.routes.acceptParentClaim(commands.getFailedRoutes(index), nowNs);
         }
         current.queuedCommands.add(commands);
     }

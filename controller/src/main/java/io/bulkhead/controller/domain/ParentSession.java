@@ -20,11 +20,11 @@ final class ParentSession {
     /** One Commands on its way to being applied. */
     static final class PendingCommands {
         final long sequence;
-        final boolean hasHops;
+        final boolean isAwaited;
         boolean isConfirmed;
 
-        PendingCommands(long sequence, boolean hasHops) {
-            this.hasHops = hasHops;
+        PendingCommands(long sequence, boolean isAwaited) {
+            this.isAwaited = isAwaited;
             this.sequence = sequence;
         }
     }
@@ -51,8 +51,8 @@ final class ParentSession {
         this.parentTerm = parentTerm;
     }
 
-    PendingCommands addPending(long sequence, boolean hasHops) {
-        PendingCommands pending = new PendingCommands(sequence, hasHops);
+    PendingCommands addPending(long sequence, boolean isAwaited) {
+        PendingCommands pending = new PendingCommands(sequence, isAwaited);
         unconfirmedCommands.add(pending);
         return pending;
     }
@@ -63,7 +63,7 @@ final class ParentSession {
         while (!unconfirmedCommands.isEmpty() && unconfirmedCommands.element().isConfirmed) {
             PendingCommands applied = unconfirmedCommands.remove();
             appliedSequence = applied.sequence;
-            isAcknowledgementAwaited |= applied.hasHops;
+            isAcknowledgementAwaited |= applied.isAwaited;
         }
     }
 

@@ -20,7 +20,8 @@ final class PathFailures {
     private final LegTable legs;
     private final PathResources resources;
     private final IngressTable flows;
-    private final List<IngressFlow> switchoverFlows = new ArrayList<>();
+    private final UpdatePipeline pipeline;
+    private final List<FlowPath> brokenPaths = new ArrayList<>();
 
     /** By ingress switch, until it has been read: the restored flows that have a standby. */
     private final Int2ObjectMap<List<IngressFlow>> restoredFlows = new Int2ObjectOpenHashMap<>();
@@ -31,6 +32,7 @@ final class PathFailures {
     PathFailures(DomainContext context, PathResources resources, IngressTable flows) {
         interior = context.interior;
         dataPlane = context.dataPlane;
+        pipeline = context.pipeline;
         routes = context.routes;
         legs = context.legs;
         this.resources = resources;
@@ -47,14 +49,14 @@ final class PathFailures {
     void adoptSwitchovers(int switchNumber, LongSet activeVersions) {
         for (IngressFlow flow : restoredFlows.getOrDefault(switchNumber, List.of())) {
             if (flow.paths.size() == 2 && activeVersions.contains(flow.paths.get(1).version)) {
-                removeBrokenPath(flow.paths.get(0));
+                addBrokenPath(flow.paths.get(0));
             }
         }
         restoredFlows.remove(switchNumber);
-        flushSwitchovers();
+        removeBrokenPaths(false);
     }
 
-    void removePathsWithBrokenLegs(long nowNs) {
+    void findPathsWithBrokenLegs(long nowNs) {
         for (IngressFlow flow : flows.getFlows()) {
             List<FlowPath> paths = flow.paths;
             for (int index = 0; index < paths.size(); index++) {
@@ -65,16 +67,16 @@ final class PathFailures {
                     if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
                         routes.failRoute(path.getRouteLabel(), nowNs);
                     }
-                    removeBrokenPath(path);
+                    addBrokenPath(path);
                 }
             }
         }
     }
 
-    void removePathsOnRoute(Route failed) {
-        for (FlowPath path : failed.paths.toArray(new FlowPath[0])) {
+    void findPathsOnRoute(Route failed) {
+        for (FlowPath path : failed.paths) {
             if (path.flow.paths.contains(path)) {
-                removeBrokenPath(path);
+                addBrokenPath(path);
             }
         }
     }
@@ -85,23 +87,52 @@ final class PathFailures {
         return interior.isBroken(leg) || (!leg.hasExitPort() && interior.network.isSwitchDead(leg.getStartSwitch()));
     }
 
-    private void removeBrokenPath(FlowPath broken) {
-        IngressFlow flow = broken.flow;
-        broken.isBroken = true;
-        flow.paths = FlowPath.omitBrokenPaths(flow.paths);
-        resources.withdrawPath(broken);
-        List<FlowPath> programmed = flow.programmedPaths;
-        if (programmed.size() == 2 && programmed.get(0).equals(broken)) {
-            switchoverFlows.add(flow);
+    private void addBrokenPath(FlowPath path) {
+        if (!path.isBroken) {
+            path.isBroken = true;
+            brokenPaths.add(path);
         }
-        if (flow.paths.isEmpty()) {
-            rollBackMove(flow);
+    }
+
+    /**
+     * Takes the paths that were found from their flows. The switchovers go first, and nothing else goes with them.
+     *
+     * @param areRoutesReported the parent will hear of each failed route, and needs no status for the paths on it
+     */
+    void removeBrokenPaths(boolean areRoutesReported) {
+        flushSwitchovers();
+        List<FlowPath> programmedPaths = new ArrayList<>(brokenPaths.size());
+        for (FlowPath broken : brokenPaths) {
+            IngressFlow flow = broken.flow;
+            if (broken.wasProgrammed) {
+                resources.startWithdrawal(broken);
+                programmedPaths.add(broken);
+            } else {
+                resources.withdrawPath(broken);
+            }
+            flow.paths = FlowPath.omitBrokenPaths(flow.paths);
+            boolean isRolledBack = flow.paths.isEmpty() && rollBackMove(flow);
+            if (areRoutesReported && broken.isRouteFailed() && flow.destination == null && !isRolledBack) {
+                flows.markRecordDirty(flow);
+            } else {
+                flows.markChanged(flow);
+            }
         }
-        flows.markChanged(flow);
+        brokenPaths.clear();
+        if (!programmedPaths.isEmpty()) {
+            pipeline.addEarlyChange(() -> removeEntries(programmedPaths));
+            pipeline.onEarlyChangesConfirmed(() -> programmedPaths.forEach(resources::finishRetirement));
+        }
+    }
+
+    private void removeEntries(List<FlowPath> paths) {
+        for (FlowPath path : paths) {
+            flows.programEntries(path.flow, path.flow.programmedPaths);
+        }
     }
 
     /** If the flow's new paths failed before they reached the switch, it may still have healthy old ones. */
-    private void rollBackMove(IngressFlow flow) {
+    private boolean rollBackMove(IngressFlow flow) {
         List<FlowPath> paths = new ArrayList<>(2);
         for (FlowPath old : flow.programmedPaths) {
             boolean isRouteFailed = old.route != null && routes.isKnownFailed(old.getRouteLabel(), old.getLeg());
@@ -117,18 +148,19 @@ final class PathFailures {
             flow.pathsRevision = flow.programmedRevision;
             flow.rollbackCount++;
         }
+        return !paths.isEmpty();
     }
 
     /** Makes the surviving standbys active. */
-    void flushSwitchovers() {
+    private void flushSwitchovers() {
         long earlierCount = switchoverCount;
-        for (IngressFlow flow : switchoverFlows) {
-            if (!flow.programmedPaths.get(1).isBroken) {
-                flows.programEntries(flow, flow.programmedPaths);
+        for (FlowPath broken : brokenPaths) {
+            List<FlowPath> programmed = broken.flow.programmedPaths;
+            if (programmed.size() == 2 && programmed.get(0).isBroken && !programmed.get(1).isBroken) {
+                flows.programEntries(broken.flow, programmed);
                 switchoverCount++;
             }
         }
-        switchoverFlows.clear();
         if (switchoverCount > earlierCount) {
             dataPlane.flush(() -> {});
         }

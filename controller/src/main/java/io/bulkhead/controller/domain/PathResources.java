@@ -5,6 +5,7 @@ import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.routing.Leg;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Gives ingress paths their leg, route, exit counter and capacity, and takes them back. A path that has lost its entry
@@ -69,35 +70,46 @@ final class PathResources {
 
     /** Frees a path whose entry the open batch replaces. It carries traffic until the switch has confirmed that. */
     void retirePath(FlowPath path) {
-        pipeline.onConfirmed(() -> releaseCapacity(path, path.isPlacedLocally()));
         startRetirement(path);
+        pipeline.onConfirmed(() -> {
+            releaseCapacity(path, path.isPlacedLocally());
+            finishRetirement(path);
+        });
     }
 
     /** As {@link #retirePath}, but the capacity can be held at once; its next user moves after the confirmation. */
     void withdrawPath(FlowPath path) {
-        releaseCapacity(path, true);
+        startWithdrawal(path);
         pipeline.markRelease();
+        pipeline.onConfirmed(() -> finishRetirement(path));
+    }
+
+    /** Frees the path's capacity. The caller removes its entry, and then calls {@link #finishRetirement}. */
+    void startWithdrawal(FlowPath path) {
+        releaseCapacity(path, true);
         startRetirement(path);
     }
 
     private void startRetirement(FlowPath path) {
-        IngressFlow flow = path.flow;
         Leg leg = path.getLeg();
-        RetiringPath retiring = RetiringPath.newBuilder()
+        path.retirement = RetiringPath.newBuilder()
                 .setLegId(leg.getId())
                 .setBandwidthKbps(path.bandwidthKbps)
                 .setNeedsNoInteriorLink(leg.getLinkCount() == 0 && leg.hasExitPort() && !path.isRouteFailed())
                 .build();
-        flow.retiringPaths.add(retiring);
+        path.flow.retiringPaths.add(path.retirement);
         releaseRoute(path);
-        pipeline.onConfirmed(() -> {
-            if (interior.network.isSwitchSettled(leg.getStartSwitch(), retiring.getNeedsNoInteriorLink())) {
-                flow.retiringPaths.remove(retiring);
-                legs.release(path.installedLeg);
-            } else {
-                awaitSilentSwitch(retiring, path.installedLeg, flow.retiringPaths);
-            }
-        });
+    }
+
+    /** The ingress switch has confirmed that the path has no entry, or has become unavailable. */
+    void finishRetirement(FlowPath path) {
+        RetiringPath retiring = Objects.requireNonNull(path.retirement);
+        if (interior.network.isSwitchSettled(path.getLeg().getStartSwitch(), retiring.getNeedsNoInteriorLink())) {
+            path.flow.retiringPaths.remove(retiring);
+            legs.release(path.installedLeg);
+        } else {
+            awaitSilentSwitch(retiring, path.installedLeg, path.flow.retiringPaths);
+        }
     }
 
     private void awaitSilentSwitch(RetiringPath retiring, InstalledLeg installed, List<RetiringPath> retiringPaths) {

@@ -97,8 +97,19 @@ final class RouteTable {
         }
     }
 
-    /** Marks a route as failed without telling anyone. */
-    void recordFailure(int label, long nowNs) {
+    /**
+     * No status names the paths that a failed route takes with it, so the route is reported back: the parent may have
+     * meant an earlier route with this label.
+     */
+    void acceptParentClaim(int label, long nowNs) {
+        Route route = routes.get(label);
+        if (route != null && !route.isFailed) {
+            reports.addFailedRoute(label);
+        }
+        recordFailure(label, nowNs);
+    }
+
+    private void recordFailure(int label, long nowNs) {
         recentFailures.add(label, nowNs);
         Route route = routes.get(label);
         if (route != null && !route.isFailed) {

@@ -9,20 +9,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Takes batches of changes through the log and then the switches, in order. A batch costs far more than a change in it,
- * so under load the open batch grows while one is in the log and one on the switches. An idle domain never waits.
+ * Takes batches of changes to the log and the switches. A batch costs far more than a change in it, so the open batch
+ * grows while another is in the log, and one that nobody awaits is not submitted until {@link #MAX_DELAY_NS} has passed.
+ *
+ * <p>An <em>early</em> change is one that a new leader may undo without harm, so it goes to the switches while its
+ * batch is in the log. Any other change follows the commit.
  *
  * <p>A new leader programs all that is logged, in no particular order. So a change that moves traffic is logged only
  * after {@link #onSafeToMove}: whatever is in the log is then safe to program.
  */
 final class UpdatePipeline {
-    static final long BUSY_INTERVAL_NS = 15_000_000;
-    static final long MAX_BUSY_INTERVAL_NS = 100_000_000;
-
-    /** Lengthens the interval after a large batch, because CPU time delays a storm's flows more than waiting does. */
-    private static final long DELAY_PER_CHANGE_NS = 1_000_000;
-
-    private static final long MAX_EXTRA_DELAY_NS = MAX_BUSY_INTERVAL_NS - BUSY_INTERVAL_NS;
+    static final long BUSY_INTERVAL_NS = 20_000_000;
+    static final long MAX_DELAY_NS = 100_000_000;
 
     /** Enough for all the batches of one update. */
     private static final int BURST_COUNT = 3;
@@ -31,9 +29,14 @@ final class UpdatePipeline {
 
     private static final class Batch {
         final long number;
+        final List<Runnable> writers = new ArrayList<>();
         final List<Write> writes = new ArrayList<>();
         final List<Runnable> switchChanges = new ArrayList<>();
         final List<Runnable> confirmationActions = new ArrayList<>();
+        boolean isAwaited;
+
+        /** It has moves, which were paced already. */
+        boolean isOverdue;
 
         Batch(long number) {
             this.number = number;
@@ -43,33 +46,49 @@ final class UpdatePipeline {
     private static final class MoveGroup {
         final List<Runnable> moves = new ArrayList<>();
         long requiredBatch;
-        boolean isFlushPending;
     }
 
     private final LeaderLog log;
     private final DataPlane dataPlane;
     private final NetworkState network;
-    private final Pacer batchPacer;
-    private final Pacer movePacer;
-    private final ArrayDeque<MoveGroup> waitingMoves = new ArrayDeque<>();
+    private final Pacer pacer;
+    private final List<Runnable> earlyChanges = new ArrayList<>();
+    private final ArrayDeque<MoveGroup> flushedMoves = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+    private List<Runnable> earlyConfirmationActions = new ArrayList<>();
     private Batch open = new Batch(1);
     private MoveGroup openMoves = new MoveGroup();
+    private boolean isFlushingMoves;
     private long lastReleaseBatch;
-    private long lastFlushedBatch;
+    private long lastCommittedBatch;
     private long lastConfirmedBatch;
-    private long extraDelayNs;
+    private boolean isOpenBatchEmpty = true;
+    private long openedAtNs;
 
     UpdatePipeline(Environment environment, DataPlane dataPlane, NetworkState network) {
         this.log = environment.getLog();
         this.dataPlane = dataPlane;
         this.network = network;
-        batchPacer = new Pacer(BUSY_INTERVAL_NS, BURST_COUNT, environment.getTimeNs());
-        movePacer = new Pacer(BUSY_INTERVAL_NS, BURST_COUNT, environment.getTimeNs());
+        pacer = new Pacer(BUSY_INTERVAL_NS, BURST_COUNT, environment.getTimeNs());
     }
 
     void addWrite(Write write) {
         open.writes.add(write);
+    }
+
+    /** Runs {@code writer}, which adds to the open batch, just before that is submitted. */
+    void beforeSubmit(Runnable writer) {
+        open.writers.add(writer);
+    }
+
+    /** Runs {@code change}, which calls the data plane, before the next move and as the open batch is submitted. */
+    void addEarlyChange(Runnable change) {
+        earlyChanges.add(change);
+    }
+
+    /** Runs {@code action} once the switches have answered for the early changes so far, and before any later move. */
+    void onEarlyChangesConfirmed(Runnable action) {
+        earlyConfirmationActions.add(action);
     }
 
     /** Runs {@code change}, which calls the data plane, once the open batch and all earlier ones are committed. */
@@ -77,9 +96,14 @@ final class UpdatePipeline {
         open.switchChanges.add(change);
     }
 
-    /** Notes that the open batch takes traffic off links whose capacity is already free in the ledger. */
+    /** Notes that the open batch, after its commit, takes traffic off links whose capacity is already free. */
     void markRelease() {
         lastReleaseBatch = open.number;
+    }
+
+    /** Notes that a flow waits for the open batch. */
+    void markAwaited() {
+        open.isAwaited = true;
     }
 
     /** Runs {@code action} once the switches have answered for the open batch and all earlier ones. */
@@ -109,7 +133,12 @@ final class UpdatePipeline {
     }
 
     boolean hasOpenChanges() {
-        return !open.writes.isEmpty() || !open.switchChanges.isEmpty() || !open.confirmationActions.isEmpty();
+        return !(open.writes.isEmpty()
+                && open.writers.isEmpty()
+                && earlyChanges.isEmpty()
+                && earlyConfirmationActions.isEmpty()
+                && open.switchChanges.isEmpty()
+                && open.confirmationActions.isEmpty());
     }
 
     boolean hasOpenMoves() {
@@ -118,7 +147,7 @@ final class UpdatePipeline {
 
     /** Returns whether no batch is in flight, or has been for a while. */
     boolean isIdle(long nowNs) {
-        return getInFlightCount() == 0 && waitingMoves.isEmpty() && batchPacer.isFull(nowNs);
+        return getInFlightCount() == 0 && !isFlushingMoves && flushedMoves.isEmpty() && pacer.isFull(nowNs);
     }
 
     int getInFlightCount() {
@@ -129,18 +158,44 @@ final class UpdatePipeline {
         return open.number - 1;
     }
 
-    boolean canSubmitBatch(long nowNs) {
-        return lastFlushedBatch == open.number - 1
-                && getInFlightCount() < MAX_IN_FLIGHT_COUNT
-                && batchPacer.hasToken(nowNs);
+    /** Starts the wait of the open moves, or submits the open batch, if it is time for either. */
+    void submitDueChanges(long nowNs) {
+        if (isOpenBatchEmpty && hasOpenChanges()) {
+            isOpenBatchEmpty = false;
+            openedAtNs = nowNs;
+        }
+        open.isAwaited &= !isOpenBatchEmpty;
+        open.isOverdue &= !isOpenBatchEmpty;
+        boolean canAppend = lastCommittedBatch == open.number - 1 && getInFlightCount() < MAX_IN_FLIGHT_COUNT;
+        if (open.isOverdue) {
+            if (canAppend) {
+                submitBatch();
+            }
+        } else if (isFlushingMoves || !pacer.hasToken(nowNs)) {
+            // The open batch waits for the moves, so that one commit serves both.
+            return;
+        } else if (hasOpenMoves() && lastReleaseBatch < open.number) {
+            pacer.takeToken(nowNs);
+            flushMoves();
+        } else if (canAppend && isBatchDue(nowNs)) {
+            pacer.takeToken(nowNs);
+            submitBatch();
+            if (hasOpenMoves()) {
+                flushMoves();
+            }
+        }
     }
 
-    /** Requires {@link #canSubmitBatch}. */
-    void submitBatch(long nowNs) {
-        extraDelayNs = Math.min(MAX_EXTRA_DELAY_NS, open.switchChanges.size() * DELAY_PER_CHANGE_NS);
-        batchPacer.takeToken(nowNs, extraDelayNs);
+    private boolean isBatchDue(long nowNs) {
+        return !isOpenBatchEmpty && (open.isAwaited || hasOpenMoves() || nowNs - openedAtNs >= MAX_DELAY_NS);
+    }
+
+    private void submitBatch() {
+        flushEarlyChanges(() -> {});
+        open.writers.forEach(Runnable::run);
         Batch batch = open;
         open = new Batch(batch.number + 1);
+        isOpenBatchEmpty = true;
         if (batch.writes.isEmpty()) {
             flushBatch(batch);
         } else {
@@ -148,28 +203,31 @@ final class UpdatePipeline {
         }
     }
 
-    /** Starts the wait of the moves added so far, unless it is too soon after the last ones. */
-    void submitMoves(long nowNs) {
-        if (!hasOpenMoves() || !movePacer.hasToken(nowNs)) {
-            return;
-        }
-        movePacer.takeToken(nowNs, extraDelayNs);
+    private void flushMoves() {
         MoveGroup group = openMoves;
         openMoves = new MoveGroup();
         group.requiredBatch = lastReleaseBatch;
-        waitingMoves.add(group);
-        // Otherwise the flush of the batch that they wait for carries their segments too.
-        if (lastReleaseBatch <= lastFlushedBatch) {
-            group.isFlushPending = true;
-            dataPlane.flush(() -> {
-                group.isFlushPending = false;
-                runSafeMoves();
-            });
-        }
+        isFlushingMoves = true;
+        flushEarlyChanges(() -> {
+            isFlushingMoves = false;
+            flushedMoves.add(group);
+            runSafeMoves();
+        });
+    }
+
+    private void flushEarlyChanges(Runnable onConfirmed) {
+        earlyChanges.forEach(Runnable::run);
+        earlyChanges.clear();
+        List<Runnable> actions = earlyConfirmationActions;
+        earlyConfirmationActions = new ArrayList<>();
+        dataPlane.flush(() -> {
+            actions.forEach(Runnable::run);
+            onConfirmed.run();
+        });
     }
 
     private void flushBatch(Batch batch) {
-        lastFlushedBatch = batch.number;
+        lastCommittedBatch = batch.number;
         batch.switchChanges.forEach(Runnable::run);
         dataPlane.flush(() -> {
             lastConfirmedBatch = batch.number;
@@ -179,12 +237,9 @@ final class UpdatePipeline {
     }
 
     private void runSafeMoves() {
-        while (!waitingMoves.isEmpty()) {
-            MoveGroup group = waitingMoves.element();
-            if (group.isFlushPending || group.requiredBatch > lastConfirmedBatch) {
-                return;
-            }
-            waitingMoves.remove().moves.forEach(Runnable::run);
+        while (!flushedMoves.isEmpty() && flushedMoves.element().requiredBatch <= lastConfirmedBatch) {
+            flushedMoves.remove().moves.forEach(Runnable::run);
+            open.isOverdue = true;
         }
     }
 }

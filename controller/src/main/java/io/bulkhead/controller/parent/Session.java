@@ -41,7 +41,7 @@ final class Session {
 
     /** Runs {@code action} once the child has applied this step's commands; never, if the session ends first. */
     void runWhenApplied(Runnable action) {
-        waiters.add(new Waiter(getOutbox().getSequence(), action));
+        waiters.add(new Waiter(getOutbox().setAwaited(true).getSequence(), action));
     }
 
     void onApplied(long claimedSequence) {

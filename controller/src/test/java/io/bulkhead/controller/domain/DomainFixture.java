@@ -164,7 +164,7 @@ final class DomainFixture {
     /** Delivers {@code commands} and runs one step, with no commit or confirmation. */
     void send(Commands.Builder commands) {
         ParentMessage message = ParentMessage.newBuilder()
-                .setCommands(commands.setSequence(++sequence))
+                .setCommands(commands.setSequence(++sequence).setAwaited(commands.getReleasedHoldsCount() > 0))
                 .build();
         controller.getParentHandler().onMessage(parent, message);
         controller.step();
@@ -195,7 +195,9 @@ final class DomainFixture {
             isBusy = controller.step();
             isBusy |= commitsAppends && environment.commitNextAppend();
             isBusy |= confirmsFlushes && dataPlane.confirmNextFlush();
-            if (!isBusy && waitedNs < UpdatePipeline.MAX_BUSY_INTERVAL_NS && getMetric("batch_open") == 1) {
+            if (!isBusy
+                    && waitedNs < UpdatePipeline.MAX_DELAY_NS + UpdatePipeline.BUSY_INTERVAL_NS
+                    && getMetric("batch_open") == 1) {
                 environment.advanceTime(UpdatePipeline.BUSY_INTERVAL_NS);
                 isBusy = true;
                 waitedNs += UpdatePipeline.BUSY_INTERVAL_NS;

@@ -27,14 +27,14 @@ class HopTest {
     }
 
     @Test
-    void programsHopAfterCommitAndAcknowledgesAfterConfirmation() {
+    void programsHopDuringCommitAndAcknowledgesAfterBoth() {
         long legId = domain.reserve(1, 100, WEST, EAST).get(0);
         domain.send(Commands.newBuilder().addHops(createHop(100, legId, 100)).addReleasedHolds(1));
         domain.runUntilIdle(false, true);
-        assertThat(domain.dataPlane.hops).isEmpty();
+        assertThat(domain.traceOutPorts(getHopRule(100).start())).containsExactly(2, 5, EAST);
+        assertThat(domain.getAppliedSequence()).isLessThan(domain.sequence);
 
         domain.runUntilIdle(true, false);
-        assertThat(domain.traceOutPorts(getHopRule(100).start())).containsExactly(2, 5, EAST);
         assertThat(domain.getAppliedSequence()).isLessThan(domain.sequence);
 
         domain.settle();
@@ -47,7 +47,8 @@ class HopTest {
     void mergesChangesIntoOneBatchWhileAnAppendIsInFlight() {
         long legId = domain.reserve(1, 100, WEST, EAST).get(0);
         for (int label = 100; label < 103; label++) {
-            domain.send(Commands.newBuilder().addHops(createHop(label, legId, 10)));
+            domain.send(
+                    Commands.newBuilder().addHops(createHop(label, legId, 10)).addReleasedHolds(1));
         }
         long batchCount = domain.getMetric("batches_total");
         assertThat(domain.environment.countUncommittedAppends()).isOne();
@@ -55,6 +56,18 @@ class HopTest {
         domain.settle();
         assertThat(domain.getMetric("batches_total")).isEqualTo(batchCount + 1);
         assertThat(domain.dataPlane.hops).hasSize(3);
+    }
+
+    @Test
+    void postponesChangeThatNobodyAwaits() {
+        Hop hop = domain.installTransitHop(100, 100);
+        domain.send(Commands.newBuilder().addHops(hop.toBuilder().setRateKbps(50)));
+        assertThat(domain.environment.countUncommittedAppends()).isZero();
+
+        domain.environment.advanceTime(UpdatePipeline.MAX_DELAY_NS);
+        domain.controller.step();
+        assertThat(domain.environment.countUncommittedAppends()).isOne();
+        assertThat(getHopRule(100).rateKbps()).isEqualTo(50);
     }
 
     @Test

@@ -107,20 +107,48 @@ class IngressTest {
 
         domain.receiveFrame(EAST, NeighbourMessage.newBuilder().addFailedRoutes(100));
         domain.settle();
-        assertThat(getVersions()).containsExactly(2L);
+        assertThat(domain.collect(Report::getFailedRoutesList)).containsExactly(100);
         assertThat(domain.getRule(KEY).active().version()).isEqualTo(2);
         assertThat(domain.getRule(KEY).standby()).isNull();
         assertThat(domain.getMetric("reserved_kbps")).isEqualTo(200);
     }
 
     @Test
-    void switchesOverBeforeCommitButReportsAfterIt() {
+    void switchesOverBeforeCommitButReportsBrokenFirstLegAfterIt() {
         installPair();
-        domain.send(Commands.newBuilder().addFailedRoutes(100));
+        domain.setBranchUp(domain.traceActiveBranch(KEY), false);
+        domain.controller.step();
         assertThat(domain.getRule(KEY).active().version()).isEqualTo(2);
 
         domain.runUntilIdle(false, true);
         assertThat(getVersions()).containsExactly(1L, 2L);
+
+        domain.settle();
+        assertThat(getVersions()).containsExactly(2L);
+    }
+
+    @Test
+    void reportsFailedRouteInsteadOfStatusButOmitsItsPathFromHello() {
+        installPair();
+        domain.apply(Commands.newBuilder().addFailedRoutes(100));
+        assertThat(domain.collect(Report::getFailedRoutesList)).containsExactly(100);
+        assertThat(domain.collect(Report::getIngressesList)).hasSize(1);
+
+        domain.welcome(2);
+        domain.settle();
+        assertThat(getVersions()).containsExactly(2L);
+    }
+
+    @Test
+    void removesEntryOfFailedPathBeforeAnotherFlowUsesItsCapacity() {
+        domain.apply(reserveSinglePath(KEY, 1, CAPACITY_KBPS, 1));
+        domain.send(Commands.newBuilder().addFailedRoutes(201));
+        domain.send(Commands.newBuilder().addIngresses(reserveSinglePath(2, 1, CAPACITY_KBPS, 2)));
+        domain.runUntilIdle(true, false);
+        assertThat(domain.dataPlane.ingresses).isEmpty();
+
+        domain.settle();
+        assertThat(domain.traceActiveBranch(2)).isOne();
     }
 
     @Test
@@ -178,8 +206,6 @@ class IngressTest {
     void removesEntryWhenEveryPathFails() {
         installPair();
         domain.apply(Commands.newBuilder().addFailedRoutes(100).addFailedRoutes(101));
-
-        assertThat(getVersions()).isEmpty();
         assertThat(domain.dataPlane.ingresses).isEmpty();
     }
 
@@ -231,7 +257,7 @@ class IngressTest {
     void countsEachRouteAtItsExitWhileAnyPathUsesIt() {
         installPair();
         domain.apply(Commands.newBuilder().addFailedRoutes(100));
-        domain.runFor(2 * DomainController.CLEANUP_INTERVAL_NS);
+        domain.runFor(DomainController.MAX_CLEANUP_INTERVAL_NS);
         domain.apply(Commands.newBuilder().setCounterRound(7));
         assertThat(domain.collect(Report::getCountersList)).singleElement().satisfies(counters -> {
             assertThat(counters.getRound()).isEqualTo(7);
@@ -294,7 +320,7 @@ class IngressTest {
         domain.connectSwitches(0);
         domain.settle();
         assertThat(domain.collect(Report::getRemovedFlowsList)).containsExactly(99L, KEY);
-        domain.runFor(2 * DomainController.CLEANUP_INTERVAL_NS);
+        domain.runFor(DomainController.MAX_CLEANUP_INTERVAL_NS);
         assertThat(domain.environment.getTable(DomainTable.DOMAIN_TABLE_REMOVALS_VALUE))
                 .isEmpty();
     }
