@@ -130,6 +130,7 @@ public final class DomainController implements Controller {
             context.pipeline.runDeferredActions();
             context.legs.removeDrainedLegs(nowNs);
             context.routes.removeExpiredFailures(nowNs);
+            context.pipeline.markAwaited();
         }
     }
 

@@ -101,7 +101,7 @@ final class UpdatePipeline {
         lastReleaseBatch = open.number;
     }
 
-    /** Notes that a flow waits for the open batch. */
+    /** Submits the open batch as soon as the pacing allows. */
     void markAwaited() {
         open.isAwaited = true;
     }
