@@ -19,7 +19,6 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
     private final int[] sourceLatenciesUs;
     private final int[] destinationLatenciesUs;
     private final int destinationNode;
-    private boolean capacityLimited;
 
     /** What the constraints of the present search add to every entry of {@code remainingUs}. */
     private int lastLegExcessUs;
@@ -35,11 +34,6 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         sourceLatenciesUs = view.getAccessLatenciesUs(demand.sourceDomain(), demand.sourceEndpoint());
         destinationLatenciesUs = view.getAccessLatenciesUs(demand.destinationDomain(), demand.destinationEndpoint());
         remainingUs = view.getRemainingUs(demand.destinationDomain(), demand.destinationEndpoint());
-    }
-
-    /** Returns whether a search skipped a useful link for its residual capacity. */
-    boolean isCapacityLimited() {
-        return capacityLimited;
     }
 
     /**
@@ -171,9 +165,7 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
                 || (constraints.avoidsDomain(domain) && domain != demand.destinationDomain())) {
             return false;
         }
-        boolean fits = hasCapacity.test(directedLink);
-        capacityLimited |= !fits;
-        return fits;
+        return hasCapacity.test(directedLink);
     }
 
     private AbstractPath extractPath() {

@@ -25,7 +25,6 @@ final class CandidateSearch {
     /** {@link #requiredConstraints} if the flow were in no diversity group. */
     private final PathConstraints ungroupedConstraints;
 
-    private boolean capacityLimited;
     private boolean truncated;
 
     CandidateSearch(Demand demand, Options options, RelatedPaths related, Findings findings) {
@@ -50,17 +49,18 @@ final class CandidateSearch {
     }
 
     /** Returns a refusal if the source or the destination domain rules out every path. */
-    Step.@Nullable Refused checkEndDomains(TopologyView view) {
+    @Nullable
+    Refusal checkEndDomains(TopologyView view) {
         int[] endDomains = {demand.sourceDomain(), demand.destinationDomain()};
         for (int domain : endDomains) {
             if (requiredConstraints.avoidsDomain(domain)) {
-                return refuseFlow(
+                return Refusals.createRefusal(
                         RefusalReason.NO_PATH, "exclude_domains has " + getId(domain) + ", which has an endpoint");
             }
         }
         for (int domain : endDomains) {
             if (!view.isAvailable(domain)) {
-                return refuseFlow(
+                return Refusals.createRefusal(
                         RefusalReason.DOMAIN_UNAVAILABLE, getId(domain) + " has an endpoint and is unavailable");
             }
         }
@@ -92,7 +92,7 @@ final class CandidateSearch {
         while (truncated && dropCostliestDomain()) {
             candidate = findPaths(finder, getConstraints());
         }
-        capacityLimited = finder.isCapacityLimited() || findings.capacityLimited;
+
         return candidate;
     }
 
@@ -115,7 +115,9 @@ final class CandidateSearch {
     private boolean dropCostliestDomain() {
         int[] branchCounts = new int[demand.topology().getDomainCount()];
         for (Correction correction : findings.corrections) {
-            if (!correction.isUnconditional() && !demand.isEndDomain(correction.domain())) {
+            if (!correction.isUnconditional()
+                    && !demand.isEndDomain(correction.domain())
+                    && !findings.droppedDomains.get(correction.domain())) {
                 branchCounts[correction.domain()] += correction.alternatives().size();
             }
         }
@@ -146,25 +148,27 @@ final class CandidateSearch {
     }
 
     /** Explains why {@link #findCandidate} returned null. */
-    Step.Refused explainRefusal(TopologyView view, IntPredicate hasCapacity) {
+    Refusal explainRefusal(TopologyView view, IntPredicate hasCapacity, boolean capacityLimited) {
         if (truncated) {
-            return refuseFlow(
+            return Refusals.createRefusal(
                     RefusalReason.SEARCH_LIMIT,
                     "no diverse pair was found in " + PairSearch.MAX_NODE_COUNT + " branches");
         }
-        Step.Refused refusal = findBlockingDomain(view, hasCapacity);
+        Refusal refusal = findBlockingDomain(view, hasCapacity);
         if (refusal != null) {
             return refusal;
         }
         if (findings.inconclusive) {
-            return refuseFlow(RefusalReason.SEARCH_LIMIT, "a domain rejected legs without proof that it has none");
+            return Refusals.createRefusal(
+                    RefusalReason.SEARCH_LIMIT, "a domain rejected legs without proof that it has none");
         }
-        return new Step.Refused(
-                hasGroupPaths ? explainGroup(view) : explainConstraints(view, hasCapacity), capacityLimited);
+        return hasGroupPaths
+                ? explainGroup(view, capacityLimited)
+                : explainConstraints(view, hasCapacity, capacityLimited);
     }
 
     /** Returns a refusal if paths may exist through a domain that is unavailable, avoided or dropped. */
-    private Step.@Nullable Refused findBlockingDomain(TopologyView view, IntPredicate hasCapacity) {
+    private @Nullable Refusal findBlockingDomain(TopologyView view, IntPredicate hasCapacity) {
         TopologyView optimisticView = view.getOptimisticView();
         if (optimisticView.equals(view) && options.avoidedDomains().isEmpty() && findings.droppedDomains.isEmpty()) {
             return null;
@@ -183,12 +187,12 @@ final class CandidateSearch {
                     continue;
                 }
                 if (!view.isAvailable(domain) || options.avoidedDomains().get(domain)) {
-                    return refuseFlow(
+                    return Refusals.createRefusal(
                             RefusalReason.DOMAIN_UNAVAILABLE,
                             "paths may exist through " + getId(domain) + ", which is unavailable for transit");
                 }
                 if (findings.droppedDomains.get(domain)) {
-                    return refuseFlow(
+                    return Refusals.createRefusal(
                             RefusalReason.SEARCH_LIMIT,
                             "paths may exist through " + getId(domain) + ", which rejected too many requests");
                 }
@@ -198,7 +202,7 @@ final class CandidateSearch {
     }
 
     /** The corrections depend on the group's paths, so only the advertised costs can show another cause. */
-    private Refusal explainGroup(TopologyView view) {
+    private Refusal explainGroup(TopologyView view, boolean capacityLimited) {
         AbstractPath shortest = new AbstractPathFinder(demand, view, link -> true)
                 .findPath(ungroupedConstraints.withoutDomains(options.avoidedDomains()), Latency.UNBOUNDED, null);
         int leastLatencyUs = shortest == null ? Latency.UNREACHABLE : shortest.latencyUs;
@@ -207,11 +211,11 @@ final class CandidateSearch {
                 : Refusals.explainGroup(demand.spec(), needsPair(), capacityLimited);
     }
 
-    private Refusal explainConstraints(TopologyView view, IntPredicate hasCapacity) {
+    private Refusal explainConstraints(TopologyView view, IntPredicate hasCapacity, boolean capacityLimited) {
         PathConstraints corrected = findings.applyUnconditionalBounds(getConstraints(), !needsPair());
         // Corrections that do not depend on capacity are true latencies, which matters for a leg between two endpoints.
         AbstractPath shortest = new AbstractPathFinder(demand, view, link -> true)
-                .findPath(findings.capacityLimited ? getConstraints() : corrected, Latency.UNBOUNDED, null);
+                .findPath(findings.fullDomains.isEmpty() ? corrected : getConstraints(), Latency.UNBOUNDED, null);
         int leastLatencyUs = shortest == null ? Latency.UNREACHABLE : shortest.latencyUs;
         if (needsPair()
                 && new AbstractPathFinder(demand, view, hasCapacity).findPath(corrected, demand.boundUs(), null)
@@ -219,10 +223,6 @@ final class CandidateSearch {
             return Refusals.explainNoDiversePath(demand.spec(), leastLatencyUs, capacityLimited);
         }
         return Refusals.explainNoSinglePath(demand.spec(), leastLatencyUs);
-    }
-
-    private Step.Refused refuseFlow(RefusalReason reason, String detail) {
-        return new Step.Refused(Refusals.createRefusal(reason, detail), capacityLimited);
     }
 
     private String getId(int domain) {

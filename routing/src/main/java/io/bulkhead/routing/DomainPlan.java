@@ -156,7 +156,9 @@ final class DomainPlan {
             throw new InvalidClaimException(MALFORMED, "a correction for one side has several alternatives");
         }
         findings.corrections.add(correction);
-        findings.capacityLimited |= received.getCorrection().getCapacityLimited();
+        if (received.getCorrection().getCapacityLimited()) {
+            findings.fullDomains.set(domain);
+        }
         findings.inconclusive |= received.getCorrection().getInconclusive();
         if (!correction.contradictsPaths(sides.get(0).path, sides.size() == 2 ? sides.get(1).path : null)) {
             findings.corrections.add(excludeLegs(correction));

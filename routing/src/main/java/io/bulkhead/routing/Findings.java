@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,8 +27,10 @@ final class Findings {
     /** The domain of each failed answer. */
     private final IntArrayList failures = new IntArrayList(0);
 
-    /** A correction depended on residual capacity. */
-    boolean capacityLimited;
+private int maxFailureCount = MAX_FAILURE_COUNT;
+
+    /** The domains with a correction that depended on residual capacity. */
+    final BitSet fullDomains = new BitSet();
 
     /** Legs were excluded without proof that they cannot be used. */
     boolean inconclusive;
@@ -66,14 +69,20 @@ final class Findings {
         if (plan.hasAnswer() && !plan.isWithinTargets()) {
             plan.addFindings(this);
             failures.add(plan.domain);
-            exceedsLimit = getFailureCount(plan.domain) >= MAX_FAILURE_COUNT;
+            exceedsLimit = getFailureCount(plan.domain) >= maxFailureCount;
         }
         if (exceedsLimit && !isEndDomain) {
             dropDomain(plan.domain);
         }
     }
 
-    int getFailureCount(int domain) {
+    /** Lets the dropped domains be tried again, and drops none for its failures from now on. */
+void restoreDroppedDomains() { maxFailureCount = Integer.MAX_VALUE; droppedDomains.clear(); }
+
+/** Forgets the answers of the domains that match. */
+void discardAnswers(IntPredicate isObsolete) { corrections.removeIf(correction -> isObsolete.test(correction.domain())); failures.removeIf(isObsolete); inconclusive = false; }
+
+int getFailureCount(int domain) {
         return failures.isEmpty() ? 0 : Collections.frequency(failures, domain);
     }
 
@@ -85,10 +94,10 @@ final class Findings {
         return count;
     }
 
+    /** The domain's corrections stay, since they affect no path that avoids it. */
     void dropDomain(int domain) {
         incompatibilities.removeIf(conflict -> conflict.involvesDomain(domain));
         droppedDomains.set(domain);
-        corrections.removeIf(correction -> correction.domain() == domain);
         srlgConflicts.removeIf(conflict -> conflict.involvesDomain(domain));
     }
 

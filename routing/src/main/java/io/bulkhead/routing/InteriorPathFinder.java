@@ -2,6 +2,7 @@ package io.bulkhead.routing;
 
 import static io.bulkhead.routing.InteriorState.ARC_SIZE;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +15,19 @@ final class InteriorPathFinder {
     private final RiskSet avoidedRisks;
     private final int[] zeroRemainingUs;
     private long bandwidthKbps;
-    private boolean capacityLimited;
+    /** The directed links that a search since {@link #startFlow} skipped for their residual capacity. */
+    private final IntArrayList fullLinks = new IntArrayList();
+
+    /** By directed link: what it lacked, or 0 unless it is in {@link #fullLinks}. */
+    private final long[] deficitsKbps;
+
     private long @Nullable [] reverseResidualsKbps;
 
     InteriorPathFinder(InteriorGraph graph, InteriorState state, CapacityLedger ledger) {
         this.graph = graph;
         this.state = state;
         residualsKbps = ledger.residualsKbps;
+        deficitsKbps = new long[residualsKbps.length];
         tree = new SearchTree(graph.getSwitchCount());
         avoidedRisks = new RiskSet(graph);
         zeroRemainingUs = new int[graph.getSwitchCount()];
@@ -28,12 +35,23 @@ final class InteriorPathFinder {
 
     void startFlow(long flowBandwidthKbps) {
         bandwidthKbps = flowBandwidthKbps;
-        capacityLimited = false;
+        for (int index = 0; index < fullLinks.size(); index++) {
+            deficitsKbps[fullLinks.getInt(index)] = 0;
+        }
+        fullLinks.clear();
     }
 
     /** Returns whether a search since {@link #startFlow} skipped a useful link for its residual capacity. */
     boolean isCapacityLimited() {
-        return capacityLimited;
+        return !fullLinks.isEmpty();
+    }
+
+    /** Adds the links that {@link #isCapacityLimited} refers to. */
+    void watchFullLinks(ShortageWatch watch) {
+        for (int index = 0; index < fullLinks.size(); index++) {
+            int link = fullLinks.getInt(index);
+            watch.watchLink(link, bandwidthKbps, deficitsKbps[link]);
+        }
     }
 
     /** Unless {@code residuals} is null, the following searches also need the bandwidth in a link's opposite direction. */
@@ -118,12 +136,22 @@ final class InteriorPathFinder {
         if (avoidedRisks.containsHop(directedLink, next)) {
             return false;
         }
-        if (residualsKbps[directedLink] < bandwidthKbps
-                || (reverseResidualsKbps != null && reverseResidualsKbps[directedLink ^ 1] < bandwidthKbps)) {
-            capacityLimited = true;
-            return false;
+        return hasCapacity(residualsKbps, directedLink)
+                && (reverseResidualsKbps == null || hasCapacity(reverseResidualsKbps, directedLink ^ 1));
+    }
+
+    private boolean hasCapacity(long[] creditedResidualsKbps, int directedLink) {
+        long deficitKbps = bandwidthKbps - creditedResidualsKbps[directedLink];
+        if (deficitKbps <= 0) {
+            return true;
         }
-        return true;
+        if (deficitsKbps[directedLink] == 0) {
+            fullLinks.add(directedLink);
+        } else {
+            deficitKbps = Math.min(deficitKbps, deficitsKbps[directedLink]);
+        }
+        deficitsKbps[directedLink] = deficitKbps;
+        return false;
     }
 
     private int[] extractPath(int source, int target) {

@@ -17,6 +17,7 @@ public final class InteriorRouter {
     private final InteriorGraph graph;
     private final InteriorState state;
     private final CapacityLedger ledger;
+    private final ShortageWatch shortages;
     private final InteriorPathFinder finder;
     private final RequestSolver requestSolver;
     private final LocalFlowSolver localFlowSolver;
@@ -25,6 +26,7 @@ public final class InteriorRouter {
         this.graph = graph;
         state = new InteriorState(graph);
         ledger = new CapacityLedger(graph);
+        shortages = new ShortageWatch(ledger);
         finder = new InteriorPathFinder(graph, state, ledger);
         InteriorRisks risks = new InteriorRisks(graph);
         requestSolver = new RequestSolver(graph, finder, risks);
@@ -80,12 +82,22 @@ public final class InteriorRouter {
         }
         List<Reservation> credits = mergeCredits(request.getCreditsList(), ingressCredits, findLeg);
         applyCredits(credits, 1);
+        LegOffer offer;
         try {
-            return requestSolver.solveRequest(request, findLeg);
+            offer = requestSolver.solveRequest(request, findLeg);
         } finally {
             applyCredits(credits, -1);
             finder.setReverseResidualsKbps(null);
         }
+        if (offer.answer().getCorrection().getCapacityLimited()) {
+            finder.watchFullLinks(shortages);
+        }
+        return offer;
+    }
+
+    /** Returns, once, the mask of the {@link Shortage#getBandwidthClass}es for which a full link of a correction has room. */
+    public int takeUnblockedBandwidths() {
+        return shortages.takeUnblockedClasses();
     }
 
     /**

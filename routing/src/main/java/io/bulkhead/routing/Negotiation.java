@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import java.util.Objects;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
@@ -70,6 +71,22 @@ public final class Negotiation {
      */
     public int[] proposeLinks(TopologyView view, long[] residualKbps, long[] outlookKbps) {
         return getPlanner(view).proposeLinks(view, residualKbps, outlookKbps);
+    }
+
+    /**
+     * Says that the links of the last Ask no longer fitted. Every link that is full in {@code residualKbps} then stays
+     * full for this negotiation: in a storm, thousands of flows would otherwise lose the race for each released hold.
+     */
+    public void recordContention(long[] residualKbps) {
+        Objects.requireNonNull(planner).recordContention(residualKbps);
+    }
+
+    /**
+     * After a refusal, raises the limits on rounds and on each domain's failures, or returns false if it has done so
+     * before. The caller may then advance again, if nothing urgent waits: one domain can use up all the rounds.
+     */
+    public boolean extendLimits() {
+        return planner != null && planner.extendLimits();
     }
 
     private Planner getPlanner(TopologyView view) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * path avoids a shared boundary link, domain or SRLG, and on the alternatives of a correction.
  */
 final class PairSearch {
-    /** A node takes a few microseconds, so one round takes milliseconds at most. */
+    /** A node takes up to 50 us, so one round takes 100 ms at most. */
     static final int MAX_NODE_COUNT = 2000;
 
     static final int NO_TOTAL_LIMIT = Integer.MAX_VALUE;
@@ -24,7 +24,12 @@ final class PairSearch {
     /** The search for a pair that is shorter than a compliant one is optional. */
     private static final int MAX_IMPROVEMENT_NODE_COUNT = 100;
 
-    private static final Comparator<Node> ORDER = Comparator.comparing((Node node) -> node.conflict != null)
+    /**
+     * Depth first, because any compliant pair will do: the alternatives of several corrections multiply, and an order by
+     * latency would visit all their combinations. See journal/refusals.md.
+     */
+    private static final Comparator<Node> ORDER = Comparator.comparingInt((Node node) -> -node.depth)
+            .thenComparing(node -> node.conflict != null)
             .thenComparingInt(node -> node.first.latencyUs + node.second.latencyUs)
             .thenComparingInt(node -> -node.serial);
 
@@ -41,13 +46,16 @@ final class PairSearch {
     private final BoundaryTopology topology;
     private final PathFinder finder;
     private final Findings findings;
-    private final List<Correction> corrections = new ArrayList<>();
+    private final List<Branching> branchings = new ArrayList<>();
     private final PriorityQueue<Node> queue = new PriorityQueue<>(ORDER);
     private final int maxTotalUs;
     private final int maxNodeCount;
     private @Nullable List<Leaf> leaves;
     private int leastLatencyUs;
     private int nodeCount;
+
+    /** The depth of the nodes that are being added. */
+    private int depth;
 
     /** {@code maxTotalUs} limits the latency of both paths together; it is {@link #NO_TOTAL_LIMIT} if none is held. */
     PairSearch(Demand demand, PathFinder finder, Findings findings, int maxTotalUs) {
@@ -59,8 +67,8 @@ final class PairSearch {
         topology = demand.topology();
         for (Correction correction : findings.corrections) {
             if (!correction.isUnconditional()) {
-                corrections.add(correction);
-                corrections.add(correction.swapSides());
+                branchings.add(new Branching(correction));
+                branchings.add(new Branching(correction.swapSides()));
             }
         }
     }
@@ -99,7 +107,11 @@ final class PairSearch {
     private @Nullable Candidate expandNodes() {
         while (!queue.isEmpty() && !isTruncated()) {
             Node node = queue.remove();
-            if (!branchOnIncompatibility(node) && !branchOnCorrection(node) && !branchOnConflict(node)) {
+            depth = node.depth + 1;
+            if (!branchOnIncompatibility(node)
+                    && !branchOnConflict(node)
+                    && !branchOnCorrection(node)
+                    && !branchOnSrlg(node)) {
                 return new Candidate(
                         demand, List.of(node.first, node.second), List.of(node.firstLimits, node.secondLimits));
             }
@@ -128,7 +140,7 @@ final class PairSearch {
         if (second == null) {
             addLeaf(firstLimits, secondLimits, 1);
         } else {
-            queue.add(new Node(firstLimits, first, secondLimits, second, findConflict(first, second), nodeCount));
+            queue.add(new Node(firstLimits, first, secondLimits, second, findConflict(first, second), depth, nodeCount));
         }
     }
 
@@ -202,8 +214,11 @@ final class PairSearch {
     private boolean branchOnConflict(Node node) {
         if (node.conflict != null) {
             branchOnRisk(node, node.conflict);
-            return true;
         }
+        return node.conflict != null;
+    }
+
+    private boolean branchOnSrlg(Node node) {
         for (SrlgConflict conflict : findings.srlgConflicts) {
             if (isUndecided(node, conflict.srlg()) && conflict.appliesTo(node.first, node.second)) {
                 branchOnRisk(node, limits -> limits.withoutSrlgs(conflict.srlg()));
@@ -214,29 +229,43 @@ final class PairSearch {
     }
 
     private boolean branchOnCorrection(Node node) {
-        for (int index = corrections.size() - 1; index >= 0; index--) {
-            Correction correction = corrections.get(index);
-            if (!canAssume(correction.firstAssumedSrlgs(), node.firstLimits, node.secondLimits)
-                    || !canAssume(correction.secondAssumedSrlgs(), node.secondLimits, node.firstLimits)
-                    || !correction.contradictsPaths(node.first, node.second)) {
-                continue;
-            }
-            for (int srlg : IntSets.union(correction.firstAssumedSrlgs(), correction.secondAssumedSrlgs())) {
-                if (isUndecided(node, srlg)) {
-                    branchOnRisk(node, limits -> limits.withoutSrlgs(srlg));
-                    return true;
-                }
-            }
-            for (Alternative alternative : correction.alternatives()) {
-                boolean keepsFirst = !correction.raisesPath(alternative.firstBoundsUs(), node.first);
-                addNode(
-                        node.firstLimits.withLowerBounds(correction.domain(), alternative.firstBoundsUs()),
-                        keepsFirst ? node.first : null,
-                        node.secondLimits.withLowerBounds(correction.domain(), alternative.secondBoundsUs()));
-            }
-            return true;
+        Branching branching = chooseBranching(node);
+        if (branching == null) {
+            return false;
         }
-        return false;
+        Correction correction = branching.correction;
+        for (int srlg : IntSets.union(correction.firstAssumedSrlgs(), correction.secondAssumedSrlgs())) {
+            if (isUndecided(node, srlg)) {
+                branchOnRisk(node, limits -> limits.withoutSrlgs(srlg));
+                return true;
+            }
+        }
+        int maxQueueSize = queue.size() + correction.alternatives().size();
+        for (Alternative alternative : correction.alternatives()) {
+            boolean keepsFirst = !correction.raisesPath(alternative.firstBoundsUs(), node.first);
+            addNode(
+                    node.firstLimits.withLowerBounds(correction.domain(), alternative.firstBoundsUs()),
+                    keepsFirst ? node.first : null,
+                    node.secondLimits.withLowerBounds(correction.domain(), alternative.secondBoundsUs()));
+        }
+        branching.failureCount += maxQueueSize - queue.size();
+        return true;
+    }
+
+    /** Of the corrections that the node contradicts, returns the one that is likely to leave the fewest branches. */
+    private @Nullable Branching chooseBranching(Node node) {
+        Branching best = null;
+        for (int index = branchings.size() - 1; index >= 0; index--) {
+            Branching branching = branchings.get(index);
+            Correction correction = branching.correction;
+            if ((best == null || branching.failsMoreOftenThan(best))
+                    && canAssume(correction.firstAssumedSrlgs(), node.firstLimits, node.secondLimits)
+                    && canAssume(correction.secondAssumedSrlgs(), node.secondLimits, node.firstLimits)
+                    && correction.contradictsPaths(node.first, node.second)) {
+                best = branching;
+            }
+        }
+        return best;
     }
 
     /** Returns whether a path avoids each of {@code srlgs}, or may yet be made to. */
@@ -268,5 +297,21 @@ final class PairSearch {
             PathConstraints secondLimits,
             AbstractPath second,
             @Nullable UnaryOperator<PathConstraints> conflict,
+            int depth,
             int serial) {}
+
+    /** A correction, and how many of its alternatives have left no pair of paths in this search. */
+    private static final class Branching {
+        final Correction correction;
+        int failureCount;
+
+        Branching(Correction correction) {
+            this.correction = correction;
+        }
+
+        boolean failsMoreOftenThan(Branching other) {
+            return (1 + failureCount) * other.correction.alternatives().size()
+                    > (1 + other.failureCount) * correction.alternatives().size();
+        }
+    }
 }

@@ -1,5 +1,7 @@
 package io.bulkhead.routing;
 
+import io.bulkhead.model.Refusal;
+import java.util.BitSet;
 import com.google.common.primitives.Ints;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.LegAnswer;
@@ -28,9 +30,15 @@ final class Planner {
     private final CandidateSearch search;
     private final Findings findings = new Findings();
 
+/** The directed boundary links that the latest complete search skipped for their capacity. */
+private final BitSet fullLinks = new BitSet(0);
+
+/** The directed boundary links that count as full, whatever their residual. */
+private final BitSet contestedLinks = new BitSet(0);
+
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
-    private int askCount;
+    private int maxRoundCount = MAX_ROUND_COUNT; private int askCount;
     private int answeredCount;
     private boolean isCandidateCompliant;
     private boolean isRoundClosed;
@@ -93,16 +101,37 @@ final class Planner {
             next = search.findCandidateOnce(view, isProposed);
         }
         if (next == null) {
-            next = search.findCandidate(view, hasCapacity);
+            fullLinks.clear(); next = search.findCandidate(view, link -> hasCapacity.test(link) || recordFullLink(link));
         }
         if (next == null) {
-            return search.explainRefusal(view, hasCapacity);
+            Shortage shortage = new Shortage(fullLinks, findings.fullDomains, requests); Refusal refusal = search.explainRefusal(view, hasCapacity, !shortage.isEmpty()); return new Step.Refused(refusal, shortage, !findings.droppedDomains.isEmpty());
         }
-        if (askCount++ == MAX_ROUND_COUNT) {
-            String detail = "the domains agreed on no paths in " + MAX_ROUND_COUNT + " rounds";
-            return new Step.Refused(Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), true);
+        if (askCount++ >= maxRoundCount) { String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
+            return new Step.Refused(Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), new Shortage(fullLinks, findings.fullDomains, requests), true);
         }
         return askDomains(next);
+    }
+
+    void recordContention(long[] residualKbps) {
+        IntPredicate hasCapacity = createCapacityTest(residualKbps);
+        for (int link = 0; link < residualKbps.length; link++) {
+            contestedLinks.set(link, !hasCapacity.test(link));
+        }
+    }
+
+    boolean extendLimits() {
+        if (maxRoundCount > MAX_ROUND_COUNT) {
+            return false;
+        }
+        maxRoundCount = 2 * MAX_ROUND_COUNT;
+        findings.restoreDroppedDomains();
+        return true;
+    }
+
+    /** Returns false, as the link's capacity test did. */
+    private boolean recordFullLink(int directedLink) {
+        fullLinks.set(directedLink);
+        return false;
     }
 
     /** Reads the answers, once in each round, and returns the final step if no search is needed. */
@@ -111,9 +140,7 @@ final class Planner {
             isRoundClosed = true;
             answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
             finalStep = answered == null ? null : readAnswers(answered, view);
-            if (finalStep == null) {
-                finalStep = search.checkEndDomains(view);
-            }
+            Refusal refusal = finalStep == null ? search.checkEndDomains(view) : null; if (refusal != null) { finalStep = new Step.Refused(refusal, Shortage.NONE, false); }
         }
         return finalStep;
     }
@@ -180,14 +207,13 @@ final class Planner {
 
     /** The survivor has no partner. What its domains said was about legs disjoint from it, and no longer applies. */
     private void discardSurvivor(PathRecord discarded) {
-        findings.corrections.removeIf(correction -> hasLegIn(discarded, correction.domain()));
-        findings.inconclusive = false;
+        findings.discardAnswers(domain -> hasLegIn(discarded, domain));
         survivor = null;
         candidate = null;
     }
 
     private IntPredicate createCapacityTest(long[] residualKbps) {
-        return requests.createCapacityTest(residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks());
+        IntPredicate hasCapacity = requests.createCapacityTest(residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks()); return contestedLinks.isEmpty() ? hasCapacity : link -> !contestedLinks.get(link) && hasCapacity.test(link);
     }
 
     private Step askDomains(Candidate next) {

@@ -124,7 +124,7 @@ public final class RegionNegotiation {
         CostCorrection.Builder correction = RegionCorrection.build(demand, finder, request.message, leaves);
         request.message.getSidesList().forEach(side -> correction.addAssumedSrlgs(listAssumedSrlgs(side)));
         correction
-                .setCapacityLimited(finder.isCapacityLimited() || findings.capacityLimited)
+                .setCapacityLimited(finder.isCapacityLimited() || !findings.fullDomains.isEmpty())
                 .setInconclusive(findings.inconclusive || !findings.droppedDomains.isEmpty());
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
         return new Step.Answered(

@@ -40,8 +40,12 @@ public sealed interface Step {
      */
     record Answered(LegAnswer answer, List<RegionLeg> legs, List<RegionLeg> reverseLegs) implements Step {}
 
-    /** The flow has no compliant paths. If {@code capacityLimited}, more capacity might change that. */
-    record Refused(Refusal refusal, boolean capacityLimited) implements Step {}
+    /** The flow has no compliant paths. More capacity in {@code shortage} might change that, and so might {@link Negotiation#extendLimits} if {@code hasReachedLimit}. */
+    record Refused(Refusal refusal, Shortage shortage, boolean hasReachedLimit) implements Step {
+        public boolean capacityLimited() {
+            return !shortage.isEmpty();
+        }
+    }
 
     /** The domain's answer was invalid; {@code kind} is a constant of {@link InvalidClaimException}. */
     record Invalid(int domain, String kind, String detail) implements Step {}

@@ -21,6 +21,7 @@ public final class DomainController implements Controller {
     static final long MAX_CLEANUP_INTERVAL_NS = 2_000_000_000;
     private static final long NOTIFICATION_INTERVAL_NS = 250_000_000;
     private static final long STORM_DURATION_NS = 750_000_000;
+    private static final long SHORTAGE_CHECK_INTERVAL_NS = 100_000_000;
     private static final int MAX_LOCAL_SEARCHES_PER_STEP = 32;
 
     private final DomainContext context;
@@ -35,6 +36,7 @@ public final class DomainController implements Controller {
     private long cleanedAtNs;
     private long failedAtNs;
     private long notifiedAtNs;
+    private long shortagesCheckedNs;
 
     /** Restores the desired state of {@code dataPlane} from {@code store}, and then starts it. */
     public DomainController(
@@ -49,6 +51,7 @@ public final class DomainController implements Controller {
         cleanedAtNs = environment.getTimeNs();
         notifiedAtNs = cleanedAtNs;
         failedAtNs = cleanedAtNs - STORM_DURATION_NS;
+        shortagesCheckedNs = cleanedAtNs;
         gateways = new GatewayService(context, flows);
         context.drains.restore(store);
         context.legs.restore(store);
@@ -75,6 +78,10 @@ public final class DomainController implements Controller {
         }
         localRouter.routeFlows(nowNs, MAX_LOCAL_SEARCHES_PER_STEP);
         boolean hasCommands = parent.processInput(nowNs);
+        if (nowNs - shortagesCheckedNs >= SHORTAGE_CHECK_INTERVAL_NS) {
+            shortagesCheckedNs = nowNs;
+            context.reports.addUnblockedBandwidths(context.interior.router.takeUnblockedBandwidths());
+        }
         context.neighbours.sendDueFrames(nowNs);
         parent.sendReport(nowNs, hasCommands);
         // With a session, the parent tells the sources.

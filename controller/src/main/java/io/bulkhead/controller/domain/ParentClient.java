@@ -122,7 +122,6 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
         if (isImproved) {
             // A repaired link can complete a diverse pair without lowering any cost. Equal costs still prompt a retry.
             reportedCosts = null;
-            context.reports.markResourcesFreed();
         }
     }
 

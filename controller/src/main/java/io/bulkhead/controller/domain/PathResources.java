@@ -16,7 +16,7 @@ final class PathResources {
     private final UpdatePipeline pipeline;
     private final LegTable legs;
     private final RouteTable routes;
-    private final ReportBuffer reports;
+
     private final ExitCounters exitCounters;
 
     PathResources(DomainContext context) {
@@ -24,7 +24,7 @@ final class PathResources {
         pipeline = context.pipeline;
         legs = context.legs;
         routes = context.routes;
-        reports = context.reports;
+
         exitCounters = new ExitCounters(context);
     }
 
@@ -64,7 +64,7 @@ final class PathResources {
     /** Frees a path that no ingress entry ever selected. */
     void discardPath(FlowPath path) {
         releaseRoute(path);
-        releaseCapacity(path, path.isPlacedLocally());
+        releaseCapacity(path);
         legs.release(path.installedLeg);
     }
 
@@ -72,7 +72,7 @@ final class PathResources {
     void retirePath(FlowPath path) {
         startRetirement(path);
         pipeline.onConfirmed(() -> {
-            releaseCapacity(path, path.isPlacedLocally());
+            releaseCapacity(path);
             finishRetirement(path);
         });
     }
@@ -86,7 +86,7 @@ final class PathResources {
 
     /** Frees the path's capacity. The caller removes its entry, and then calls {@link #finishRetirement}. */
     void startWithdrawal(FlowPath path) {
-        releaseCapacity(path, true);
+        releaseCapacity(path);
         startRetirement(path);
     }
 
@@ -116,7 +116,7 @@ final class PathResources {
         interior.addStalePath(installed.leg, retiring.getBandwidthKbps());
         interior.network.runWhenSettled(installed.leg.getStartSwitch(), retiring.getNeedsNoInteriorLink(), () -> {
             interior.removeStalePath(installed.leg, retiring.getBandwidthKbps());
-            reports.markResourcesFreed();
+
             retiringPaths.remove(retiring);
             legs.release(installed);
         });
@@ -136,10 +136,7 @@ final class PathResources {
         }
     }
 
-    private void releaseCapacity(FlowPath path, boolean isNewsToParent) {
+    private void releaseCapacity(FlowPath path) {
         interior.release(path.getLeg(), path.bandwidthKbps);
-        if (isNewsToParent) {
-            reports.markResourcesFreed();
-        }
     }
 }

@@ -25,7 +25,7 @@ final class ReportBuffer {
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
     private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
-    private boolean areResourcesFreed;
+    private int unblockedBandwidths;
 
     void addReply(ReserveReply reply) {
         replies.add(reply);
@@ -67,8 +67,8 @@ final class ReportBuffer {
         statuses.put(status.getFlowKey(), status);
     }
 
-    void markResourcesFreed() {
-        areResourcesFreed = true;
+    void addUnblockedBandwidths(int bandwidthClasses) {
+        unblockedBandwidths |= bandwidthClasses;
     }
 
     /** Returns whether an update at the parent waits for any of the events, apart from probes. */
@@ -85,11 +85,11 @@ final class ReportBuffer {
     }
 
     boolean isEmpty() {
-        return !hasAwaitedEvents() && !hasProbes() && counters == null && !areResourcesFreed;
+        return !hasAwaitedEvents() && !hasProbes() && counters == null && unblockedBandwidths == 0;
     }
 
     void drainTo(Report.Builder report) {
-        report.addAllReplies(replies).addAllIngresses(statuses.values()).setResourcesFreed(areResourcesFreed);
+        report.addAllReplies(replies).addAllIngresses(statuses.values()).setUnblockedBandwidths(unblockedBandwidths);
         if (counters != null) {
             report.addCounters(counters);
         }
@@ -112,6 +112,6 @@ final class ReportBuffer {
         failedRoutes = new IntLinkedOpenHashSet();
         unconfirmedRoutes = new IntLinkedOpenHashSet();
         statuses = new Long2ObjectLinkedOpenHashMap<>();
-        areResourcesFreed = false;
+        unblockedBandwidths = 0;
     }
 }

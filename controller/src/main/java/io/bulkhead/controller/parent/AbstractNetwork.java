@@ -199,6 +199,10 @@ final class AbstractNetwork {
             pending.advertisement = null;
         }
         view = null;
-        retries.onTopologyChanged();
+        if (trust.getBarred().get(child.number)) {
+            retries.onEndDomainChanged(child.number);
+        } else {
+            retries.onTopologyChanged();
+        }
     }
 }

@@ -42,7 +42,7 @@ final class ActiveUpdates {
     Update begin(Flow flow, long nowNs) {
         flows.timeline.recordPhase(flow, RerouteTimeline.Phase.STARTED, nowNs);
         FlowDamper.chargeFlow(flow, nowNs);
-        Update update = new Update(flow, retries.getVersions());
+        Update update = new Update(flow, retries.getVersion());
         flow.update = update;
         updates.add(update);
         activeCount++;
@@ -65,9 +65,7 @@ final class ActiveUpdates {
     void cancel(Update update) {
         releaseHolds(update);
         update.newPaths.forEach(routes::releasePath);
-        if (!update.newPaths.isEmpty()) {
-            retries.onCapacityFreed();
-        }
+
         complete(update);
     }
 
@@ -78,7 +76,7 @@ final class ActiveUpdates {
             update.flow.failedUpdateCount++;
             flows.schedule(update.flow);
         } else {
-            retries.add(update.flow, Retry.Condition.NONE, update.versions, nowNs);
+            retries.backOff(update.flow, nowNs);
         }
     }
 

@@ -179,7 +179,6 @@ final class Committer {
         flow.isAwaitingIngress = false;
         flow.isAligning = false;
         flows.markDirty(flow.owner);
-        retries.onCapacityFreed();
     }
 
     /** Brings the flow's paths in line with what its ingress has. */
@@ -201,7 +200,6 @@ final class Committer {
                 } else {
                     // Its first leg failed. The domain removed its entry at once, and nothing is left to drain.
                     routes.releasePath(path);
-                    retries.onCapacityFreed();
                 }
             }
         }
@@ -301,7 +299,7 @@ final class Committer {
 
     void backOff(Flow flow, long nowNs) {
         if (flow.failedUpdateCount++ > 0) {
-            retries.add(flow, Retry.Condition.NONE, retries.getVersions(), nowNs);
+            retries.backOff(flow, nowNs);
         }
     }
 
@@ -312,9 +310,6 @@ final class Committer {
     }
 
     void releaseDrainedPaths(long nowNs) {
-        drainingPaths.drainDue(nowNs, path -> {
-            routes.releasePath(path);
-            retries.onCapacityFreed();
-        });
+        drainingPaths.drainDue(nowNs, routes::releasePath);
     }
 }

@@ -63,7 +63,7 @@ final class DiversityGroups {
     /** A search in progress starts again, because it avoids paths that no longer exist. A backoff stays in force. */
     private void retryMembers(DiversityGroup group) {
         for (Flow member : group.members) {
-            boolean isBackingOff = member.retry != null && member.retry.condition() == Retry.Condition.NONE;
+            boolean isBackingOff = member.retry != null && member.retry.shortage == null;
             boolean isInstalling = member.update != null && !member.update.newPaths.isEmpty();
             if (!member.isCompliant() && !isBackingOff && !isInstalling) {
                 flows.invalidate(member);

@@ -12,18 +12,17 @@ final class FailureHandler {
     private final FlowTable flows;
     private final RouteTable routes;
     private final Children children;
-    private final RetryQueue retries;
+
     private final LossAttribution attribution;
     private final DelayQueue<Flow> damagedFlows = new DelayQueue<>(Timing.PENDING_DELAY_NS);
     private long coalesceUntilNs = Long.MIN_VALUE;
     private long failedRouteCount;
 
-    FailureHandler(
-            FlowTable flows, RouteTable routes, Children children, RetryQueue retries, LossAttribution attribution) {
+    FailureHandler(FlowTable flows, RouteTable routes, Children children, LossAttribution attribution) {
         this.flows = flows;
         this.routes = routes;
         this.children = children;
-        this.retries = retries;
+
         this.attribution = attribution;
     }
 
@@ -115,7 +114,6 @@ final class FailureHandler {
                 flows.invalidate(flow);
             }
         }
-        retries.onCapacityFreed();
     }
 
     void onPathLost(Flow flow, long nowNs) {

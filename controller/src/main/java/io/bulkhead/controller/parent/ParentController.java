@@ -90,12 +90,12 @@ public final class ParentController implements Controller {
         routes = new RouteTable(topology, ledger, counters, children);
         flows = new FlowTable(environment, counters, children);
         feed = new ChangeFeed(counters.getSequence());
-        retries = new RetryQueue(environment, flows);
+        retries = new RetryQueue(environment, flows, ledger, topology.getDomainCount());
         trust = new TrustRegistry(environment, store, batch, children, retries, topology.getDomainCount());
         network = new AbstractNetwork(topology, children, trust, retries, nowNs);
         updates = new ActiveUpdates(ledger, routes, children, flows, retries);
         LossAttribution attribution = new LossAttribution(trust);
-        failures = new FailureHandler(flows, routes, children, retries, attribution);
+        failures = new FailureHandler(flows, routes, children, attribution);
         committer = new Committer(environment, batch, flows, routes, children, retries, failures);
         installer = new Installer(environment, ledger, routes, children, updates, committer, failures);
         refusals = new Refusals(flows, children, network, trust, updates, retries);

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent;
 
 import com.google.common.primitives.Ints;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
@@ -230,7 +231,7 @@ final class Planner {
     }
 
     private void sendRequests(Update update, Step.Ask ask, long nowNs) {
-        if (!update.isTrial && !holdLinks(update, ask.directedLinks())) {
+        if (!update.isTrial && !holdLinks(update, ask.directedLinks())) { Objects.requireNonNull(update.negotiation).recordContention(ledger.getResidualsKbps());
             queueSearch(update);
             return;
         }
@@ -268,6 +269,12 @@ final class Planner {
     /** Tries again with the last resorts, and then for one path if the flow would otherwise stay disconnected. */
     private void widenOrRefuse(Update update, Step.Refused refused, long nowNs) {
         Flow flow = update.flow;
+        if (refused.hasReachedLimit()
+                && flow.cause == ChangeCause.RETRY
+                && Objects.requireNonNull(update.negotiation).extendLimits()) {
+            queueSearch(update);
+            return;
+        }
         if (!update.usesLastResorts) {
             update.usesLastResorts = true;
         } else if (!update.isSinglePath && flow.isDiverse() && flow.isDisconnected()) {

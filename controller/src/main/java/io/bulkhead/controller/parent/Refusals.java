@@ -4,6 +4,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.routing.Shortage;
 import io.bulkhead.routing.Step;
 
 /** Decides what a client is told when an update fails, and when the flow is tried again. */
@@ -51,7 +52,7 @@ final class Refusals {
             retries.postpone(flow, nowNs + FAILOVER_POLL_NS);
         } else {
             publishUnavailable(flow, child, "is unreachable");
-            retries.add(flow, Retry.Condition.TOPOLOGY, retries.getVersions(), nowNs);
+            retries.awaitChange(flow, Shortage.NONE, retries.getVersion(), nowNs);
         }
         return false;
     }
@@ -87,8 +88,15 @@ final class Refusals {
     void refuse(Update update, Step.Refused refused, long nowNs) {
         publishRefusal(update, refused);
         updates.cancel(update);
-        Retry.Condition condition = update.isRestricted ? Retry.Condition.NONE : Retry.Condition.CAPACITY_OR_TOPOLOGY;
-        retries.add(update.flow, condition, update.versions, nowNs);
+        Flow flow = update.flow;
+        // Only a retry searches with extended limits, and an unpublished refusal must not wait for a change.
+        boolean isFinal =
+                flow.state == FlowState.REFUSED && (flow.cause == ChangeCause.RETRY || !refused.hasReachedLimit());
+        if (isFinal && !update.isRestricted) {
+            retries.awaitChange(flow, refused.shortage(), update.seenVersion, nowNs);
+        } else {
+            retries.backOff(flow, nowNs);
+        }
     }
 
     void publishRefusal(Update update, Step.Refused refused) {

@@ -96,9 +96,7 @@ final class ReportHandler {
         }
         report.getCountersList().forEach(counters -> monitor.onCounters(child, counters));
         operations.handleReport(child, report);
-        if (report.getResourcesFreed()) {
-            retries.onCapacityFreed();
-        }
+        retries.onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
         if (report.hasAlarms()) {
             child.alarms = report.getAlarms().getAlarmsList().stream()
                     .limit(MAX_ALARM_COUNT)

@@ -1,17 +1,27 @@
 package io.bulkhead.controller.parent;
 
-/**
- * The next attempt for a flow whose update failed.
- *
- * @param condition what must have changed since {@code versions} for the attempt to be worth its cost
- */
-record Retry(Flow flow, long dueNs, Condition condition, Versions versions) {
-    enum Condition {
-        NONE,
-        CAPACITY_OR_TOPOLOGY,
-        TOPOLOGY
-    }
+import io.bulkhead.routing.Shortage;
+import org.jspecify.annotations.Nullable;
 
-    /** Counts of the changes that can make a refused flow routable. */
-    record Versions(long topology, long capacity) {}
+/** The next attempt for a flow whose update failed. */
+final class Retry {
+    final Flow flow;
+
+    /** Null if the attempt waits only for its time. Otherwise it also waits for capacity here, or another topology. */
+    final @Nullable Shortage shortage;
+
+    /** The value of {@link RetryQueue#getVersion} when the failed update began. */
+    final long seenVersion;
+
+    /** From this time on the attempt is made even if nothing has changed. */
+    final long expiryNs;
+
+    long dueNs;
+
+    Retry(Flow flow, @Nullable Shortage shortage, long seenVersion, long expiryNs) {
+        this.flow = flow;
+        this.shortage = shortage;
+        this.seenVersion = seenVersion;
+        this.expiryNs = expiryNs;
+    }
 }

@@ -3,102 +3,125 @@ package io.bulkhead.controller.parent;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.routing.Shortage;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
-/** Retries flows whose update failed, once something has changed that could make it succeed. */
+/**
+ * Retries flows whose update failed, once something has changed that could make it succeed. A saturated network has
+ * thousands of refused flows, and testing one's {@link Shortage} costs a thousandth of another search.
+ */
 final class RetryQueue {
     private static final long MIN_DELAY_NS = 25 * Timing.MS;
 
-    /** With the jitter, freed capacity is offered to each refused flow within a second. */
-    private static final long MAX_DELAY_NS = 600 * Timing.MS;
+    /** With the jitter, freed capacity is offered to each flow that lacked it within a second. */
+    private static final long MAX_DELAY_NS = 500 * Timing.MS;
 
-    /** Holds of concurrent updates come and go uncounted, so the first retries are unconditional. */
-    private static final int UNCONDITIONAL_RETRY_COUNT = 3;
-
-    /** Released holds are not counted as freed capacity, so even a quiet network retries this often. */
-    private static final long IDLE_RETRY_INTERVAL_NS = 4_000 * Timing.MS;
+    /** A domain that refused falsely sends no notice when it stops, so every refusal is repeated this often. */
+    private static final long MIN_REFUSAL_LIFETIME_NS = 60_000 * Timing.MS;
 
     private final Environment environment;
     private final FlowTable flows;
-    private final PriorityQueue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNs));
-    private Retry.Versions versions = new Retry.Versions(0, 0);
-    private boolean isTopologyChanged;
-    private boolean isCapacityFreed;
+    private final BoundaryLedger ledger;
+    private final PriorityQueue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(retry -> retry.dueNs));
 
-    private long versionChangedNs;
+    /** Counts the changes. The fields below have its value at the latest change of their kind. */
+    private long version;
 
-    RetryQueue(Environment environment, FlowTable flows) {
+    private long topologyVersion;
+    private final long[] endDomainVersions;
+
+    /** By domain and {@link Shortage#getBandwidthClass}. */
+    private final long[][] capacityVersions;
+
+    RetryQueue(Environment environment, FlowTable flows, BoundaryLedger ledger, int domainCount) {
         this.environment = environment;
         this.flows = flows;
-        versionChangedNs = environment.getTimeNs();
+        this.ledger = ledger;
+        endDomainVersions = new long[domainCount];
+        capacityVersions = new long[domainCount][Integer.SIZE];
     }
 
-    Retry.Versions getVersions() {
-        return versions;
+    long getVersion() {
+        return version;
     }
 
     void onTopologyChanged() {
-        isTopologyChanged = true;
+        topologyVersion = ++version;
     }
 
-    void onCapacityFreed() {
-        isCapacityFreed = true;
+    /** For a change in a domain that gets no new transit, which can help only the flows that begin or end in it. */
+    void onEndDomainChanged(int domain) {
+        endDomainVersions[domain] = ++version;
     }
 
-    void add(Flow flow, Retry.Condition condition, Retry.Versions seenVersions, long nowNs) {
-        int failureCount = flow.failedUpdateCount++;
-        boolean isUnconditional =
-                condition == Retry.Condition.CAPACITY_OR_TOPOLOGY && failureCount < UNCONDITIONAL_RETRY_COUNT;
-        long delayNs = Math.min(MAX_DELAY_NS, MIN_DELAY_NS << Math.min(2 * failureCount, 8));
-        enqueue(flow, nowNs + delayNs, isUnconditional ? Retry.Condition.NONE : condition, seenVersions);
+    void onBandwidthsUnblocked(int domain, int bandwidthClasses) {
+        for (int classes = bandwidthClasses; classes != 0; classes &= classes - 1) {
+            capacityVersions[domain][Integer.numberOfTrailingZeros(classes)] = ++version;
+        }
+    }
+
+    /** Counts a failure, and has the flow reconciled again after a delay that grows with the failures. */
+    void backOff(Flow flow, long nowNs) {
+        enqueue(flow, null, version, countFailure(flow), nowNs);
+    }
+
+    /** Like {@link #backOff}, but also waits until {@code shortage} or the topology differs from {@code seenVersion}. */
+    void awaitChange(Flow flow, Shortage shortage, long seenVersion, long nowNs) {
+        enqueue(flow, shortage, seenVersion, countFailure(flow), nowNs);
     }
 
     /** Has the flow reconciled again at {@code dueNs}, without counting a failure. */
     void postpone(Flow flow, long dueNs) {
-        enqueue(flow, dueNs, Retry.Condition.NONE, versions);
+        long nowNs = environment.getTimeNs();
+        enqueue(flow, null, version, Math.max(0, dueNs - nowNs), nowNs);
     }
 
     void scheduleDue(long nowNs) {
-        isCapacityFreed |= nowNs - versionChangedNs >= IDLE_RETRY_INTERVAL_NS;
-        if (isTopologyChanged || isCapacityFreed) {
-            versionChangedNs = nowNs;
-
-            versions = new Retry.Versions(versions.topology() + (isTopologyChanged ? 1 : 0), versions.capacity() + 1);
-            isTopologyChanged = false;
-            isCapacityFreed = false;
-        }
-        while (!retries.isEmpty() && retries.element().dueNs() <= nowNs) {
+        while (!retries.isEmpty() && retries.element().dueNs <= nowNs) {
             Retry retry = retries.remove();
-            Flow flow = retry.flow();
+            Flow flow = retry.flow;
             if (!retry.equals(flow.retry)) {
                 continue;
             }
-            if (isWorthwhile(retry)) {
+            if (nowNs >= retry.expiryNs || isWorthwhile(retry)) {
                 flow.retry = null;
                 if (flow.state == FlowState.REFUSED && flow.failedUpdateCount > 1) {
                     flow.cause = ChangeCause.RETRY;
                 }
                 flows.schedule(flow);
             } else {
-                enqueue(flow, nowNs + MAX_DELAY_NS, retry.condition(), retry.versions());
+                retry.dueNs = nowNs + MAX_DELAY_NS;
+                retries.add(retry);
             }
         }
     }
 
     private boolean isWorthwhile(Retry retry) {
-        return switch (retry.condition()) {
-            case NONE -> true;
-            case CAPACITY_OR_TOPOLOGY -> versions.capacity() != retry.versions().capacity();
-            case TOPOLOGY -> versions.topology() != retry.versions().topology();
-        };
+        Flow flow = retry.flow;
+        int bandwidthClass = Shortage.getBandwidthClass(Integer.toUnsignedLong(flow.spec.getBandwidthKbps()));
+        return retry.shortage == null
+                || topologyVersion > retry.seenVersion
+                || endDomainVersions[flow.source.getDomain()] > retry.seenVersion
+                || endDomainVersions[flow.destination.getDomain()] > retry.seenVersion
+                || retry.shortage.isRelieved(ledger.getResidualsKbps(), domain -> capacityVersions[domain][bandwidthClass] > retry.seenVersion);
+    }
+
+    /** Returns the delay before the next attempt. */
+    private static long countFailure(Flow flow) {
+        return Math.min(MAX_DELAY_NS, MIN_DELAY_NS << Math.min(2 * flow.failedUpdateCount++, 8));
+    }
+
+    private void enqueue(Flow flow, @Nullable Shortage shortage, long seenVersion, long delayNs, long nowNs) {
+        Retry retry = new Retry(flow, shortage, seenVersion, nowNs + addJitter(MIN_REFUSAL_LIFETIME_NS));
+        retry.dueNs = nowNs + addJitter(delayNs);
+        flow.retry = retry;
+        retries.add(retry);
     }
 
     /** The jitter keeps two flows from blocking each other with their holds in every retry. */
-    private void enqueue(Flow flow, long dueNs, Retry.Condition condition, Retry.Versions seenVersions) {
-        long jitterNs = environment.getRandom().nextLong(1 + Math.max(0, dueNs - environment.getTimeNs()) / 2);
-        Retry retry = new Retry(flow, dueNs + jitterNs, condition, seenVersions);
-        flow.retry = retry;
-        retries.add(retry);
+    private long addJitter(long delayNs) {
+        return delayNs + environment.getRandom().nextLong(1 + delayNs / 2);
     }
 }

@@ -181,11 +181,11 @@ final class TrustRegistry {
             newBarred.set(child.number, standing.isQuarantined || standing.isSuspect);
             newLastResorts.set(child.number, isSlow(child.number, nowNs));
         }
-        if (!newBarred.equals(barred) || !newLastResorts.equals(lastResorts)) {
-            barred = newBarred;
-            lastResorts = newLastResorts;
+        if (barred.stream().anyMatch(domain -> !newBarred.get(domain))) {
             retries.onTopologyChanged();
         }
+        barred = newBarred;
+        lastResorts = newLastResorts;
     }
 
     private boolean addEvidence(int domain, String kind, String detail) {

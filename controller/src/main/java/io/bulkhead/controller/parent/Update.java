@@ -31,7 +31,7 @@ final class Update {
     final int bandwidthKbps;
 
     /** What {@link RetryQueue} had seen when the update began. */
-    final Retry.Versions versions;
+    final long seenVersion;
 
     Phase phase = Phase.SEARCHING;
     long phaseStartNs;
@@ -77,9 +77,9 @@ final class Update {
     AwaitedDomains awaited = AwaitedDomains.NONE;
     List<Path> newPaths = List.of();
 
-    Update(Flow flow, Retry.Versions versions) {
+    Update(Flow flow, long seenVersion) {
         this.flow = flow;
-        this.versions = versions;
+        this.seenVersion = seenVersion;
         generation = flow.generation;
         isTrial = flow.cause == ChangeCause.RETRY && flow.state == FlowState.REFUSED && flow.failedUpdateCount > 0;
         usesLastResorts = isTrial;

@@ -82,7 +82,7 @@ final class Forgeries {
         return Report.newBuilder()
                 .setCosts(changed)
                 .addFailedRoutes(DataPlane.MIN_LABEL + random.nextInt(ACCUSED_ROUTE_COUNT))
-                .setResourcesFreed(true)
+                .setUnblockedBandwidths(-1)
                 .build();
     }
 

@@ -1,0 +1,54 @@
+package io.bulkhead.routing;
+
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Where a refused flow lacked capacity. Its searches tested no other full link, so in the same topology the refusal
+ * holds until one of these boundary links, or the interior of one of these domains, has room for it.
+ */
+public final class Shortage {
+    public static final Shortage NONE = new Shortage(new BitSet(), new BitSet(), null);
+
+    private final int[] directedLinks;
+    private final int[] domains;
+    /** Null if there are no links to test. */
+private final @Nullable RequestFactory requests;
+
+    Shortage(BitSet directedLinks, BitSet domains, @Nullable RequestFactory requests) {
+        this.directedLinks = directedLinks.stream().toArray();
+        this.domains = domains.stream().toArray();
+        this.requests = requests;
+    }
+
+    /** Returns the bit that stands for {@code bandwidthKbps} in a child's {@code unblocked_bandwidths}. */
+    public static int getBandwidthClass(long bandwidthKbps) {
+        return Math.min(Integer.SIZE - 1, Long.SIZE - 1 - Long.numberOfLeadingZeros(bandwidthKbps | 1));
+    }
+
+    public boolean isEmpty() {
+        return directedLinks.length == 0 && domains.length == 0;
+    }
+
+    /**
+     * Returns whether another search could have another result.
+     *
+     * @param residualsKbps by directed boundary link
+     * @param isUnblocked tests whether a domain has reported room for the flow's bandwidth since the search began
+     */
+    public boolean isRelieved(long[] residualsKbps, IntPredicate isUnblocked) {
+        return hasMatch(domains, isUnblocked)
+                || (requests != null && hasMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY)));
+    }
+
+    private static boolean hasMatch(int[] values, IntPredicate predicate) {
+        for (int value : values) {
+            if (predicate.test(value)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
