@@ -179,7 +179,7 @@ final class CandidateSearch {
             for (int leg = 0; leg < path.getLegCount(); leg++) {
                 int domain = path.getDomain(leg);
                 if (view.isAvailable(domain) && !view.isFullyAvailable(domain)) {
-                    return refuseFlow(
+                    return Refusals.createRefusal(
                             RefusalReason.DOMAIN_UNAVAILABLE,
                             "paths may exist through a domain in " + getId(domain) + " that is unavailable");
                 }

@@ -1,11 +1,11 @@
 package io.bulkhead.routing;
 
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** What the answers of one negotiation have shown beyond the advertised costs. */
 final class Findings {
@@ -27,7 +27,7 @@ final class Findings {
     /** The domain of each failed answer. */
     private final IntArrayList failures = new IntArrayList(0);
 
-private int maxFailureCount = MAX_FAILURE_COUNT;
+    private int maxFailureCount = MAX_FAILURE_COUNT;
 
     /** The domains with a correction that depended on residual capacity. */
     final BitSet fullDomains = new BitSet();
@@ -77,12 +77,19 @@ private int maxFailureCount = MAX_FAILURE_COUNT;
     }
 
     /** Lets the dropped domains be tried again, and drops none for its failures from now on. */
-void restoreDroppedDomains() { maxFailureCount = Integer.MAX_VALUE; droppedDomains.clear(); }
+    void restoreDroppedDomains() {
+        maxFailureCount = Integer.MAX_VALUE;
+        droppedDomains.clear();
+    }
 
-/** Forgets the answers of the domains that match. */
-void discardAnswers(IntPredicate isObsolete) { corrections.removeIf(correction -> isObsolete.test(correction.domain())); failures.removeIf(isObsolete); inconclusive = false; }
+    /** Forgets the answers of the domains that match. */
+    void discardAnswers(IntPredicate isObsolete) {
+        corrections.removeIf(correction -> isObsolete.test(correction.domain()));
+        failures.removeIf(isObsolete);
+        inconclusive = false;
+    }
 
-int getFailureCount(int domain) {
+    int getFailureCount(int domain) {
         return failures.isEmpty() ? 0 : Collections.frequency(failures, domain);
     }
 

@@ -1,11 +1,11 @@
 package io.bulkhead.routing;
 
-import java.util.Objects;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

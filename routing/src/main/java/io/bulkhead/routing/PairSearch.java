@@ -140,7 +140,8 @@ final class PairSearch {
         if (second == null) {
             addLeaf(firstLimits, secondLimits, 1);
         } else {
-            queue.add(new Node(firstLimits, first, secondLimits, second, findConflict(first, second), depth, nodeCount));
+            queue.add(
+                    new Node(firstLimits, first, secondLimits, second, findConflict(first, second), depth, nodeCount));
         }
     }
 

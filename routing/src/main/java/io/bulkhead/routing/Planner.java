@@ -1,13 +1,13 @@
 package io.bulkhead.routing;
 
-import io.bulkhead.model.Refusal;
-import java.util.BitSet;
 import com.google.common.primitives.Ints;
+import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Findings.SrlgConflict;
 import io.bulkhead.routing.Negotiation.Options;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -30,15 +30,16 @@ final class Planner {
     private final CandidateSearch search;
     private final Findings findings = new Findings();
 
-/** The directed boundary links that the latest complete search skipped for their capacity. */
-private final BitSet fullLinks = new BitSet(0);
+    /** The directed boundary links that the latest complete search skipped for their capacity. */
+    private final BitSet fullLinks = new BitSet(0);
 
-/** The directed boundary links that count as full, whatever their residual. */
-private final BitSet contestedLinks = new BitSet(0);
+    /** The directed boundary links that count as full, whatever their residual. */
+    private final BitSet contestedLinks = new BitSet(0);
 
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
-    private int maxRoundCount = MAX_ROUND_COUNT; private int askCount;
+    private int maxRoundCount = MAX_ROUND_COUNT;
+    private int askCount;
     private int answeredCount;
     private boolean isCandidateCompliant;
     private boolean isRoundClosed;
@@ -101,13 +102,20 @@ private final BitSet contestedLinks = new BitSet(0);
             next = search.findCandidateOnce(view, isProposed);
         }
         if (next == null) {
-            fullLinks.clear(); next = search.findCandidate(view, link -> hasCapacity.test(link) || recordFullLink(link));
+            fullLinks.clear();
+            next = search.findCandidate(view, link -> hasCapacity.test(link) || recordFullLink(link));
         }
         if (next == null) {
-            Shortage shortage = new Shortage(fullLinks, findings.fullDomains, requests); Refusal refusal = search.explainRefusal(view, hasCapacity, !shortage.isEmpty()); return new Step.Refused(refusal, shortage, !findings.droppedDomains.isEmpty());
+            Shortage shortage = new Shortage(fullLinks, findings.fullDomains, requests);
+            Refusal refusal = search.explainRefusal(view, hasCapacity, !shortage.isEmpty());
+            return new Step.Refused(refusal, shortage, !findings.droppedDomains.isEmpty());
         }
-        if (askCount++ >= maxRoundCount) { String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
-            return new Step.Refused(Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), new Shortage(fullLinks, findings.fullDomains, requests), true);
+        if (askCount++ >= maxRoundCount) {
+            String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
+            return new Step.Refused(
+                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail),
+                    new Shortage(fullLinks, findings.fullDomains, requests),
+                    true);
         }
         return askDomains(next);
     }
@@ -140,7 +148,10 @@ private final BitSet contestedLinks = new BitSet(0);
             isRoundClosed = true;
             answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
             finalStep = answered == null ? null : readAnswers(answered, view);
-            Refusal refusal = finalStep == null ? search.checkEndDomains(view) : null; if (refusal != null) { finalStep = new Step.Refused(refusal, Shortage.NONE, false); }
+            Refusal refusal = finalStep == null ? search.checkEndDomains(view) : null;
+            if (refusal != null) {
+                finalStep = new Step.Refused(refusal, Shortage.NONE, false);
+            }
         }
         return finalStep;
     }
@@ -213,7 +224,9 @@ private final BitSet contestedLinks = new BitSet(0);
     }
 
     private IntPredicate createCapacityTest(long[] residualKbps) {
-        IntPredicate hasCapacity = requests.createCapacityTest(residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks()); return contestedLinks.isEmpty() ? hasCapacity : link -> !contestedLinks.get(link) && hasCapacity.test(link);
+        IntPredicate hasCapacity =
+                requests.createCapacityTest(residualKbps, answered == null ? IntSets.EMPTY : answered.getLinks());
+        return contestedLinks.isEmpty() ? hasCapacity : link -> !contestedLinks.get(link) && hasCapacity.test(link);
     }
 
     private Step askDomains(Candidate next) {

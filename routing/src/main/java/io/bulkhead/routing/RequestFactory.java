@@ -34,7 +34,12 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
     static long sumCreditsKbps(List<PathRecord> paths, int directedLink) {
         long creditKbps = 0;
         for (PathRecord path : paths) {
-            RouteRecord route = path.getRoute(); for (int index = 0; index < route.getLinksCount(); index++) { if (route.getLinks(index) == directedLink) { creditKbps += Integer.toUnsignedLong(path.getBandwidthKbps()); } }
+            RouteRecord route = path.getRoute();
+            for (int index = 0; index < route.getLinksCount(); index++) {
+                if (route.getLinks(index) == directedLink) {
+                    creditKbps += Integer.toUnsignedLong(path.getBandwidthKbps());
+                }
+            }
         }
         return creditKbps;
     }

@@ -1,9 +1,8 @@
 package io.bulkhead.routing;
 
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a refused flow lacked capacity. Its searches tested no other full link, so in the same topology the refusal
@@ -15,7 +14,7 @@ public final class Shortage {
     private final int[] directedLinks;
     private final int[] domains;
     /** Null if there are no links to test. */
-private final @Nullable RequestFactory requests;
+    private final @Nullable RequestFactory requests;
 
     Shortage(BitSet directedLinks, BitSet domains, @Nullable RequestFactory requests) {
         this.directedLinks = directedLinks.stream().toArray();
@@ -40,7 +39,8 @@ private final @Nullable RequestFactory requests;
      */
     public boolean isRelieved(long[] residualsKbps, IntPredicate isUnblocked) {
         return hasMatch(domains, isUnblocked)
-                || (requests != null && hasMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY)));
+                || (requests != null
+                        && hasMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY)));
     }
 
     private static boolean hasMatch(int[] values, IntPredicate predicate) {

@@ -1,11 +1,9 @@
 package io.bulkhead.controller.parent;
 
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.Shortage;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /**
  * The unreserved capacity of each directed boundary link. A flow's old and new paths both count, so a residual is
@@ -65,7 +63,9 @@ final class BoundaryLedger {
     }
 
     /** Returns the live residuals, which only the controller's thread may read. */
-long[] getResidualsKbps() { return residualsKbps; }
+    long[] getResidualsKbps() {
+        return residualsKbps;
+    }
 
     long[] copyResidualsKbps() {
         return residualsKbps.clone();

@@ -231,7 +231,8 @@ final class Planner {
     }
 
     private void sendRequests(Update update, Step.Ask ask, long nowNs) {
-        if (!update.isTrial && !holdLinks(update, ask.directedLinks())) { Objects.requireNonNull(update.negotiation).recordContention(ledger.getResidualsKbps());
+        if (!update.isTrial && !holdLinks(update, ask.directedLinks())) {
+            Objects.requireNonNull(update.negotiation).recordContention(ledger.getResidualsKbps());
             queueSearch(update);
             return;
         }

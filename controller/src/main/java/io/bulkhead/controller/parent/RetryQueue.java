@@ -105,7 +105,9 @@ final class RetryQueue {
                 || topologyVersion > retry.seenVersion
                 || endDomainVersions[flow.source.getDomain()] > retry.seenVersion
                 || endDomainVersions[flow.destination.getDomain()] > retry.seenVersion
-                || retry.shortage.isRelieved(ledger.getResidualsKbps(), domain -> capacityVersions[domain][bandwidthClass] > retry.seenVersion);
+                || retry.shortage.isRelieved(
+                        ledger.getResidualsKbps(),
+                        domain -> capacityVersions[domain][bandwidthClass] > retry.seenVersion);
     }
 
     /** Returns the delay before the next attempt. */
