@@ -69,13 +69,13 @@ final class Committer {
         // Both offers are in one record, so they become durable together.
         int pathCount = update.newPaths.size() / 2;
         Path reverseSurvivor =
-                update.survivor == null ? null : Path.findVersion(reverse.paths, update.survivor.record.getVersion());
+                update.survivor == null ? null : Path.findVersion(reverse.paths, update.survivor.version);
         offerPaths(flow, update.survivor, List.copyOf(update.newPaths.subList(0, pathCount)));
         offerPaths(reverse, reverseSurvivor, List.copyOf(update.newPaths.subList(pathCount, 2 * pathCount)));
     }
 
     private void offerPaths(Flow flow, @Nullable Path survivor, List<Path> newPaths) {
-        flow.offeredPaths = newPaths;
+        flow.offeredPaths = List.copyOf(newPaths);
         flow.replacedPaths = new ArrayList<>(flow.paths);
         flow.replacedPaths.remove(survivor);
         Ingress.Builder ingress = beginEpoch(flow);
@@ -128,7 +128,7 @@ final class Committer {
 
     private static IngressPath.Builder toIngressPath(Path path) {
         return IngressPath.newBuilder()
-                .setVersion(path.record.getVersion())
+                .setVersion(path.version)
                 .setFirstLegId(path.record.getFirstLegId())
                 .setRouteLabel(path.route == null ? DataPlane.NO_LABEL : path.route.label);
     }
@@ -203,7 +203,7 @@ final class Committer {
                 }
             }
         }
-        flow.paths = livePaths;
+        flow.paths = List.copyOf(livePaths);
         flow.pathsRevision = revision;
         if (answersOffer) {
             resolveOffer(flow, nowNs);

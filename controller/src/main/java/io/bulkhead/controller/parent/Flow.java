@@ -32,7 +32,14 @@ final class Flow {
     /** The revision that joined {@link #group}. */
     long groupRevision;
 
+    /** Changed only by {@link #setSpec}. */
     FlowSpec spec;
+
+    // Derived from the specification, which spares cache misses.
+    int priority;
+    private boolean isDiverse;
+    private boolean isBidirectional;
+
     long revision;
     boolean isDeleteRequested;
     boolean isSuperseded;
@@ -120,19 +127,26 @@ final class Flow {
 
     Flow(long key, FlowSpec spec, EndpointEntry source, EndpointEntry destination) {
         this.key = key;
-        this.spec = spec;
         this.source = source;
         this.destination = destination;
         owner = this;
+        setSpec(spec);
     }
 
     /** Creates the reverse direction of {@code owner}. */
     Flow(long key, Flow owner) {
         this.key = key;
         this.owner = owner;
-        spec = owner.spec;
         source = owner.destination;
         destination = owner.source;
+        setSpec(owner.spec);
+    }
+
+    void setSpec(FlowSpec newSpec) {
+        spec = newSpec;
+        priority = spec.getPriority();
+        isDiverse = spec.getDiversityCount() > 0;
+        isBidirectional = spec.getBidirectional();
     }
 
     /** Returns this flow and its reverse direction, if it has one. */
@@ -151,7 +165,7 @@ final class Flow {
 
     /** A delegated flow is routed by its own domain, and by the parent only when that fails. */
     boolean isDelegated() {
-        return isLocal() && !spec.getBidirectional() && group == null;
+        return isLocal() && !isBidirectional && group == null;
     }
 
     boolean isLocal() {
@@ -163,7 +177,7 @@ final class Flow {
     }
 
     boolean isDiverse() {
-        return spec.getDiversityCount() > 0;
+        return isDiverse;
     }
 
     boolean isCompliant() {
@@ -198,7 +212,7 @@ final class Flow {
         int reservedKbps = 0;
         for (Path path : paths) {
             if (path.route != null && path.route.usesLink(directedLink)) {
-                reservedKbps = Math.max(reservedKbps, path.record.getBandwidthKbps());
+                reservedKbps = Math.max(reservedKbps, path.bandwidthKbps);
             }
         }
         return reservedKbps;

@@ -31,10 +31,10 @@ final class FlowRules {
         Flow reverse = flow.reverse;
         if (reverse != null) {
             FlowSpec spec = flow.spec;
-            reverse.spec = spec.toBuilder()
+            reverse.setSpec(spec.toBuilder()
                     .setSource(spec.getDestination())
                     .setDestination(spec.getSource())
-                    .build();
+                    .build());
             reverse.revision = flow.revision;
             reverse.isDeleteRequested = flow.isDeleteRequested;
         }
@@ -54,12 +54,12 @@ final class FlowRules {
     static List<Path> findCommonPaths(Flow direction, Flow opposite) {
         List<Long> versions = listVersions(opposite);
         return direction.paths.stream()
-                .filter(path -> versions.contains(path.record.getVersion()))
+                .filter(path -> versions.contains(path.version))
                 .toList();
     }
 
     private static List<Long> listVersions(Flow direction) {
-        return direction.paths.stream().map(path -> path.record.getVersion()).toList();
+        return direction.paths.stream().map(path -> path.version).toList();
     }
 
     static FlowRecord toReverseRecord(Flow reverse) {

@@ -1,8 +1,11 @@
 package io.bulkhead.controller.parent;
 
 import io.bulkhead.controller.Environment;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Step;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -40,6 +43,8 @@ final class Installer {
             new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Route, Verification> verificationsByRoute = new HashMap<>();
     private final List<Update> verifiedUpdates = new ArrayList<>();
+    private final Int2ObjectMap<IntArrayList> openRoundsByDomain = new Int2ObjectOpenHashMap<>();
+    private RoundBatch openRounds = new RoundBatch();
 
     Installer(
             Environment environment,
@@ -76,7 +81,7 @@ final class Installer {
         }
         Flow reverse = update.flow.reverse;
         for (int index = 0; reverse != null && index < agreed.reversePaths().size(); index++) {
-            long version = update.newPaths.get(index).record.getVersion();
+            long version = update.newPaths.get(index).version;
             update.newPaths.add(routes.createPath(reverse, agreed.reversePaths().get(index), version, nowNs));
         }
         for (Path path : update.newPaths) {
@@ -87,39 +92,59 @@ final class Installer {
             }
         }
         update.enterPhase(Update.Phase.PREPARING, nowNs);
-        update.awaited = new AwaitedDomains(hopDomains.toIntArray());
-        hopDomains.forEach((int domain) -> awaitHops(update, domain));
         if (hopDomains.isEmpty()) {
             verify(update, nowNs);
+            return;
+        }
+        hopDomains.forEach((int domain) -> awaitHops(update, domain));
+        update.awaited = openRounds.closeRound(update);
+    }
+
+    /** Ends the step's batch, before any of its hops is sent. */
+    void closeBatch() {
+        if (!openRoundsByDomain.isEmpty()) {
+            openRounds = new RoundBatch();
+            openRoundsByDomain.clear();
         }
     }
 
     /** The hops travel in the same Commands as the release, so the domain never sees the capacity as free. */
     private void awaitHops(Update update, int domain) {
         updates.releaseHopHolds(update, domain);
-        // The end of a session ends the updates that hold anything in it.
-        Session session = Objects.requireNonNull(children.findSession(domain));
-        if (session.preparingUpdates.isEmpty()) {
-            List<Update> waiters = new ArrayList<>();
-            session.preparingUpdates = waiters;
-            session.runWhenApplied(() -> onHopsApplied(waiters, domain));
-        }
-        session.preparingUpdates.add(update);
+        openRounds.addDomain(domain);
+        IntArrayList domainRounds = openRoundsByDomain.get(domain);
+        (domainRounds == null ? addWaiter(domain) : domainRounds).add(openRounds.getRoundCount());
     }
 
-    private void onHopsApplied(List<Update> waiters, int domain) {
+    /** Returns the list for the rounds of this step that await {@code domain}. */
+    private IntArrayList addWaiter(int domain) {
+        RoundBatch batch = openRounds;
+        IntArrayList domainRounds = new IntArrayList();
+        openRoundsByDomain.put(domain, domainRounds);
+        // The end of a session ends the updates that hold anything in it.
+        Objects.requireNonNull(children.findSession(domain))
+                .runWhenApplied(() -> onHopsApplied(batch, domainRounds, domain));
+        return domainRounds;
+    }
+
+    private void onHopsApplied(RoundBatch batch, IntArrayList domainRounds, int domain) {
         List<Update> prepared = new ArrayList<>();
-        Prefetcher.processItems(waiters, Prefetcher::loadAwaitedDomains, update -> {
-            if (update.phase == Update.Phase.PREPARING && update.awaited.addAcknowledgement(domain)) {
-                prepared.add(update);
+        domainRounds.forEach((int round) -> {
+            if (batch.addAnswer(round, domain, LegAnswer.getDefaultInstance())) {
+                prepared.add(batch.getUpdate(round));
             }
         });
         long nowNs = environment.getTimeNs();
-        Prefetcher.processItems(prepared, Prefetcher::loadUpdates, update -> verify(update, nowNs));
+        Prefetcher.processItems(prepared, Prefetcher::loadUpdates, update -> {
+            if (update.phase == Update.Phase.PREPARING) {
+                verify(update, nowNs);
+            }
+        });
     }
 
     private void verify(Update update, long nowNs) {
         update.enterPhase(Update.Phase.VERIFYING, nowNs);
+        update.awaited = null;
         updates.recordPhase(update, RerouteTimeline.Phase.PREPARED, nowNs);
         for (Path path : update.newPaths) {
             Route route = path.route;

@@ -16,6 +16,10 @@ final class Path {
 
     final PathRecord record;
 
+    // Copies from the record, which spare a cache miss.
+    final long version;
+    final int bandwidthKbps;
+
     /** Null if the path stays inside its source domain. */
     final @Nullable Route route;
 
@@ -26,6 +30,8 @@ final class Path {
         this.direction = direction;
         flow = direction.owner;
         this.record = record;
+        version = record.getVersion();
+        bandwidthKbps = record.getBandwidthKbps();
         this.route = route;
     }
 
@@ -34,7 +40,7 @@ final class Path {
     }
 
     boolean isPlacedByChild() {
-        return isChildVersion(record.getVersion());
+        return isChildVersion(version);
     }
 
     boolean isBroken() {
@@ -43,7 +49,7 @@ final class Path {
 
     static @Nullable Path findVersion(List<Path> paths, long version) {
         for (Path path : paths) {
-            if (path.record.getVersion() == version) {
+            if (path.version == version) {
                 return path;
             }
         }
@@ -58,6 +64,6 @@ final class Path {
                 intact.add(path);
             }
         }
-        return intact;
+        return List.copyOf(intact);
     }
 }

@@ -10,7 +10,6 @@ import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +26,11 @@ final class Planner {
     /** Most retries fail again, so they must not delay first attempts, or block them with their holds. */
     private static final int MAX_ACTIVE_COUNT_FOR_RETRIES = 512;
 
-    private static final int SEARCHES_PER_TASK = 16;
+    /** A task costs a wake-up and a completion, so tasks grow once there are enough to occupy the workers. */
+    private static final int MIN_SEARCHES_PER_TASK = 16;
+
+    private static final int MAX_SEARCHES_PER_TASK = 64;
+    private static final int PREFERRED_TASK_COUNT = 32;
     private static final BitSet NONE = new BitSet();
 
     private final Environment environment;
@@ -41,7 +44,7 @@ final class Planner {
     private final Refusals refusals;
     private final List<Update> searchable = new ArrayList<>();
     private final List<Update> searched = new ArrayList<>();
-    private long lastRequestId;
+    private final ReserveRounds rounds = new ReserveRounds();
 
     Planner(
             Environment environment,
@@ -65,15 +68,12 @@ final class Planner {
     }
 
     long getRoundCount() {
-        return lastRequestId;
+        return rounds.getRoundCount();
     }
 
-    void onReply(Child child, Flow flow, ReserveReply reply) {
-        Update update = flow.update;
-        if (update != null
-                && update.phase == Update.Phase.RESERVING
-                && update.requestId == reply.getRequestId()
-                && update.awaited.addAnswer(child.number, reply.getAnswer())) {
+    void onReply(Child child, ReserveReply reply) {
+        Update update = rounds.addReply(child.number, reply);
+        if (update != null) {
             queueSearch(update);
         }
     }
@@ -108,6 +108,8 @@ final class Planner {
             update.withdrawProposal(ledger);
         });
         searched.clear();
+        rounds.closeBatch(nowNs);
+        installer.closeBatch();
     }
 
     void dispatchSearches() {
@@ -118,9 +120,11 @@ final class Planner {
         TopologyView view = network.getView();
         long[] residualsKbps = ledger.copyResidualsKbps();
 
-        for (int index = 0; index < searchable.size(); index += SEARCHES_PER_TASK) {
+        int taskSize = Ints.constrainToRange(
+                searchable.size() / PREFERRED_TASK_COUNT, MIN_SEARCHES_PER_TASK, MAX_SEARCHES_PER_TASK);
+        for (int index = 0; index < searchable.size(); index += taskSize) {
             SearchTask task = new SearchTask(
-                    List.copyOf(searchable.subList(index, Math.min(searchable.size(), index + SEARCHES_PER_TASK))),
+                    List.copyOf(searchable.subList(index, Math.min(searchable.size(), index + taskSize))),
                     view,
                     residualsKbps,
                     ledger);
@@ -249,12 +253,10 @@ final class Planner {
                 return;
             }
         }
-        update.requestId = ++lastRequestId;
+        rounds.beginRound(update, ask.requests(), nowNs);
 
         update.enterPhase(Update.Phase.RESERVING, nowNs);
-        int[] askedDomains = new int[ask.requests().size()];
-        Arrays.setAll(askedDomains, index -> ask.requests().get(index).domain());
-        update.awaited = new AwaitedDomains(askedDomains);
+
         for (Step.DomainRequest request : ask.requests()) {
             Objects.requireNonNull(children.findSession(request.domain()))
                     .getOutbox()

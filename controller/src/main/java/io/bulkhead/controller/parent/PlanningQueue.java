@@ -37,7 +37,7 @@ final class PlanningQueue {
 
     /** Moves a flow that is queued already. Its old entry stays behind, and {@link #poll} skips it. */
     void add(Flow flow) {
-        int index = getUrgency(flow).ordinal() * PRIORITY_COUNT + FlowSpecs.MAX_PRIORITY - flow.spec.getPriority();
+        int index = getUrgency(flow).ordinal() * PRIORITY_COUNT + FlowSpecs.MAX_PRIORITY - flow.priority;
         if (index != flow.queueIndex) {
             remove(flow);
             flow.queueIndex = index;

@@ -2,13 +2,11 @@ package io.bulkhead.controller.parent;
 
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.routing.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 
 /**
  * Loads the objects of the next few items into the CPU's cache before they are processed. It changes nothing.
@@ -33,7 +31,7 @@ final class Prefetcher {
         }
     }
 
-    /** Loads flows with their specifications and paths. */
+    /** Loads flows with their paths. */
     static void loadFlows(List<Flow> flows) {
         long sum = 0;
         for (Flow flow : flows) {
@@ -41,11 +39,14 @@ final class Prefetcher {
             sum += flow.key + flow.dampedUntilNs + flow.generation + (flow.update == null ? 1 : 0);
         }
         for (Flow flow : flows) {
-            sum += flow.spec.getPriority() + flow.source.getDomain() + flow.destination.getDomain();
+            sum += flow.paths.size()
+                    + flow.offeredPaths.size()
+                    + flow.source.getDomain()
+                    + flow.destination.getDomain();
         }
         List<Path> paths = new ArrayList<>(2 * flows.size());
         for (Flow flow : flows) {
-            sum += flow.spec.getDiversityCount();
+
             addPaths(paths, flow.paths);
             addPaths(paths, flow.offeredPaths);
         }
@@ -67,32 +68,9 @@ final class Prefetcher {
         loadFlows(flows);
     }
 
-    /** Loads what counting an answer or an acknowledgement needs. */
-    static void loadAwaitedDomains(List<Update> updates) {
-        long sum = 0;
-        for (Update update : updates) {
-            sum += update.requestId + update.phase.ordinal();
-        }
-        for (Update update : updates) {
-            sum += update.awaited.getDomainCount();
-        }
-        keepValue(sum);
-    }
-
-    /** Loads the updates that {@code replies} are for. */
-    static void loadReplies(List<ReserveReply> replies, FlowTable table) {
-        List<Update> updates = new ArrayList<>(replies.size());
-        for (Flow flow : findFlows(replies, ReserveReply::getFlowKey, table)) {
-            if (flow.update != null) {
-                updates.add(flow.update);
-            }
-        }
-        loadAwaitedDomains(updates);
-    }
-
     /** Loads {@code statuses} and the flows that they are for. */
     static void loadStatuses(List<IngressStatus> statuses, FlowTable table) {
-        loadFlows(findFlows(statuses, IngressStatus::getFlowKey, table));
+        loadFlows(findFlows(statuses, table));
         long sum = 0;
         for (IngressStatus status : statuses) {
             sum += status.getPathsCount() == 0 ? 0 : status.getPaths(0).getVersion();
@@ -143,9 +121,9 @@ final class Prefetcher {
         keepValue(sum);
     }
 
-    private static <T> List<Flow> findFlows(List<T> messages, ToLongFunction<T> keyGetter, FlowTable table) {
-        long[] keys = new long[messages.size()];
-        Arrays.setAll(keys, index -> keyGetter.applyAsLong(messages.get(index)));
+    private static List<Flow> findFlows(List<IngressStatus> statuses, FlowTable table) {
+        long[] keys = new long[statuses.size()];
+        Arrays.setAll(keys, index -> statuses.get(index).getFlowKey());
         List<Flow> flows = new ArrayList<>(keys.length);
         for (long key : keys) {
             Flow flow = table.findByKey(key);
@@ -165,7 +143,10 @@ final class Prefetcher {
     private static void loadPaths(List<Path> paths) {
         long sum = 0;
         for (Path path : paths) {
-            sum += path.record.getVersion() + (path.route == null ? 0 : path.route.rateKbps + path.route.label);
+            sum += path.version;
+        }
+        for (Path path : paths) {
+            sum += path.route == null ? 0 : path.route.label;
         }
         keepValue(sum);
     }

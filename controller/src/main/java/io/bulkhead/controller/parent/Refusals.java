@@ -146,7 +146,7 @@ final class Refusals {
     private static int findLateDomain(Update update, Deadlines deadlines, long nowNs) {
         long waitNs = nowNs - update.phaseStartNs - deadlines.getCongestionNs();
         if (waitNs > SLOW_ROUND_NS && update.phase == Update.Phase.RESERVING) {
-            int domain = update.awaited.findOutstanding(candidate -> !update.flow.hasEndpointIn(candidate));
+            int domain = update.findOutstandingDomain(candidate -> !update.flow.hasEndpointIn(candidate));
             if (domain >= 0 && update.recordSlowRound() > MAX_SLOW_ROUND_COUNT) {
                 return domain;
             }
@@ -154,7 +154,7 @@ final class Refusals {
         if (waitNs <= Timing.STEP_TIMEOUT_NS || update.phase == Update.Phase.SEARCHING) {
             return -1;
         }
-        return update.awaited.findOutstanding(
+        return update.findOutstandingDomain(
                 domain -> waitNs > Timing.ENDPOINT_TIMEOUT_NS || !update.flow.hasEndpointIn(domain));
     }
 

@@ -3,7 +3,6 @@ package io.bulkhead.controller.parent;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,10 +75,7 @@ final class ReportHandler {
         report.getUnconfirmedRoutesList().stream()
                 .distinct()
                 .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
-        Prefetcher.processItems(
-                report.getRepliesList(),
-                chunk -> Prefetcher.loadReplies(chunk, flows),
-                reply -> handleReply(child, reply));
+        report.getRepliesList().forEach(reply -> planner.onReply(child, reply));
         Prefetcher.processItems(
                 report.getIngressesList(),
                 chunk -> Prefetcher.loadStatuses(chunk, flows),
@@ -118,13 +114,6 @@ final class ReportHandler {
         }
         Prefetcher.processItems(
                 reported, Prefetcher::loadRoutes, route -> failures.failReportedRoute(child, route, nowNs));
-    }
-
-    private void handleReply(Child child, ReserveReply reply) {
-        Flow flow = flows.findByKey(reply.getFlowKey());
-        if (flow != null) {
-            planner.onReply(child, flow, reply);
-        }
     }
 
     private void handleIngressStatus(Child child, IngressStatus status, long nowNs) {

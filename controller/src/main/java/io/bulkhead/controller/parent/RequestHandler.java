@@ -97,7 +97,7 @@ final class RequestHandler {
             }
             flows.add(flow);
         }
-        flow.spec = spec;
+        flow.setSpec(spec);
         return acceptRevision(flow);
     }
 

@@ -119,8 +119,8 @@ final class RouteTable {
             route.paths.set(last.routeIndex, last);
         }
         path.routeIndex = -1;
-        route.rateKbps -= path.record.getBandwidthKbps();
-        ledger.release(route.links, path.record.getBandwidthKbps());
+        route.rateKbps -= path.bandwidthKbps;
+        ledger.release(route.links, path.bandwidthKbps);
         markDirty(route);
         if (!route.isInUse()) {
             removeRoute(route);

@@ -5,7 +5,6 @@ import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.ParentMessage;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The ordered stream of commands to one leader of a child, from its Hello until the connection closes. */
@@ -16,8 +15,6 @@ final class Session {
 
     final Connection<ParentMessage> connection;
     final long childTerm;
-    /** The updates whose hops are in the outbox. */
-    List<Update> preparingUpdates = List.of();
 
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final LongArrayFIFOQueue unappliedSendTimesNs = new LongArrayFIFOQueue();
@@ -65,7 +62,7 @@ final class Session {
         }
         connection.send(ParentMessage.newBuilder().setCommands(getOutbox()).build());
         outbox = null;
-        preparingUpdates = List.of();
+
         sentSequence++;
         lastSentNs = nowNs;
         unappliedSendTimesNs.enqueue(nowNs);

@@ -8,6 +8,7 @@ import io.bulkhead.routing.TopologyView;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to give a flow new paths, from the first search until they are offered to the ingress. */
@@ -74,7 +75,10 @@ final class Update {
     /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
     BitSet domains = new BitSet();
 
-    AwaitedDomains awaited = AwaitedDomains.NONE;
+    /** Null while no round is open, or its answers have been passed on. */
+    @Nullable
+    AwaitedDomains awaited;
+
     List<Path> newPaths = List.of();
 
     Update(Flow flow, long seenVersion) {
@@ -109,9 +113,16 @@ final class Update {
 
     private Negotiation passAnswers() {
         Negotiation running = Objects.requireNonNull(negotiation);
-        awaited.passAnswers(running);
-        awaited = AwaitedDomains.NONE;
+        if (awaited != null) {
+            awaited.passAnswers(running);
+            awaited = null;
+        }
         return running;
+    }
+
+    /** Returns a domain that has not answered in the present round and satisfies {@code predicate}, or -1. */
+    int findOutstandingDomain(IntPredicate predicate) {
+        return awaited == null ? -1 : awaited.findOutstanding(predicate);
     }
 
     /** Counts the present round as slow, once, and returns the number of slow rounds. */
