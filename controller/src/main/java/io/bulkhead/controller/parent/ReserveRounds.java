@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent;
 
 import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.routing.Step;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
