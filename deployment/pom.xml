@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.bulkhead</groupId>
-      <artifactId>bulkhead-transport</artifactId>
+      <artifactId>bulkhead-attestation</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

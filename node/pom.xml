@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.bulkhead</groupId>
-      <artifactId>bulkhead-controller</artifactId>
+      <artifactId>bulkhead-replay</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

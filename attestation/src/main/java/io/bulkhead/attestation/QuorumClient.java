@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QuorumClient<I extends Message, O extends MessageLite>
         implements ConnectionListener<ReplicaOutput, SignedInput> {
+    public static final int REPLICA_COUNT = 4;
     public static final long TICK_INTERVAL_MS = 100;
 
     /** A restarted process must not repeat the number of a session that it signed and no replica has executed. */

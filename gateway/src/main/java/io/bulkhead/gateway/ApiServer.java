@@ -2,6 +2,8 @@ package io.bulkhead.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.bulkhead.attestation.QuorumClient;
+import io.bulkhead.attestation.QuorumProtocol;
 import io.bulkhead.deployment.GatewayConfig;
 import io.bulkhead.gateway.domain.DomainLinks;
 import io.bulkhead.gateway.http.AccessFailureLog;
@@ -42,6 +44,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,14 +79,24 @@ final class ApiServer extends VerticleBase {
     public Future<HttpServer> start() throws IOException {
         ParentLink parent = new ParentLink(vertx, parentTimeout);
         Router router = createRouter(parent);
-        for (Address address : config.parents()) {
+        Executor executor = task -> context.runOnContext(unused -> task.run());
+        boolean isAttested = config.parents().size() == QuorumClient.REPLICA_COUNT;
+        if (isAttested) {
+            QuorumClient.connect(
+                            transport,
+                            credentials,
+                            config.parents(),
+                            new QuorumProtocol<>(LeaderMessage.parser(), executor, parent))
+                    .setEnabled(true);
+        }
+        for (Address address : isAttested ? List.<Address>of() : config.parents()) {
             transport.connect(
                     address,
                     new MessageProtocol<>(
                             LeaderMessage.parser(),
                             peer -> peer.isControllerOf(Identity.PARENT_GROUP),
                             PeerLimits.TRUSTED,
-                            task -> context.runOnContext(unused -> task.run()),
+                            executor,
                             parent));
         }
         HttpServerOptions options = new HttpServerOptions()

@@ -1,21 +1,16 @@
 package io.bulkhead.node;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.bulkhead.controller.InventoryUsage;
 import io.bulkhead.deployment.administration.AdminReply;
 import io.bulkhead.deployment.administration.AdminRequest;
 import io.bulkhead.deployment.administration.ApplyInventory;
-import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.node.Leadership.Term;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.replication.Replica;
 import io.bulkhead.transport.ConnectionListener;
 import io.bulkhead.transport.Identity;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +24,6 @@ import org.slf4j.LoggerFactory;
 record AdminHandler(Tier tier, Leadership leadership, Replica replica)
         implements ConnectionListener<AdminRequest, AdminReply> {
     private static final Logger LOG = LoggerFactory.getLogger(AdminHandler.class);
-    private static final int MAX_LISTED_CONFLICTS = 20;
 
     @Override
     public void onConnected(Connection<AdminReply> connection, Identity peer) {}
@@ -81,35 +75,6 @@ record AdminHandler(Tier tier, Leadership leadership, Replica replica)
     }
 
     private @Nullable String findRefusal(ByteString present, ApplyInventory apply) {
-        if (!apply.getExpectedInventory().equals(present)) {
-            return "its inventory has changed meanwhile";
-        }
-        try {
-            List<InventoryChange> disruptive = tier.compareInventories(present, apply.getInventory()).stream()
-                    .filter(InventoryChange::isDisruptive)
-                    .toList();
-            if (disruptive.isEmpty()) {
-                return null;
-            }
-            InventoryUsage usage = tier.readUsage(present, replica.readContents());
-            String conflicts = disruptive.stream()
-                    .filter(change -> selectNumbers(usage, change.kind()).get(change.number()))
-                    .limit(MAX_LISTED_CONFLICTS)
-                    .map(InventoryChange::toString)
-                    .collect(Collectors.joining("; "));
-            return conflicts.isEmpty() ? null : "flows still use the elements of: " + conflicts;
-        } catch (InvalidProtocolBufferException e) {
-            return "the inventory is malformed: " + e.getMessage();
-        }
-    }
-
-    private static BitSet selectNumbers(InventoryUsage usage, InventoryChange.Kind kind) {
-        return switch (kind) {
-            case DOMAIN -> usage.domains();
-            case BOUNDARY_LINK -> usage.boundaryLinks();
-            case ENDPOINT -> usage.endpoints();
-            case SWITCH -> usage.switches();
-            case LINK -> usage.links();
-        };
+        return tier.getInventoryRules().findRefusal(present, apply, replica::readContents);
     }
 }

@@ -4,22 +4,15 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
-import io.bulkhead.controller.InventoryUsage;
-import io.bulkhead.controller.domain.DomainUsage;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Service;
-import io.bulkhead.deployment.inventory.InventoryChange;
-import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.node.DomainFactory.DomainLeader;
 import io.bulkhead.openflow.server.OpenFlowServer;
 import io.bulkhead.openflow.session.SwitchDriver;
-import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
-import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
-import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
@@ -28,7 +21,6 @@ import io.bulkhead.transport.Role;
 import io.bulkhead.transport.Transport;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.ObjDoubleConsumer;
 
@@ -36,10 +28,7 @@ import java.util.function.ObjDoubleConsumer;
 final class DomainTier implements Tier {
     private final DomainFactory factory;
     private final SwitchDriver switches;
-    /** The parent's leader welcomes every replica once, usually long before this one is elected. */
-    private final PeerRouter<ParentMessage, ChildMessage> parents =
-            new PeerRouter<>(ParentMessage::hasWelcome, name -> {});
-
+    private final Uplink parents;
     private final PeerRouter<InteriorRequest, InteriorReply> gateways = new PeerRouter<>(message -> false, name -> {});
     private final boolean sharesInterior;
 
@@ -72,15 +61,7 @@ final class DomainTier implements Tier {
                         PeerLimits.CHILD,
                         loop,
                         gateways));
-        var protocol = new MessageProtocol<>(
-                ParentMessage.parser(),
-                peer -> peer.isControllerOf(Identity.PARENT_GROUP),
-                PeerLimits.TRUSTED,
-                loop,
-                parents);
-        for (Address address : config.parents()) {
-            transport.connect(address, protocol);
-        }
+        parents = new Uplink(Identity.PARENT_GROUP, config.parents(), credentials, transport, loop);
     }
 
     @Override
@@ -102,14 +83,8 @@ final class DomainTier implements Tier {
     }
 
     @Override
-    public List<InventoryChange> compareInventories(ByteString previous, ByteString next)
-            throws InvalidProtocolBufferException {
-        return InventoryDiff.compare(DomainInventory.parseFrom(previous), DomainInventory.parseFrom(next));
-    }
-
-    @Override
-    public InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
-        return DomainUsage.read(DomainInventory.parseFrom(inventory), store);
+    public InventoryRules getInventoryRules() {
+        return InventoryRules.DOMAIN;
     }
 
     @Override

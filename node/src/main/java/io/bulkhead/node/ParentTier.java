@@ -4,13 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
-import io.bulkhead.controller.InventoryUsage;
 import io.bulkhead.controller.parent.ParentController;
-import io.bulkhead.controller.parent.ParentUsage;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Service;
-import io.bulkhead.deployment.inventory.InventoryChange;
-import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.GatewayMessage;
@@ -24,24 +20,14 @@ import io.bulkhead.transport.PeerLimits;
 import io.bulkhead.transport.Role;
 import io.bulkhead.transport.Transport;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.ObjDoubleConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves the domains and the gateways. */
 final class ParentTier implements Tier {
-    private static final Logger LOG = LoggerFactory.getLogger(ParentTier.class);
-    /** A controller exception costs an election. This bounds how often one domain can cause that. */
-    private static final Duration BLOCK_DURATION = Duration.ofSeconds(30);
-
-    private final Map<String, Long> blockEndNsByDomain = new ConcurrentHashMap<>();
+    private final ChildBlocklist blocklist = new ChildBlocklist();
     private final PeerRouter<ChildMessage, ParentMessage> children =
-            new PeerRouter<>(message -> false, this::blockDomain);
+            new PeerRouter<>(message -> false, blocklist::blockChild);
     private final PeerRouter<GatewayMessage, LeaderMessage> gateways = new PeerRouter<>(message -> false, name -> {});
 
     private final MessageServer childServer;
@@ -76,14 +62,8 @@ final class ParentTier implements Tier {
     }
 
     @Override
-    public List<InventoryChange> compareInventories(ByteString previous, ByteString next)
-            throws InvalidProtocolBufferException {
-        return InventoryDiff.compare(ParentInventory.parseFrom(previous), ParentInventory.parseFrom(next));
-    }
-
-    @Override
-    public InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
-        return ParentUsage.read(ParentInventory.parseFrom(inventory), store);
+    public InventoryRules getInventoryRules() {
+        return InventoryRules.PARENT;
     }
 
     @Override
@@ -95,14 +75,9 @@ final class ParentTier implements Tier {
     }
 
     private boolean isAllowedChild(Identity peer) {
-        Long blockEndNs = blockEndNsByDomain.get(peer.group());
+
         return peer.role() == Role.CONTROLLER
                 && !peer.group().equals(Identity.PARENT_GROUP)
-                && (blockEndNs == null || System.nanoTime() - blockEndNs > 0);
-    }
-
-    private void blockDomain(String domain) {
-        LOG.error("Refusing domain {} for {} s: its message broke the controller", domain, BLOCK_DURATION.toSeconds());
-        blockEndNsByDomain.put(domain, System.nanoTime() + BLOCK_DURATION.toNanos());
+                && !blocklist.isBlocked(peer.group());
     }
 }

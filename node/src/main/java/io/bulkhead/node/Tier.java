@@ -4,10 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
-import io.bulkhead.controller.InventoryUsage;
-import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.replication.StoreContents;
-import java.util.List;
 import java.util.function.ObjDoubleConsumer;
 
 /** What differs between a parent replica and a domain replica. Every method runs on the controller's thread. */
@@ -19,10 +16,7 @@ interface Tier {
     /** Undoes as much of {@link #startTerm} as succeeded. */
     void endTerm();
 
-    List<InventoryChange> compareInventories(ByteString previous, ByteString next)
-            throws InvalidProtocolBufferException;
-
-    InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException;
+    InventoryRules getInventoryRules();
 
     /** Reports the metrics that a follower has too. */
     void collectMetrics(ObjDoubleConsumer<String> collector);

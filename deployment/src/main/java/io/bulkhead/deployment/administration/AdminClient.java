@@ -2,6 +2,8 @@ package io.bulkhead.deployment.administration;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.bulkhead.attestation.QuorumClient;
+import io.bulkhead.attestation.QuorumProtocol;
 import io.bulkhead.deployment.AdministratorConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.protocol.Connection;
@@ -37,6 +39,15 @@ final class AdminClient implements AutoCloseable, ConnectionListener<AdminReply,
         config = administrator.readConfig(AdministratorConfig.class);
         credentials = administrator.loadCredentials();
         transport = new Transport(credentials, 1);
+        if (config.replicas().size() == QuorumClient.REPLICA_COUNT) {
+            QuorumClient.connect(
+                            transport,
+                            credentials,
+                            config.replicas().values(),
+                            new QuorumProtocol<>(AdminReply.parser(), Runnable::run, this))
+                    .setEnabled(true);
+            return;
+        }
         var protocol = new MessageProtocol<>(
                 AdminReply.parser(),
                 peer -> peer.isControllerOf(config.group()),

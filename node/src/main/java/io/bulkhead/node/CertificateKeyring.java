@@ -1,0 +1,69 @@
+package io.bulkhead.node;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.bulkhead.agreement.Keyring;
+import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.DigestSigner;
+import io.bulkhead.transport.DigestVerifier;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.Role;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** A parent replica's keys. A replica's signature is the length of its certificate, the certificate, and the ECDSA value. */
+public final class CertificateKeyring implements Keyring {
+    private final List<String> replicaNames;
+    private final DigestSigner signer;
+    private final DigestVerifier verifier;
+
+    public CertificateKeyring(Credentials credentials, List<String> replicaNames) {
+        this.replicaNames = replicaNames;
+        signer = new DigestSigner(credentials);
+        verifier = new DigestVerifier(credentials);
+    }
+
+    @Override
+    public ByteString sign(ByteString digest) {
+        DigestSigner.SigningKey key = signer.getKey();
+        ByteString value = key.sign(digest);
+        ByteBuffer signature =
+                ByteBuffer.allocate(Short.BYTES + key.certificate().size() + value.size());
+        key.certificate().copyTo(signature.putShort((short) key.certificate().size()));
+        value.copyTo(signature);
+        return UnsafeByteOperations.unsafeWrap(signature.array());
+    }
+
+    /** The store holds old signatures, so a certificate counts here after its expiry or revocation too. */
+    @Override
+    public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
+        int valueOffset = signature.size() < Short.BYTES
+                ? -1
+                : Short.BYTES + signature.asReadOnlyByteBuffer().getShort();
+        if (valueOffset < Short.BYTES || valueOffset > signature.size()) {
+            return false;
+        }
+        DigestVerifier.Signer holder = verifier.findSigner(signature.substring(Short.BYTES, valueOffset));
+        return holder != null
+                && holder.identity().isControllerOf(Identity.PARENT_GROUP)
+                && replicaNames.indexOf(holder.identity().name()) == replica
+                && holder.hasSigned(digest, signature.substring(valueOffset));
+    }
+
+    @Override
+    public boolean isAuthentic(SignedInput input, ByteString digest) {
+        DigestVerifier.Signer holder = verifier.findSigner(input.getCredential());
+        return holder != null
+                && isOrigin(holder.identity())
+                && holder.identity().toString().equals(input.getOrigin())
+                && verifier.isCurrent(holder)
+                && holder.hasSigned(digest, input.getSignature());
+    }
+
+    private static boolean isOrigin(Identity identity) {
+        return identity.role() == Role.CONTROLLER
+                || identity.role() == Role.GATEWAY
+                || identity.isAdministratorOf(Identity.PARENT_GROUP);
+    }
+}

@@ -1,0 +1,89 @@
+package io.bulkhead.node;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.controller.InventoryUsage;
+import io.bulkhead.controller.domain.DomainUsage;
+import io.bulkhead.controller.parent.ParentUsage;
+import io.bulkhead.deployment.administration.ApplyInventory;
+import io.bulkhead.deployment.inventory.InventoryChange;
+import io.bulkhead.deployment.inventory.InventoryDiff;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.replication.StoreContents;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a group may change its inventory. */
+enum InventoryRules {
+    /** For the parent or a region. */
+    PARENT {
+        @Override
+        List<InventoryChange> compareInventories(ByteString previous, ByteString next)
+                throws InvalidProtocolBufferException {
+            return InventoryDiff.compare(ParentInventory.parseFrom(previous), ParentInventory.parseFrom(next));
+        }
+
+        @Override
+        InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
+            return ParentUsage.read(ParentInventory.parseFrom(inventory), store);
+        }
+    },
+    DOMAIN {
+        @Override
+        List<InventoryChange> compareInventories(ByteString previous, ByteString next)
+                throws InvalidProtocolBufferException {
+            return InventoryDiff.compare(DomainInventory.parseFrom(previous), DomainInventory.parseFrom(next));
+        }
+
+        @Override
+        InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
+            return DomainUsage.read(DomainInventory.parseFrom(inventory), store);
+        }
+    };
+
+    private static final int MAX_LISTED_CONFLICTS = 20;
+
+    abstract List<InventoryChange> compareInventories(ByteString previous, ByteString next)
+            throws InvalidProtocolBufferException;
+
+    abstract InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException;
+
+    /** Returns why {@code apply} is refused, or null. */
+    @Nullable
+    String findRefusal(ByteString present, ApplyInventory apply, Supplier<StoreContents> store) {
+        if (!apply.getExpectedInventory().equals(present)) {
+            return "its inventory has changed meanwhile";
+        }
+        try {
+            List<InventoryChange> disruptive = compareInventories(present, apply.getInventory()).stream()
+                    .filter(InventoryChange::isDisruptive)
+                    .toList();
+            if (disruptive.isEmpty()) {
+                return null;
+            }
+            InventoryUsage usage = readUsage(present, store.get());
+            String conflicts = disruptive.stream()
+                    .filter(change -> selectNumbers(usage, change.kind()).get(change.number()))
+                    .limit(MAX_LISTED_CONFLICTS)
+                    .map(InventoryChange::toString)
+                    .collect(Collectors.joining("; "));
+            return conflicts.isEmpty() ? null : "flows still use the elements of: " + conflicts;
+        } catch (InvalidProtocolBufferException e) {
+            return "the inventory is malformed: " + e.getMessage();
+        }
+    }
+
+    private static BitSet selectNumbers(InventoryUsage usage, InventoryChange.Kind kind) {
+        return switch (kind) {
+            case DOMAIN -> usage.domains();
+            case BOUNDARY_LINK -> usage.boundaryLinks();
+            case ENDPOINT -> usage.endpoints();
+            case SWITCH -> usage.switches();
+            case LINK -> usage.links();
+        };
+    }
+}

@@ -1,0 +1,59 @@
+package io.bulkhead.node;
+
+import io.bulkhead.attestation.QuorumClient;
+import io.bulkhead.attestation.QuorumProtocol;
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.MessageProtocol;
+import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.Transport;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's connections to every replica of the group above it. Used only on the controller's thread. */
+final class Uplink {
+    /** A Raft leader welcomes every replica once, usually long before this one is elected. */
+    private final PeerRouter<ParentMessage, ChildMessage> router =
+            new PeerRouter<>(ParentMessage::hasWelcome, name -> {});
+
+    /** Null below a group that runs on Raft, whose leader is believed alone. */
+    private final @Nullable QuorumClient<ParentMessage, ChildMessage> client;
+
+    Uplink(String parentGroup, List<Address> addresses, Credentials credentials, Transport transport, Executor loop)
+            throws IOException {
+        if (addresses.size() == QuorumClient.REPLICA_COUNT) {
+            client = QuorumClient.connect(
+                    transport, credentials, addresses, new QuorumProtocol<>(ParentMessage.parser(), loop, router));
+            return;
+        }
+        client = null;
+        var protocol = new MessageProtocol<>(
+                ParentMessage.parser(), peer -> peer.isControllerOf(parentGroup), PeerLimits.TRUSTED, loop, router);
+        for (Address address : addresses) {
+            transport.connect(address, protocol);
+        }
+    }
+
+    void attachHandler(PeerHandler<ParentMessage, ChildMessage> handler) {
+        router.attachHandler(handler);
+        if (client != null) {
+            client.setEnabled(true);
+        }
+    }
+
+    void detachHandler() {
+        router.detachHandler();
+        if (client != null) {
+            client.setEnabled(false);
+        }
+    }
+
+    int getConnectionCount() {
+        return client == null ? router.getConnectionCount() : client.getConnectionCount();
+    }
+}
