@@ -14,12 +14,20 @@ final class Digest {
     private final ByteBuffer number = ByteBuffer.allocate(Long.BYTES);
 
     Digest(String purpose) {
+        this(purpose, createSha256());
+    }
+
+    Digest(String purpose, MessageDigest sha256) {
+        hash = sha256;
+        add(ByteString.copyFromUtf8(purpose));
+    }
+
+    static MessageDigest createSha256() {
         try {
-            hash = MessageDigest.getInstance("SHA-256");
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("the JDK does not support SHA-256", e);
         }
-        add(ByteString.copyFromUtf8(purpose));
     }
 
     Digest add(long value) {

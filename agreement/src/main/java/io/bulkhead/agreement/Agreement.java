@@ -1,0 +1,299 @@
+package io.bulkhead.agreement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import io.bulkhead.agreement.wire.ChainRequest;
+import io.bulkhead.agreement.wire.DiskState;
+import io.bulkhead.agreement.wire.Proposal;
+import io.bulkhead.agreement.wire.ReplicaMessage;
+import io.bulkhead.agreement.wire.Status;
+import io.bulkhead.agreement.wire.Timing;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a group of four. One thread makes every call. The other methods only record an event; {@link #step}
+ * acts on the events, and makes all calls to the {@link Application} and the {@link Effects}.
+ */
+public final class Agreement {
+    /** The chain of entries is not compacted while it is smaller. */
+    public static final long DEFAULT_MIN_CHAIN_BYTES = 256 << 10;
+
+    private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
+    private static final long MAX_STEP_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+    /** A null {@code message} is the end of the sender's connection. */
+    private record Arrival(int sender, @Nullable ReplicaMessage message) {}
+
+    private final Replica replica;
+    private final Peers peers;
+    private final Store store;
+    private final Recovery recovery;
+    private final Generations generations;
+    private final long incarnation;
+    private final List<Arrival> arrivals = new ArrayList<>();
+    private final List<Consumer<Generation>> calls = new ArrayList<>();
+    private @Nullable Long originNs;
+    private Status sentStatus = Status.getDefaultInstance();
+    private long heartbeatDueNs;
+
+    /**
+     * @param self this replica's index, from 0 to 3
+     * @param incarnation a random number other than 0, which no earlier process of this replica has used
+     */
+    public Agreement(
+            int self, DiskContents disk, Keyring keyring, Effects effects, Application application, long incarnation) {
+        this(self, disk, keyring, effects, application, incarnation, DEFAULT_MIN_CHAIN_BYTES);
+    }
+
+    /** {@code minChainBytes} must be the same in all replicas. */
+    public Agreement(
+            int self,
+            DiskContents disk,
+            Keyring keyring,
+            Effects effects,
+            Application application,
+            long incarnation,
+            long minChainBytes) {
+        this.incarnation = incarnation;
+        replica = Replica.create(self, disk, keyring, effects, minChainBytes);
+        peers = replica.peers();
+        store = replica.store();
+        recovery = new Recovery(replica, disk);
+        generations = new Generations(replica, recovery, application);
+    }
+
+    /** Adds an input that has arrived on a connection whose peer is the input's origin. */
+    public void submit(HashedInput input) {
+        calls.add(generation -> generation.pool.addDirectInput(input));
+    }
+
+    /** Adds an input whose origin is this replica, and sends it to the others. */
+    public void publish(HashedInput input) {
+        submit(input);
+        calls.add(generation -> {
+            for (Peer peer : peers.getAll()) {
+                peers.send(
+                        peer.getIndex(),
+                        ReplicaMessage.newBuilder()
+                                .setGeneration(generation.getNumber())
+                                .addInputs(input.getInput()));
+            }
+        });
+    }
+
+    /** Must not be called for a connection of {@code sender} after it was called for a newer one. */
+    public void onMessage(int sender, ReplicaMessage message) {
+        arrivals.add(new Arrival(sender, message));
+    }
+
+    public void onDisconnected(int sender) {
+        arrivals.add(new Arrival(sender, null));
+    }
+
+    public void onWritten() {
+        store.onWritten();
+    }
+
+    /** Adds the application's next writes to the store, atomically. Does nothing if {@code generation} has ended. */
+    public void append(long generation, List<Write> writes) {
+        calls.add(current -> {
+            Appender appender = current.execution.getAppender();
+            if (current.getNumber() == generation && appender != null) {
+                appender.append(writes);
+            }
+        });
+    }
+
+    /** Ends this replica's execution of {@code generation}. Once two replicas have done so, a new one starts. */
+    public void stopExecuting(long generation, String reason) {
+        calls.add(current -> {
+            if (current.getNumber() == generation) {
+                current.execution.stop(reason);
+            }
+        });
+    }
+
+    /** Asks for the present view to end, if {@code leader} leads it. Two such requests end it. */
+    public void suspectLeader(int leader, String reason) {
+        calls.add(current -> {
+            if (current.views.getLeader() == leader) {
+                current.monitor.suspectLeader(reason);
+            }
+        });
+    }
+
+    /** Lets the recovery settle for two peers. That loses committed writes if one of them lies or has lost data. */
+    public void forceRecovery() {
+        recovery.force();
+    }
+
+    /** Returns the store with the appends up to the last step, or null if this replica is not executing. */
+    public @Nullable StoreContents readContents() {
+        Appender appender = findAppender();
+        return appender == null ? null : appender.copyContents();
+    }
+
+    public AgreementStatus getStatus() {
+        Generation current = generations.getCurrent();
+        long durableIndex = store.getDurableState().getTip().getStatement().getIndex();
+        if (current == null || !current.views.hasJoined()) {
+            AgreementStatus.Role role =
+                    recovery.isComplete() ? AgreementStatus.Role.WAITING : AgreementStatus.Role.RECOVERING;
+            return new AgreementStatus(role, store.getState().getGeneration(), 0, -1, 0, durableIndex, 0);
+        }
+        Views views = current.views;
+        return new AgreementStatus(
+                getRole(current),
+                current.getNumber(),
+                views.getView(),
+                views.getLeader(),
+                views.getLock().getStatement().getIndex(),
+                durableIndex,
+                current.execution.countUncommittedAppends());
+    }
+
+    /**
+     * Acts on the events since the last step.
+     *
+     * @param nowNs monotonic time
+     * @return the nanoseconds after which the next step is due even if there is no event
+     */
+    public long step(long nowNs, long wallTimeMs) {
+        if (originNs == null) {
+            originNs = nowNs;
+        }
+        peers.advanceTime(nowNs - originNs);
+        replica.clock().step(wallTimeMs);
+        arrivals.forEach(this::recordStatus);
+        recovery.step();
+        generations.step();
+
+        Generation current = generations.getCurrent();
+        if (current != null) {
+            current.views.followPeers();
+            calls.forEach(call -> call.accept(current));
+        }
+        calls.clear();
+        arrivals.forEach(arrival -> handleContents(arrival, current));
+        arrivals.clear();
+        Proposal proposal = current == null ? null : current.step();
+        if (findAppender() == null) {
+            store.followPeers();
+        }
+        store.startWrite();
+        sendStatus(proposal);
+
+        long proposalDelayNs = current == null ? 0 : current.getNextStepNs() - peers.getNowNs();
+        return proposalDelayNs > 0 ? Math.min(proposalDelayNs, MAX_STEP_INTERVAL_NS) : MAX_STEP_INTERVAL_NS;
+    }
+
+    private static AgreementStatus.Role getRole(Generation current) {
+        if (current.execution.isStopped()) {
+            return AgreementStatus.Role.WITNESS;
+        }
+        if (current.execution.getAppender() == null) {
+            return AgreementStatus.Role.WAITING;
+        }
+        return current.views.isLeader() ? AgreementStatus.Role.LEADER : AgreementStatus.Role.FOLLOWER;
+    }
+
+    private @Nullable Appender findAppender() {
+        Generation current = generations.getCurrent();
+        return current == null ? null : current.execution.getAppender();
+    }
+
+    private void recordStatus(Arrival arrival) {
+        Peer peer = peers.getPeer(arrival.sender);
+        if (arrival.message == null) {
+            peer.recordDisconnection();
+        } else if (arrival.message.hasStatus()) {
+            if (peer.recordStatus(arrival.message.getStatus(), incarnation, peers.getNowNs())) {
+                heartbeatDueNs = 0;
+            }
+            replica.clock().recordReading(peer);
+            recovery.recordAnswer(peer);
+            Appender appender = findAppender();
+            if (appender != null) {
+                appender.recordEndorsements(peer);
+            }
+        }
+    }
+
+    private void handleContents(Arrival arrival, @Nullable Generation current) {
+        ReplicaMessage message = arrival.message;
+        if (message == null) {
+            return;
+        }
+        if (message.hasEntryRequest()) {
+            serveEntries(message.getEntryRequest(), arrival.sender);
+        }
+        store.onEntries(message.getEntriesList());
+        replica.base().onEntries(message.getEntriesList());
+        if (current != null && message.getGeneration() == current.getNumber()) {
+            current.onMessage(arrival.sender, message);
+        }
+    }
+
+    private void serveEntries(ChainRequest request, int requester) {
+        ReplicaMessage.Builder reply = ReplicaMessage.newBuilder();
+        ByteString digest = request.getDigest();
+        long byteCount = 0;
+        for (long index = request.getIndex();
+                index >= request.getLowestIndex() && byteCount < EntryDownload.MAX_REPLY_BYTES;
+                index--) {
+            Entry entry = store.getChain().findEntry(index, digest);
+            entry = entry != null ? entry : replica.base().findEntry(index, digest);
+            if (entry == null) {
+                break;
+            }
+            reply.addEntries(entry.content());
+            byteCount += entry.getByteCount();
+            digest = entry.content().getParentDigest();
+        }
+        if (byteCount > 0) {
+            peers.send(requester, reply);
+        }
+    }
+
+    private void sendStatus(@Nullable Proposal proposal) {
+        Status status = createStatus();
+        if (proposal == null && peers.getNowNs() < heartbeatDueNs && status.equals(sentStatus)) {
+            return;
+        }
+        sentStatus = status;
+        heartbeatDueNs = peers.getNowNs() + HEARTBEAT_INTERVAL_NS;
+        for (Peer peer : peers.getAll()) {
+            Timing timing = peer.createTiming(peers.getNowNs(), replica.clock().getTimeNs());
+            ReplicaMessage.Builder message = ReplicaMessage.newBuilder()
+                    .setGeneration(status.getGeneration())
+                    .setStatus(status.toBuilder().setTiming(timing));
+            peers.send(peer.getIndex(), proposal == null ? message : message.setProposal(proposal));
+        }
+    }
+
+    private Status createStatus() {
+        DiskState state = store.getState();
+        Appender appender = findAppender();
+        Status.Builder status = Status.newBuilder()
+                .setIncarnation(incarnation)
+                .setRecovering(!recovery.isComplete())
+                .setDamaged(recovery.isDamaged())
+                .setGeneration(state.getGeneration())
+                .setGenerationProof(state.getGenerationProof())
+                .setGenerationDurable(store.getDurableState().getGeneration() == state.getGeneration())
+                .setGenerationComplaint(generations.getComplaint())
+                .setTip(store.getDurableState().getTip())
+                .setEndorsement(appender != null ? appender.endorseLastEntry() : store.endorseTip());
+        Generation current = generations.getCurrent();
+        if (current != null) {
+            current.addToStatus(status);
+        }
+        return status.build();
+    }
+}

@@ -1,0 +1,153 @@
+package io.bulkhead.agreement;
+
+import io.bulkhead.agreement.wire.Certificate;
+import io.bulkhead.agreement.wire.Statement;
+import io.bulkhead.agreement.wire.Statement.Kind;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * The store's side of an executing replica. It endorses each entry that it builds, stores the entry once a peer has
+ * endorsed the same, and counts it as committed once a quorum has it on disk.
+ */
+final class Appender {
+    private static final int MAX_EARLY_ENDORSEMENT_COUNT = 64;
+
+    private final long generation;
+    private final Peers peers;
+    private final Certifier certifier;
+    private final Store store;
+    private final EntryBuilder builder;
+    private final long startIndex;
+
+    /** The entries that are not in the store's chain yet. */
+    private final NavigableMap<Long, Entry> uncertified = new TreeMap<>();
+
+    /** For each peer, its endorsements of entries that this replica has yet to build. */
+    private final Map<Peer, NavigableMap<Long, Certificate>> endorsements = new LinkedHashMap<>();
+
+    private Certificate endorsement = Certificate.getDefaultInstance();
+    private Entry lastEntry;
+
+    Appender(long generation, Replica replica, EntryChain base) {
+        this.generation = generation;
+        peers = replica.peers();
+        certifier = replica.certifier();
+        store = replica.store();
+        builder = new EntryBuilder(generation, base, replica.minChainBytes());
+        base.getEntries().stream()
+                .filter(entry -> store.getChain().findEntry(entry.getIndex(), entry.digest()) == null)
+                .forEach(entry -> uncertified.put(entry.getIndex(), entry));
+        // Nothing says that the base is on three disks. An empty entry's commit proves it.
+        lastEntry = builder.buildEntry(List.of());
+        startIndex = lastEntry.getIndex();
+        uncertified.put(startIndex, lastEntry);
+        for (Peer peer : peers.getAll()) {
+            endorsements.put(peer, new TreeMap<>());
+            recordEndorsements(peer);
+        }
+    }
+
+    void append(List<Write> writes) {
+        lastEntry = builder.buildEntry(writes);
+        uncertified.put(lastEntry.getIndex(), lastEntry);
+    }
+
+    StoreContents copyContents() {
+        return builder.copyContents();
+    }
+
+    long getAppendCount() {
+        return builder.getLastIndex() - startIndex;
+    }
+
+    Certificate endorseLastEntry() {
+        if (endorsement.getStatement().getIndex() != lastEntry.getIndex()) {
+            endorsement = certifier.sign(Statements.createEndorsement(lastEntry));
+        }
+        return endorsement;
+    }
+
+    void recordEndorsements(Peer peer) {
+        NavigableMap<Long, Certificate> early = Objects.requireNonNull(endorsements.get(peer));
+        for (Certificate certificate :
+                List.of(peer.getStatus().getEndorsement(), peer.getStatus().getTip())) {
+            Statement statement = certificate.getStatement();
+            if (statement.getGeneration() == generation && statement.getIndex() >= startIndex) {
+                early.merge(statement.getIndex(), certificate, Appender::chooseStronger);
+            }
+            // The lowest ones stay, so that a replica that lags far behind still reaches some.
+            if (early.size() > MAX_EARLY_ENDORSEMENT_COUNT) {
+                early.remove(early.lowerKey(early.lastKey()));
+            }
+        }
+    }
+
+    /** Advances the store's tip. Returns the index of an entry that two replicas built differently, or else 0. */
+    long certifyEntries() {
+        for (Map.Entry<Peer, NavigableMap<Long, Certificate>> peer : endorsements.entrySet()) {
+            int sender = peer.getKey().getIndex();
+            NavigableMap<Long, Certificate> reached = peer.getValue().headMap(lastEntry.getIndex(), true);
+            for (Certificate theirs : reached.descendingMap().values()) {
+                Entry entry = uncertified.get(theirs.getStatement().getIndex());
+                if (entry != null && !certifyEntry(entry, theirs, sender)) {
+                    return entry.getIndex();
+                }
+            }
+            reached.clear();
+        }
+        return 0;
+    }
+
+    /** Returns how many appends are committed, or a negative number while not even the base is. */
+    long countCommittedAppends() {
+        LongStream acknowledged = peers.getAll().stream()
+                .map(Peer::getStatus)
+                .filter(status -> status.getGeneration() == generation && !status.getRecovering())
+                .mapToLong(status -> getIndexInGeneration(status.getTip()));
+        long index = Math.min(
+                Quorums.findHighestReachedBy(Quorums.QUORUM - 1, acknowledged),
+                getIndexInGeneration(store.getDurableState().getTip()));
+        return Math.min(index, lastEntry.getIndex()) - startIndex;
+    }
+
+    /** Returns false if {@code theirs} proves that {@code entry} is wrong. */
+    private boolean certifyEntry(Entry entry, Certificate theirs, int sender) {
+        Statement own = Statements.createEndorsement(entry);
+        if (!own.equals(theirs.getStatement())) {
+            return certifier.verify(theirs, Kind.ENDORSEMENT, Quorums.WEAK_QUORUM, sender) == null;
+        }
+        Map<Long, Entry> certified = uncertified.headMap(entry.getIndex(), true);
+        if (entry.getIndex() <= getIndexInGeneration(store.getState().getTip())) {
+            certified.clear();
+            return true;
+        }
+        Certificate tip = certifier
+                .startTally(own, Quorums.WEAK_QUORUM)
+                .add(entry.equals(lastEntry) ? endorseLastEntry() : certifier.sign(own), peers.getSelf())
+                .add(theirs, sender)
+                .toCertificate();
+        if (tip != null) {
+            store.advanceTip(tip, List.copyOf(certified.values()));
+            certified.clear();
+        }
+        return true;
+    }
+
+    private long getIndexInGeneration(Certificate tip) {
+        return tip.getStatement().getGeneration() == generation
+                ? Math.max(0, tip.getStatement().getIndex())
+                : 0;
+    }
+
+    private static Certificate chooseStronger(Certificate first, Certificate second) {
+        return first.getSignaturesCount() > second.getSignaturesCount() ? first : second;
+    }
+}

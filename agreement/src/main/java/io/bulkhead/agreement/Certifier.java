@@ -1,0 +1,164 @@
+package io.bulkhead.agreement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.bulkhead.agreement.wire.Certificate;
+import io.bulkhead.agreement.wire.Signature;
+import io.bulkhead.agreement.wire.Statement;
+import io.bulkhead.agreement.wire.Statement.Kind;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Signs statements, and assembles certificates from the signatures that verify. */
+final class Certifier {
+    static final int MAX_REASON_LENGTH = 200;
+
+    private static final int MAX_SIGNATURE_BYTES = 2_048;
+    private static final int MAX_CACHED_COUNT = 256;
+
+    /** After a bad signature, its sender's are not checked for this long, which bounds the CPU that a liar can use. */
+    private static final long PENALTY_NS = MILLISECONDS.toNanos(100);
+
+    private record SignedStatement(Statement statement, Signature signature) {}
+
+    private final Peers peers;
+    private final Keyring keyring;
+    private final Map<SignedStatement, Boolean> results = new LinkedHashMap<>();
+    private final long[] penaltyEndNs = new long[Quorums.REPLICA_COUNT];
+
+    Certifier(Peers peers, Keyring keyring) {
+        this.peers = peers;
+        this.keyring = keyring;
+    }
+
+    static boolean isPresent(Certificate certificate) {
+        return certificate.hasStatement();
+    }
+
+    Certificate sign(Statement statement) {
+        return sign(statement, "");
+    }
+
+    Certificate sign(Statement statement, String reason) {
+        String text = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+        Signature signature = Signature.newBuilder()
+                .setReplica(peers.getSelf())
+                .setValue(keyring.sign(Statements.computeDigest(statement, text)))
+                .setReason(text)
+                .build();
+        cacheResult(new SignedStatement(statement, signature), true);
+        return Certificate.newBuilder()
+                .setStatement(statement)
+                .addSignatures(signature)
+                .build();
+    }
+
+    /** Starts to collect {@code requiredCount} signatures of {@code statement}. */
+    Tally startTally(Statement statement, int requiredCount) {
+        return new Tally(statement, requiredCount);
+    }
+
+    /** Returns {@code certificate} with exactly {@code requiredCount} valid signatures, or null. */
+    @Nullable
+    Certificate verify(Certificate certificate, Kind kind, int requiredCount, int sender) {
+        return certificate.getStatement().getKind() == kind
+                ? startTally(certificate.getStatement(), requiredCount)
+                        .add(certificate, sender)
+                        .toCertificate()
+                : null;
+    }
+
+    /** Returns the signature of {@code signer} alone, or null if {@code certificate} has no valid one. */
+    @Nullable
+    Certificate verifySigner(Certificate certificate, int signer, int sender) {
+        return certificate.getSignaturesList().stream()
+                .limit(Quorums.REPLICA_COUNT)
+                .filter(signature -> signature.getReplica() == signer)
+                .findFirst()
+                .map(signature -> startTally(certificate.getStatement(), 1)
+                        .add(signature, sender)
+                        .toCertificate())
+                .orElse(null);
+    }
+
+    private boolean isValid(Statement statement, Signature signature, int sender) {
+        SignedStatement key = new SignedStatement(statement, signature);
+        Boolean cached = results.get(key);
+        if (cached != null) {
+            return cached;
+        }
+        if (peers.getNowNs() < penaltyEndNs[sender]) {
+            return false;
+        }
+        boolean isValid = keyring.isSignedByReplica(
+                signature.getReplica(),
+                Statements.computeDigest(statement, signature.getReason()),
+                signature.getValue());
+        cacheResult(key, isValid);
+        if (!isValid && sender != peers.getSelf()) {
+            penaltyEndNs[sender] = peers.getNowNs() + PENALTY_NS;
+        }
+        return isValid;
+    }
+
+    private void cacheResult(SignedStatement key, boolean isValid) {
+        results.put(key, isValid);
+        if (results.size() > MAX_CACHED_COUNT) {
+            results.remove(results.keySet().iterator().next());
+        }
+    }
+
+    /** The valid signatures of one statement, at most one from each replica. */
+    final class Tally {
+        private final Statement statement;
+        private final int requiredCount;
+        private final Map<Integer, Signature> signatures = new TreeMap<>();
+
+        private Tally(Statement statement, int requiredCount) {
+            this.statement = statement;
+            this.requiredCount = requiredCount;
+        }
+
+        /** Does nothing if {@code certificate} has another statement. */
+        Tally add(Certificate certificate, int sender) {
+            if (certificate.getSignaturesCount() <= Quorums.REPLICA_COUNT
+                    && certificate.getStatement().equals(statement)) {
+                certificate.getSignaturesList().forEach(signature -> add(signature, sender));
+            }
+            return this;
+        }
+
+        /** Returns null if there are too few signatures. */
+        @Nullable
+        Certificate toCertificate() {
+            return signatures.size() < requiredCount
+                    ? null
+                    : Certificate.newBuilder()
+                            .setStatement(statement)
+                            .addAllSignatures(signatures.values())
+                            .build();
+        }
+
+        private Tally add(Signature signature, int sender) {
+            if (signatures.size() < requiredCount
+                    && !signatures.containsKey(signature.getReplica())
+                    && isWellFormed(signature)
+                    && isValid(statement, signature, sender)) {
+                signatures.put(signature.getReplica(), signature);
+            }
+            return this;
+        }
+
+        private boolean isWellFormed(Signature signature) {
+            return signature.getReplica() >= 0
+                    && signature.getReplica() < Quorums.REPLICA_COUNT
+                    && signature.getValue().size() <= MAX_SIGNATURE_BYTES
+                    && signature.getReason().length() <= MAX_REASON_LENGTH
+                    && signature.getUnknownFields().getSerializedSize() == 0
+                    && statement.getDigest().size() <= Digest.SIZE_BYTES
+                    && statement.getUnknownFields().getSerializedSize() == 0;
+        }
+    }
+}

@@ -1,0 +1,309 @@
+package io.bulkhead.agreement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.bulkhead.agreement.wire.DiskRecord;
+import io.bulkhead.agreement.wire.DiskState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory of one running replica, which it locks against other processes. Writes go to the end of numbered
+ * segment files. docs/agreement.md has the layout.
+ */
+public final class DiskStore implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskStore.class);
+    private static final String IDENTITY_FILE = "identity";
+    private static final String SEGMENT_DIRECTORY = "segments";
+    private static final String RECOVERING_MARKER = "recovering";
+    private static final String FORCE_RECOVERY_MARKER = "force-recovery";
+    private static final String DAMAGED_MARKER = "damaged";
+    private static final long SEGMENT_BYTES = 1 << 20;
+    private static final int MAX_BACKUP_ATTEMPTS = 10;
+
+    /** More generations than a group has after a backup, so that children accept the restored group. */
+    private static final long RESTORE_GENERATION_INCREMENT = 1_000_000;
+
+    private final Path root;
+    private final FileChannel lockFile;
+
+    /** The highest entry index in each segment, by the segment's number. */
+    private final NavigableMap<Long, Long> lastIndexes = new TreeMap<>();
+
+    private DiskContents contents = DiskContents.EMPTY;
+    private @Nullable FileChannel segment;
+
+    private DiskStore(Path root) throws IOException {
+        this.root = root;
+        Files.createDirectories(root);
+        lockFile = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    /** Creates {@code directory} if it is absent. {@code identity} is one line that names the group and its members. */
+    public static DiskStore open(Path directory, String identity) throws IOException {
+        DiskStore store = new DiskStore(directory.toAbsolutePath().normalize());
+        try {
+            store.lockDirectory();
+            store.checkIdentity(identity);
+            // An operator's override applies only to the run that the operator saw.
+            Files.deleteIfExists(store.root.resolve(FORCE_RECOVERY_MARKER));
+            Files.write(store.root.resolve(RECOVERING_MARKER), new byte[0]);
+            store.loadSegments();
+            return store;
+        } catch (IOException | RuntimeException e) {
+            store.close();
+            throw e;
+        }
+    }
+
+    /** Returns what was on the disk at the start. Later calls return nothing, so that it can be freed. */
+    public DiskContents getContents() {
+        DiskContents result = contents;
+        contents = DiskContents.EMPTY;
+        return result;
+    }
+
+    /** Returns once {@code write} is durable. After an exception the store must be closed. */
+    public void write(DiskWrite write) throws IOException {
+        FileChannel file = segment == null || segment.position() >= SEGMENT_BYTES ? startSegment() : segment;
+        writeFully(file, SegmentFile.encode(write.entries(), write.state()));
+        long number = lastIndexes.lastKey();
+        write.entries().forEach(entry -> lastIndexes.merge(number, entry.getIndex(), Math::max));
+        Iterator<Map.Entry<Long, Long>> older =
+                lastIndexes.headMap(number).entrySet().iterator();
+        while (older.hasNext()) {
+            Map.Entry<Long, Long> candidate = older.next();
+            if (candidate.getValue() < write.firstIndex()) {
+                Files.delete(getSegmentFile(root, candidate.getKey()));
+                older.remove();
+            }
+        }
+    }
+
+    public boolean isRecoveryForced() {
+        return Files.exists(root.resolve(FORCE_RECOVERY_MARKER));
+    }
+
+    public void finishRecovery() throws IOException {
+        for (String marker : List.of(RECOVERING_MARKER, FORCE_RECOVERY_MARKER, DAMAGED_MARKER)) {
+            Files.deleteIfExists(root.resolve(marker));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (lockFile) {
+            if (segment != null) {
+                segment.close();
+            }
+        }
+    }
+
+    /** Tells the replica that is recovering in {@code directory} to call {@link Agreement#forceRecovery}. */
+    public static void forceRecovery(Path directory) throws IOException {
+        if (!Files.exists(directory.resolve(RECOVERING_MARKER))) {
+            throw new IOException("no replica is recovering in directory " + directory + "; start it first");
+        }
+        Files.write(directory.resolve(FORCE_RECOVERY_MARKER), new byte[0]);
+    }
+
+    /** Copies the store of a running or stopped replica to the new file {@code backupFile}. */
+    public static void backUp(Path directory, Path backupFile) throws IOException {
+        if (!Files.isDirectory(directory.resolve(SEGMENT_DIRECTORY))) {
+            throw new IOException("directory " + directory + " does not belong to a replica");
+        }
+        if (Files.exists(backupFile)) {
+            throw new IOException("backup file " + backupFile + " already exists");
+        }
+        for (int attempt = 0; attempt < MAX_BACKUP_ATTEMPTS; attempt++) {
+            DiskContents stored = readRunningStore(directory);
+            if (stored != null) {
+                writeAtomically(backupFile, SegmentFile.encode(stored.entries(), stored.state()));
+                return;
+            }
+        }
+        throw new IOException("the store in directory " + directory + " was incomplete in each of "
+                + MAX_BACKUP_ATTEMPTS + " attempts to read it");
+    }
+
+    /** Creates {@code directory}, which must be absent or empty, from a backup. Every replica needs the same backup. */
+    public static void restore(Path backupFile, Path directory) throws IOException {
+        SegmentFile.Frames frames = SegmentFile.read(backupFile);
+        List<DiskRecord> records = frames.records();
+        boolean isWhole = frames.isComplete()
+                && !records.isEmpty()
+                && records.get(records.size() - 1).hasState();
+        DiskContents stored = isWhole ? SegmentFile.assemble(records) : null;
+        if (stored == null) {
+            throw new IOException("file " + backupFile + " is not an intact backup of a parent replica");
+        }
+        Files.createDirectories(directory);
+        try (Stream<Path> files = Files.walk(directory)) {
+            if (files.anyMatch(Files::isRegularFile)) {
+                throw new IOException("directory " + directory + " is not empty");
+            }
+        }
+        DiskState state = stored.state().toBuilder()
+                .setGeneration(stored.state().getGeneration() + RESTORE_GENERATION_INCREMENT)
+                .clearGenerationProof()
+                .build();
+        Files.createDirectories(directory.resolve(SEGMENT_DIRECTORY));
+        writeAtomically(getSegmentFile(directory, 1), SegmentFile.encode(stored.entries(), state));
+        syncFile(directory);
+    }
+
+    /** Returns null if the replica deleted a segment meanwhile. */
+    private static @Nullable DiskContents readRunningStore(Path directory) throws IOException {
+        List<DiskRecord> records = new ArrayList<>();
+        try {
+            for (long number : listSegments(directory)) {
+                records.addAll(
+                        SegmentFile.read(getSegmentFile(directory, number)).records());
+            }
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+        return SegmentFile.assemble(records);
+    }
+
+    private void loadSegments() throws IOException {
+        Files.createDirectories(root.resolve(SEGMENT_DIRECTORY));
+        syncFile(root);
+        List<DiskRecord> records = new ArrayList<>();
+        boolean hasBadFrame = false;
+        for (long number : listSegments(root)) {
+            SegmentFile.Frames frames = SegmentFile.read(getSegmentFile(root, number));
+            // What a killed process wrote may be only in the page cache, and is about to count as durable.
+            syncFile(getSegmentFile(root, number));
+            records.addAll(frames.records());
+            hasBadFrame |= !frames.isComplete();
+            lastIndexes.put(
+                    number,
+                    frames.records().stream()
+                            .mapToLong(record -> record.getEntry().getIndex())
+                            .max()
+                            .orElse(0));
+        }
+        DiskContents stored = SegmentFile.assemble(records);
+        if (stored == null || (hasBadFrame && records.isEmpty())) {
+            quarantineSegments();
+            stored = DiskContents.EMPTY;
+        }
+        contents = new DiskContents(stored.state(), stored.entries(), Files.exists(root.resolve(DAMAGED_MARKER)));
+    }
+
+    private void quarantineSegments() throws IOException {
+        Path destination = root.resolve("corrupt-" + System.currentTimeMillis());
+        LOG.error("The store is corrupt. Moving it to {}; the peers will supply another", destination);
+        Files.write(root.resolve(DAMAGED_MARKER), new byte[0]);
+        syncFile(root);
+        Files.move(root.resolve(SEGMENT_DIRECTORY), destination);
+        Files.createDirectory(root.resolve(SEGMENT_DIRECTORY));
+        syncFile(root);
+        lastIndexes.clear();
+    }
+
+    /** Every process starts a new segment, so nothing is ever written after a torn frame. */
+    private FileChannel startSegment() throws IOException {
+        if (segment != null) {
+            segment.close();
+        }
+        long number = lastIndexes.isEmpty() ? 1 : lastIndexes.lastKey() + 1;
+        FileChannel file =
+                FileChannel.open(getSegmentFile(root, number), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        segment = file;
+        lastIndexes.put(number, 0L);
+        syncFile(root.resolve(SEGMENT_DIRECTORY));
+        return file;
+    }
+
+    private void lockDirectory() throws IOException {
+        try {
+            if (lockFile.tryLock() == null) {
+                throw new IOException("directory " + root + " is in use by another process");
+            }
+        } catch (OverlappingFileLockException e) {
+            throw new IOException("directory " + root + " is in use by another replica", e);
+        }
+    }
+
+    /** A file without its checksum is corrupt, and is rewritten. The segments then show their own condition. */
+    private void checkIdentity(String expected) throws IOException {
+        Path file = root.resolve(IDENTITY_FILE);
+        String actual = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+        String description = actual.lines().findFirst().orElse("");
+        if (!actual.equals(addChecksum(description))) {
+            writeAtomically(file, ByteBuffer.wrap(addChecksum(expected).getBytes(UTF_8)));
+        } else if (!description.equals(expected)) {
+            throw new IOException("directory " + root + " holds \"" + description + "\", not \"" + expected + "\"");
+        }
+    }
+
+    private static String addChecksum(String line) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(line.getBytes(UTF_8));
+        return line + "\n" + Long.toHexString(checksum.getValue()) + "\n";
+    }
+
+    private static List<Long> listSegments(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve(SEGMENT_DIRECTORY))) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.matches("\\d{12}"))
+                    .map(Long::valueOf)
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static Path getSegmentFile(Path directory, long number) {
+        return directory.resolve(SEGMENT_DIRECTORY).resolve(String.format(Locale.ROOT, "%012d", number));
+    }
+
+    private static void writeAtomically(Path file, ByteBuffer bytes) throws IOException {
+        Path partialFile = Path.of(file + ".partial");
+        try {
+            Files.deleteIfExists(partialFile);
+            try (FileChannel output =
+                    FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                writeFully(output, bytes);
+            }
+            Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+            syncFile(file.toAbsolutePath().resolve("..").normalize());
+        } finally {
+            Files.deleteIfExists(partialFile);
+        }
+    }
+
+    private static void writeFully(FileChannel file, ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) {
+            file.write(bytes);
+        }
+        file.force(false);
+    }
+
+    private static void syncFile(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

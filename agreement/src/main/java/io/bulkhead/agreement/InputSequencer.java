@@ -1,0 +1,51 @@
+package io.bulkhead.agreement;
+
+import io.bulkhead.agreement.wire.SignedInput;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Restores each session's order, since a leader may order inputs in any order and more than once. It depends only on
+ * the committed batches, so every replica delivers the same.
+ */
+final class InputSequencer {
+    /** A leader that omits an input is deposed long before an honest origin has sent this much after it. */
+    private static final long MAX_EARLY_BYTES = 32 << 20;
+
+    private static final int INPUT_OVERHEAD_BYTES = 256;
+
+    private static final class Session {
+        final long number;
+        final Map<Long, SignedInput> earlyInputs = new HashMap<>();
+        long nextSequence;
+        long earlyBytes;
+
+        Session(long number) {
+            this.number = number;
+        }
+    }
+
+    private final Map<String, Session> sessionsByOrigin = new HashMap<>();
+
+    /** Adds to {@code ready} the inputs that {@code input} makes deliverable. */
+    void addInput(SignedInput input, List<SignedInput> ready) {
+        Session session = sessionsByOrigin.get(input.getOrigin());
+        if (session == null || input.getSession() > session.number) {
+            session = new Session(input.getSession());
+            sessionsByOrigin.put(input.getOrigin(), session);
+        }
+        if (input.getSession() < session.number || input.getSequence() < session.nextSequence) {
+            return;
+        }
+        boolean hasRoom = input.getSequence() == session.nextSequence || session.earlyBytes < MAX_EARLY_BYTES;
+        if (hasRoom && session.earlyInputs.putIfAbsent(input.getSequence(), input) == null) {
+            session.earlyBytes += INPUT_OVERHEAD_BYTES + input.getSerializedSize();
+        }
+        for (SignedInput next; (next = session.earlyInputs.remove(session.nextSequence)) != null; ) {
+            session.earlyBytes -= INPUT_OVERHEAD_BYTES + next.getSerializedSize();
+            session.nextSequence++;
+            ready.add(next);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.bulkhead.agreement;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.bulkhead.agreement.wire.Status;
+import io.bulkhead.agreement.wire.Timing;
+
+/** What this replica knows of another. All of it is that replica's own claim, except for the times of arrival. */
+final class Peer {
+    /** Bounds the effect of one long pause on the timeouts. */
+    private static final long MAX_ROUND_TRIP_NS = MILLISECONDS.toNanos(500);
+
+    private static final long ROUND_TRIP_DECAY_NS = SECONDS.toNanos(2);
+
+    private final int index;
+    private Status status = Status.getDefaultInstance();
+    private Status received = Status.getDefaultInstance();
+    private long receivedNs;
+    private long roundTripNs;
+    private boolean isConnected;
+
+    Peer(int index) {
+        this.index = index;
+    }
+
+    int getIndex() {
+        return index;
+    }
+
+    /** Returns the latest status, or an empty one if the peer wrote that before it had heard from this process. */
+    Status getStatus() {
+        return status;
+    }
+
+    boolean hasAnswered() {
+        return status.hasTiming();
+    }
+
+    boolean isOrdering(long generation) {
+        return status.getGeneration() == generation && status.hasOrdering();
+    }
+
+    boolean isConnected() {
+        return isConnected;
+    }
+
+    long getReceivedNs() {
+        return receivedNs;
+    }
+
+    /** Returns the longest recent round trip, which includes the queues of both processes. */
+    long getRoundTripNs() {
+        return roundTripNs;
+    }
+
+    /** Returns whether the status is from a new process, which needs an answer at once. */
+    boolean recordStatus(Status next, long ownIncarnation, long nowNs) {
+        boolean isNewProcess = next.getIncarnation() != received.getIncarnation();
+        boolean isAnswer = next.getTiming().getEchoedIncarnation() == ownIncarnation;
+        status = isAnswer ? next : Status.getDefaultInstance();
+        roundTripNs -= roundTripNs * Math.min(nowNs - receivedNs, ROUND_TRIP_DECAY_NS) / ROUND_TRIP_DECAY_NS;
+        if (isAnswer && isConnected) {
+            roundTripNs = Math.max(roundTripNs, Math.min(measureRoundTripNs(next, nowNs), MAX_ROUND_TRIP_NS));
+        }
+        received = next;
+        receivedNs = nowNs;
+        isConnected = true;
+        return isNewProcess;
+    }
+
+    void recordDisconnection() {
+        isConnected = false;
+    }
+
+    Timing createTiming(long nowNs, long groupTimeNs) {
+        return Timing.newBuilder()
+                .setSentNs(nowNs)
+                .setGroupTimeNs(groupTimeNs)
+                .setEchoedIncarnation(received.getIncarnation())
+                .setEchoedSentNs(received.getTiming().getSentNs())
+                .setHeldNs(nowNs - receivedNs)
+                .build();
+    }
+
+    static long measureRoundTripNs(Status answer, long nowNs) {
+        return Math.max(
+                0,
+                nowNs
+                        - answer.getTiming().getEchoedSentNs()
+                        - answer.getTiming().getHeldNs());
+    }
+}

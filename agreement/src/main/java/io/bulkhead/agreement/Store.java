@@ -1,0 +1,145 @@
+package io.bulkhead.agreement;
+
+import io.bulkhead.agreement.wire.Certificate;
+import io.bulkhead.agreement.wire.DiskState;
+import io.bulkhead.agreement.wire.Statement;
+import io.bulkhead.agreement.wire.Statement.Kind;
+import io.bulkhead.agreement.wire.StoreEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This replica's copy of the store. Its tip only advances, and only to an entry that two replicas have endorsed, so a
+ * replica can prove its tip to the others and a liar cannot invent one.
+ */
+final class Store {
+    private final Peers peers;
+    private final Certifier certifier;
+    private final Effects effects;
+    private final EntryChain chain = new EntryChain();
+    private final EntryDownload download;
+    private List<StoreEntry> unwrittenEntries = new ArrayList<>();
+    private DiskState state;
+    private DiskState durableState;
+    private @Nullable DiskState writtenState;
+    private @Nullable Certificate downloadTarget;
+    private Certificate tipEndorsement = Certificate.getDefaultInstance();
+
+    Store(Peers peers, Certifier certifier, Effects effects, DiskContents disk) {
+        this.peers = peers;
+        this.certifier = certifier;
+        this.effects = effects;
+        state = disk.state();
+        durableState = state;
+        chain.moveTo(
+                state.getTip().getStatement().getIndex(),
+                disk.entries().stream().map(Entry::of).toList());
+        download = new EntryDownload(peers, chain);
+    }
+
+    EntryChain getChain() {
+        return chain;
+    }
+
+    DiskState getState() {
+        return state;
+    }
+
+    DiskState getDurableState() {
+        return durableState;
+    }
+
+    void setGeneration(long generation, Certificate proof) {
+        state = state.toBuilder()
+                .setGeneration(generation)
+                .setGenerationProof(proof)
+                .build();
+    }
+
+    /** {@code added} has the entries of the chain of {@code tip} that the present chain lacks. */
+    void advanceTip(Certificate tip, List<Entry> added) {
+        chain.moveTo(tip.getStatement().getIndex(), added);
+        added.forEach(entry -> unwrittenEntries.add(entry.content()));
+        state = state.toBuilder().setTip(tip).build();
+    }
+
+    /** Returns this replica's signature of its tip. It lets peers prove a tip whose stored signatures were revoked. */
+    Certificate endorseTip() {
+        Statement tip = state.getTip().getStatement();
+        if (!tipEndorsement.getStatement().equals(tip)) {
+            tipEndorsement = certifier.sign(tip);
+        }
+        return tipEndorsement;
+    }
+
+    /** Returns a certificate of {@code tip} that verifies now, or null. The empty store needs no signature. */
+    @Nullable
+    Certificate proveTip(Certificate tip, int sender) {
+        if (!Certifier.isPresent(tip)) {
+            return Certificate.getDefaultInstance();
+        }
+        if (tip.getStatement().getKind() != Kind.ENDORSEMENT) {
+            return null;
+        }
+        Certifier.Tally tally =
+                certifier.startTally(tip.getStatement(), Quorums.WEAK_QUORUM).add(tip, sender);
+        peers.getAll().forEach(peer -> tally.add(peer.getStatus().getEndorsement(), peer.getIndex()));
+        return tally.add(tipEndorsement, peers.getSelf()).toCertificate();
+    }
+
+    /** Copies the entries of the peers whose tips are ahead. */
+    void followPeers() {
+        if (download.replaceFailedSource()) {
+            downloadTarget = null;
+        }
+        while (!download.isWaiting()) {
+            Certificate target = downloadTarget != null && isAhead(downloadTarget) ? downloadTarget : findPeerTip();
+            downloadTarget = target;
+            if (target == null) {
+                return;
+            }
+            List<Entry> added = download.collectEntries(target.getStatement());
+            if (added != null) {
+                advanceTip(target, added);
+            }
+        }
+    }
+
+    void onEntries(List<StoreEntry> entries) {
+        download.onEntries(entries);
+    }
+
+    void startWrite() {
+        if (writtenState == null && !state.equals(durableState)) {
+            writtenState = state;
+            effects.write(new DiskWrite(unwrittenEntries, state, chain.getFirstIndex()));
+            unwrittenEntries = new ArrayList<>();
+        }
+    }
+
+    void onWritten() {
+        durableState = Objects.requireNonNull(writtenState, "no write is in progress");
+        writtenState = null;
+    }
+
+    private boolean isAhead(Certificate tip) {
+        return Position.ofTip(tip).isAfter(Position.ofTip(state.getTip()));
+    }
+
+    /** Returns a proven tip that is ahead, and makes its holder the source. It prefers the present source. */
+    private @Nullable Certificate findPeerTip() {
+        Peer peer = download.getSource();
+        for (int attempt = 1; attempt < Quorums.REPLICA_COUNT; attempt++) {
+            Certificate claimed = peer.getStatus().getTip();
+            Certificate tip = isAhead(claimed) && peers.isLive(peer) ? proveTip(claimed, peer.getIndex()) : null;
+            if (tip != null) {
+                download.setSource(peer);
+                return tip;
+            }
+            peer = peers.findNextPeer(peer.getIndex());
+        }
+        return null;
+    }
+}
