@@ -13,6 +13,7 @@ import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A follower's part of the ordering: it checks the leader's proposals, and votes for those that it can execute. */
@@ -169,8 +170,8 @@ final class Voter {
     /** Requires that the certificates have nothing but valid signatures. */
     private boolean areValid(List<Certificate> certificates, Kind kind, int signatureCount, int sender) {
         return certificates.stream()
-                .allMatch(certificate ->
-                        certificate.equals(replica.certifier().verify(certificate, kind, signatureCount, sender)));
+                .allMatch(certificate -> Objects.equals(
+                        certificate, replica.certifier().verify(certificate, kind, signatureCount, sender)));
     }
 
     /** A vote promises that this replica can supply what the batch names. */
