@@ -1,5 +1,7 @@
 package io.bulkhead.deployment;
 
+import io.bulkhead.attestation.QuorumClient;
+import io.bulkhead.transport.Identity;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -8,6 +10,8 @@ import java.util.stream.IntStream;
 /** The names of processes, which are also those of their directories and certificates. Numbers start at 1. */
 public final class ProcessNames {
     public static final int REPLICA_COUNT = 3;
+    private static final int PARENT_REPLICA_COUNT =
+            System.getenv("BULKHEAD_AGREEMENT") == null ? REPLICA_COUNT : QuorumClient.REPLICA_COUNT;
 
     /** Stands for all gateways in a host list. */
     static final String GATEWAYS = "gateway";
@@ -22,7 +26,7 @@ public final class ProcessNames {
     }
 
     public static List<String> getReplicaNames(String group) {
-        return IntStream.rangeClosed(1, REPLICA_COUNT)
+        return IntStream.rangeClosed(1, group.equals(Identity.PARENT_GROUP) ? PARENT_REPLICA_COUNT : REPLICA_COUNT)
                 .mapToObj(number -> getReplicaName(group, number))
                 .toList();
     }

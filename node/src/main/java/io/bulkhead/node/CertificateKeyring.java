@@ -13,12 +13,12 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** A parent replica's keys. A replica's signature is the length of its certificate, the certificate, and the ECDSA value. */
-public final class CertificateKeyring implements Keyring {
+final class CertificateKeyring implements Keyring {
     private final List<String> replicaNames;
     private final DigestSigner signer;
     private final DigestVerifier verifier;
 
-    public CertificateKeyring(Credentials credentials, List<String> replicaNames) {
+    CertificateKeyring(Credentials credentials, List<String> replicaNames) {
         this.replicaNames = replicaNames;
         signer = new DigestSigner(credentials);
         verifier = new DigestVerifier(credentials);

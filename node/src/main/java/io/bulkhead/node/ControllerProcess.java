@@ -1,6 +1,7 @@
 package io.bulkhead.node;
 
 import com.google.protobuf.ByteString;
+import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.MonitoringServer;
@@ -82,7 +83,11 @@ public final class ControllerProcess extends ReplicaProcess {
     /** Runs the replica in {@code path} until the JVM is told to stop. Throws if the replica fails. */
     public static void run(Path path, DomainFactory domainFactory) throws IOException {
         ProcessDirectory directory = new ProcessDirectory(path);
-        new ControllerProcess(directory, domainFactory).run();
+        ControllerConfig config = directory.readConfig(ControllerConfig.class);
+        (config.replicas().size() == QuorumClient.REPLICA_COUNT
+                        ? new ParentProcess(directory, ParentDecorator.NONE)
+                        : new ControllerProcess(directory, domainFactory))
+                .run();
     }
 
     /** The controller's memory may be half changed, so the next leader builds a new one from the store. */

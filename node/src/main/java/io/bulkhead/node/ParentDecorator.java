@@ -1,6 +1,7 @@
 package io.bulkhead.node;
 
 import io.bulkhead.agreement.Application;
+import io.bulkhead.agreement.Keyring;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.wire.ReplicaOutput;
@@ -20,6 +21,10 @@ public interface ParentDecorator {
     default ConnectionListener<ReplicaMessage, ReplicaMessage> wrapReplicas(
             ConnectionListener<ReplicaMessage, ReplicaMessage> listener) {
         return listener;
+    }
+
+    default Keyring wrapKeyring(Keyring keyring) {
+        return keyring;
     }
 
     default Application wrapApplication(Application application) {

@@ -29,9 +29,7 @@ public final class Attacker {
 
     /** Makes {@code domain} tell {@code lie}, or makes it honest. Its replicas follow within their poll interval. */
     public synchronized void setLie(String domain, Optional<Lie> lie, EmulatedNetwork dataPlane) throws IOException {
-        for (String replica : ProcessNames.getReplicaNames(domain)) {
-            new LieFile(deployment.getProcess(replica).path()).write(lie);
-        }
+        setReplicaLie(ProcessNames.getReplicaNames(domain), lie);
         Optional<Behavior> behavior = lie.map(Lie::behavior);
         dataPlane.setTransitPolicy(
                 domain, behavior.map(Attacker::getTransitPolicy).orElse(TransitPolicy.FORWARD));
@@ -40,6 +38,13 @@ public final class Attacker {
             injectFrames(domain, ForgedFrames.createFrames(), FORGED_FRAMES_PER_SECOND, dataPlane);
         } else if (floodingDomains.remove(domain)) {
             injectFrames(domain, List.of(), 0, dataPlane);
+        }
+    }
+
+    /** Makes {@code replicas} tell {@code lie}, or makes them honest. */
+    public void setReplicaLie(List<String> replicas, Optional<Lie> lie) throws IOException {
+        for (String replica : replicas) {
+            new LieFile(deployment.getProcess(replica).path()).write(lie);
         }
     }
 

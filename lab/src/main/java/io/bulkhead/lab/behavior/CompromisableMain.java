@@ -1,14 +1,20 @@
 package io.bulkhead.lab.behavior;
 
+import io.bulkhead.attestation.CertificateSigner;
+import io.bulkhead.deployment.ControllerConfig;
+import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.node.ControllerProcess;
 import io.bulkhead.node.DomainFactory.DomainLeader;
+import io.bulkhead.node.ParentProcess;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** Runs the domain replica whose directory is the only argument. It is honest until its {@link LieFile} says otherwise. */
+/** Runs the replica whose directory is the only argument. It is honest until its {@link LieFile} says otherwise. */
 public final class CompromisableMain {
     /** A lie starts and ends within this time of its file's change. */
     public static final long POLL_INTERVAL_MS = 20;
@@ -22,6 +28,13 @@ public final class CompromisableMain {
         Thread poller = new Thread(() -> pollFile(file, lie), "lie-poller");
         poller.setDaemon(true);
         poller.start();
+        ProcessDirectory process = new ProcessDirectory(directory);
+        if (process.readConfig(ControllerConfig.class).group().equals(Identity.PARENT_GROUP)) {
+            try (Credentials credentials = process.loadCredentials()) {
+                new ParentProcess(process, new LyingReplica(lie::get, new CertificateSigner(credentials))).run();
+            }
+            return;
+        }
         ControllerProcess.run(directory, (inventory, store, environment, dataPlane) -> {
             LyingDomain domain = new LyingDomain(inventory, store, environment, dataPlane, lie::get);
             return new DomainLeader(domain, domain, domain.getGatewayHandler());

@@ -12,9 +12,11 @@ import io.bulkhead.lab.workload.Action.Failure;
 import io.bulkhead.lab.workload.EventJson;
 import io.bulkhead.lab.workload.Target;
 import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.network.Network;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -37,7 +39,7 @@ public final class FaultInjector {
         }
     }
 
-    private static final Set<Behavior> UNSUPPORTED_BEHAVIORS = Set.of(Behavior.FORGE, Behavior.CENSOR);
+    private static final Set<Behavior> PARENT_BEHAVIORS = Set.of(Behavior.FORGE, Behavior.CENSOR);
 
     /** Lets the replicas read their files and the last lies arrive, which would otherwise undo the release. */
     private static final long LIE_DRAIN_TIME_MS = 5 * CompromisableMain.POLL_INTERVAL_MS;
@@ -68,13 +70,24 @@ public final class FaultInjector {
             throw new IllegalArgumentException(
                     "controller=\"" + group + "\" has no proxies; create the lab with --isolatable " + group);
         }
-        if (action instanceof Action.Compromise compromise && UNSUPPORTED_BEHAVIORS.contains(compromise.behavior())) {
-            throw new IllegalArgumentException("behavior=\"" + EnumNames.formatName(compromise.behavior())
-                    + "\" is not supported: the parent group tolerates replicas that crash, not replicas that lie");
+        if (action instanceof Action.Compromise compromise) {
+            checkBehavior(compromise);
         }
         if ((action instanceof Action.Compromise || action instanceof Action.Recover)
                 && !cluster.isCompromisable(group)) {
-            throw new IllegalArgumentException("controller=\"" + group + "\"; only a domain can be compromised");
+            throw new IllegalArgumentException("controller=\"" + group + "\" was not started for a compromise");
+        }
+    }
+
+    private static void checkBehavior(Action.Compromise compromise) {
+        boolean isParent = compromise.controller().equals(Network.PARENT_GROUP);
+        if (isParent != PARENT_BEHAVIORS.contains(compromise.behavior())) {
+            throw new IllegalArgumentException("behavior=\"" + EnumNames.formatName(compromise.behavior())
+                    + "\" does not apply to controller=\"" + compromise.controller() + "\"");
+        }
+        if (isParent && (compromise.replica() == null || compromise.replica() == Action.ReplicaSelector.ALL)) {
+            throw new IllegalArgumentException(
+                    "replica must be leader or follower: the parent tolerates one replica that lies");
         }
     }
 
@@ -98,12 +111,32 @@ public final class FaultInjector {
         } else if (action instanceof Action.Restore restore) {
             Deadlines.sleepUntil(notBeforeNs);
             return createEffect(cluster.getGroup(restore.controller()).undoFailure(restore.failure(), restore.disk()));
+        } else if (action instanceof Action.Compromise compromise
+                && compromise.controller().equals(Network.PARENT_GROUP)) {
+            return compromiseParent(compromise, notBeforeNs);
         } else if (action instanceof Action.Compromise compromise) {
             Deadlines.sleepUntil(notBeforeNs);
             return compromiseDomain(compromise);
         }
         Deadlines.sleepUntil(notBeforeNs);
-        return recoverDomain(((Action.Recover) action).controller());
+        String group = ((Action.Recover) action).controller();
+        return group.equals(Network.PARENT_GROUP) ? recoverParent() : recoverDomain(group);
+    }
+
+    private Effect compromiseParent(Action.Compromise compromise, long notBeforeNs)
+            throws IOException, InterruptedException {
+        List<Layout.Replica> replicas =
+                cluster.getGroup(Network.PARENT_GROUP).selectReplicas(Objects.requireNonNull(compromise.replica()));
+        Deadlines.sleepUntil(notBeforeNs);
+        Effect effect = createEffect(replicas);
+        cluster.getAttacker().setReplicaLie(effect.targets(), Optional.of(new Lie(compromise.behavior(), false)));
+        return effect;
+    }
+
+    private Effect recoverParent() throws IOException {
+        Effect effect = createEffect(cluster.getGroup(Network.PARENT_GROUP).listReplicas());
+        cluster.getAttacker().setReplicaLie(effect.targets(), Optional.empty());
+        return effect;
     }
 
     /** The effect's time is that of the first step, so that all damage falls within the compromise. */

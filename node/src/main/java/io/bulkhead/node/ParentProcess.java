@@ -1,0 +1,83 @@
+package io.bulkhead.node;
+
+import io.bulkhead.agreement.Agreement;
+import io.bulkhead.agreement.DiskStore;
+import io.bulkhead.attestation.CertificateSigner;
+import io.bulkhead.controller.Controller;
+import io.bulkhead.deployment.ControllerConfig;
+import io.bulkhead.deployment.MonitoringServer;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.deployment.Service;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.replay.PeerEndpoint;
+import io.bulkhead.replay.Replay;
+import io.bulkhead.replay.ReplayContext;
+import io.bulkhead.replay.ReplayExecutors;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Transport;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One of the four replicas of the parent group. */
+public final class ParentProcess extends ReplicaProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(ParentProcess.class);
+    private static final int MAX_IO_THREAD_COUNT = 4;
+    private static final int MAX_HELPER_COUNT = 4;
+
+    /** Starts the replica in {@code directory}, without waiting for its peers. */
+    public ParentProcess(ProcessDirectory directory, ParentDecorator decorator) throws IOException {
+        try {
+            start(directory, directory.readConfig(ControllerConfig.class), decorator);
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private void start(ProcessDirectory directory, ControllerConfig config, ParentDecorator decorator)
+            throws IOException {
+        List<String> names = config.replicas().keySet().stream().sorted().toList();
+        Credentials credentials = loadCredentials(directory, config);
+        DiskStore disk = DiskStore.open(
+                directory.getDataDirectory(), "group=" + config.group() + " replicas=" + String.join(",", names));
+        AgreementLoop agreement = new AgreementLoop(this::fail);
+        ReplicaMesh mesh = new ReplicaMesh(names, agreement);
+        ReplicaEffects effects = addResource(new ReplicaEffects(mesh, disk, agreement, this::fail));
+        addResource(agreement::stop);
+
+        ControllerLoop loop = new ControllerLoop(this::fail, this::fail);
+        addResource(loop::stop);
+        ReplayExecutors executors = new ReplayExecutors(
+                loop, createThreadPool("output", 1), createWorkers(), createThreadPool("helper", MAX_HELPER_COUNT));
+        Transport transport = addResource(new Transport(credentials, limitToCoreCount(MAX_IO_THREAD_COUNT)));
+        PeerEndpoint peers = new PeerEndpoint(
+                agreement,
+                new CertificateSigner(credentials),
+                System.currentTimeMillis(),
+                () -> agreement.getStatus().generation());
+        ParentInventory inventory = directory.readParentInventory();
+        ParentServices services =
+                new ParentServices(config, inventory.toByteString(), transport, peers, decorator.wrapPeers(peers));
+        Replay replay = new Replay(new ReplayContext(names, services, agreement, executors), peers);
+
+        // Threads of their own, so that no flood of inputs delays the votes.
+        mesh.connect(config, addResource(new Transport(credentials, 1)), decorator.wrapReplicas(mesh));
+        loop.start(Controller.MAX_STEP_INTERVAL_NS);
+        agreement.start(new Agreement(
+                names.indexOf(config.name()),
+                disk.getContents(),
+                decorator.wrapKeyring(new CertificateKeyring(credentials, names)),
+                effects,
+                decorator.wrapApplication(replay),
+                new SecureRandom().nextLong()));
+        warmUpRouting(inventory, executors.workers());
+
+        ParentMonitor monitor = new ParentMonitor(config, credentials, agreement, loop, replay, services);
+        addResource(new MonitoringServer(
+                config.getListenAddress(Service.MONITORING), registry -> registry.register(monitor), monitor));
+        LOG.info("Started {}, listening on {}", config.name(), config.listen());
+    }
+}
