@@ -10,7 +10,8 @@ import java.util.Map;
  *
  * @param listen where it listens, for each {@link Service} of its tier
  * @param replicas the Raft address that it dials for each replica of its group, itself included, by process name
- * @param parents the {@link Service#CHILDREN} address that it dials for each parent replica; empty in the parent
+ * @param parentGroup the group above: a region, or the top group, which also names itself here
+ * @param parents the {@link Service#CHILDREN} address that it dials for each of its replicas; empty in the top group
  * @param sharesInterior in a domain: the gateways may drain its links and switches, assess their loss and trace flows
  */
 public record ControllerConfig(
@@ -18,6 +19,7 @@ public record ControllerConfig(
         String group,
         Map<Service, Address> listen,
         Map<String, Address> replicas,
+        String parentGroup,
         List<Address> parents,
         boolean sharesInterior) {
     public ControllerConfig {
@@ -29,14 +31,19 @@ public record ControllerConfig(
         }
     }
 
-    static List<Service> getServices(String group) {
-        return group.equals(Identity.PARENT_GROUP)
-                ? List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.CHILDREN, Service.GATEWAYS)
-                : List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.OPENFLOW, Service.GATEWAYS);
-    }
-
     public boolean isParent() {
         return group.equals(Identity.PARENT_GROUP);
+    }
+
+    public boolean isDomain() {
+        return listen.containsKey(Service.OPENFLOW);
+    }
+
+    public JvmOptions selectJvmOptions() {
+        if (isDomain()) {
+            return JvmOptions.DOMAIN;
+        }
+        return isParent() ? JvmOptions.PARENT : JvmOptions.REGION;
     }
 
     public Address getListenAddress(Service service) {

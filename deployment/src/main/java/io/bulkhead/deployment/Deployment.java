@@ -23,20 +23,35 @@ public record Deployment(Path root) {
     public static final int DEFAULT_GATEWAY_COUNT = 2;
 
     /**
-     * Writes a new deployment to {@code root}, which may exist but must not hold one. A domain of {@code parent} that
+     * Writes a new deployment to {@code root}, which may exist but must not hold one. A domain of {@code flat} that
      * is not in {@code domains} is external, and gets a {@link DomainBoundary} instead of directories.
+     *
+     * @param flat the inventory that the top group would have without regions
      */
     public static Deployment create(
-            Path root, ParentInventory parent, List<DomainInventory> domains, int gatewayCount, AddressPlan addresses)
+            Path root,
+            Hierarchy hierarchy,
+            ParentInventory flat,
+            List<DomainInventory> domains,
+            int gatewayCount,
+            AddressPlan addresses)
             throws IOException {
         Deployment deployment = checkUnused(root);
         DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
-        writer.planParent(parent, gatewayCount);
-        domains.forEach(domain -> writer.planDomain(domain, writer::getParentAddresses, true));
+        hierarchy.splitInventory(flat).forEach((group, inventory) -> {
+            if (group.equals(Identity.PARENT_GROUP)) {
+                writer.planParent(inventory, gatewayCount);
+            } else {
+                writer.planRegion(group, inventory, writer.getPlannedParent(hierarchy.getParentGroup(group)));
+            }
+        });
+        for (DomainInventory domain : domains) {
+            writer.planDomain(domain, writer.getPlannedParent(hierarchy.getParentGroup(domain.getId())), true);
+        }
         writer.writeFiles(CertificateAuthority.create(deployment.getAuthorityDirectory())::issueCredentials);
-        for (DomainEntry domain : parent.getDomainsList()) {
+        for (DomainEntry domain : flat.getDomainsList()) {
             if (!deployment.hasGroup(domain.getId())) {
-                deployment.writeBoundary(parent, domain.getId());
+                deployment.writeBoundary(flat, domain.getId(), hierarchy.getParentGroup(domain.getId()));
             }
         }
         return deployment;
@@ -49,7 +64,9 @@ public record Deployment(Path root) {
         DomainInventory inventory = boundary.selectInventory(split);
         DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
         writer.planDomain(
-                InventoryNumbers.renumberDomain(inventory, inventory, boundary), caller -> boundary.parents(), false);
+                InventoryNumbers.renumberDomain(inventory, inventory, boundary),
+                new DeploymentWriter.Parent(boundary.parentGroup(), caller -> boundary.parents()),
+                false);
         writer.writeFiles((identity, hosts, directory) -> SigningRequests.create(
                 identity, directory.resolve(PemFiles.NEXT_KEY), deployment.getRequestFile(identity.name())));
         return deployment;
@@ -63,12 +80,13 @@ public record Deployment(Path root) {
         return deployment;
     }
 
-    /** Writes the directories of more domains, on ports that no present process uses. */
+    /** Writes the directories of more children of the top group, on ports that no present process uses. */
     public void addDomains(List<DomainInventory> domains, HostList hosts) throws IOException {
         readListenAddresses().values().forEach(addresses -> addresses.forEach(hosts::reserve));
-        List<Address> parents = readParentAddresses();
+        List<Address> parents = readParentAddresses(Identity.PARENT_GROUP);
+        var parent = new DeploymentWriter.Parent(Identity.PARENT_GROUP, caller -> parents);
         DeploymentWriter writer = new DeploymentWriter(this, hosts);
-        domains.forEach(domain -> writer.planDomain(domain, caller -> parents, true));
+        domains.forEach(domain -> writer.planDomain(domain, parent, true));
         writer.writeFiles(openAuthority()::issueCredentials);
         for (String name : listProcessNames()) {
             if (ProcessNames.isGateway(name)) {
@@ -78,8 +96,10 @@ public record Deployment(Path root) {
         }
     }
 
-    public void writeBoundary(ParentInventory parent, String domain) throws IOException {
-        JsonFiles.write(getBoundaryFile(domain), DomainBoundary.extract(parent, domain, readParentAddresses()));
+    public void writeBoundary(ParentInventory flat, String domain, String parentGroup) throws IOException {
+        JsonFiles.write(
+                getBoundaryFile(domain),
+                DomainBoundary.extract(flat, domain, parentGroup, readParentAddresses(parentGroup)));
     }
 
     /** Returns the directory of the process that {@link ProcessNames} calls {@code name}. */
@@ -149,9 +169,9 @@ public record Deployment(Path root) {
         return root.resolve("requests").resolve(process + ".csr");
     }
 
-    private List<Address> readParentAddresses() throws IOException {
+    private List<Address> readParentAddresses(String group) throws IOException {
         List<Address> addresses = new ArrayList<>();
-        for (String name : ProcessNames.getReplicaNames(Identity.PARENT_GROUP)) {
+        for (String name : ProcessNames.getReplicaNames(group)) {
             addresses.add(getProcess(name).readConfig(ControllerConfig.class).getListenAddress(Service.CHILDREN));
         }
         return addresses;

@@ -23,6 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans the processes of some groups, and then writes them, so that a bad address plan leaves no file behind. */
 final class DeploymentWriter {
+    private static final List<Service> PARENT_SERVICES =
+            List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.CHILDREN, Service.GATEWAYS);
+    private static final List<Service> REGION_SERVICES =
+            List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.CHILDREN);
+    private static final List<Service> DOMAIN_SERVICES =
+            List.of(Service.RAFT, Service.ADMINISTRATION, Service.MONITORING, Service.OPENFLOW, Service.GATEWAYS);
+
+    /** The group above a planned one, with the addresses of its replicas for the name of the replica that dials them. */
+    record Parent(String group, Function<String, List<Address>> addressesByCaller) {}
+
     /** Fills a credentials directory, or requests the certificate for it. */
     interface CredentialsSource {
         void writeCredentials(Identity identity, List<String> hosts, Path directory) throws IOException;
@@ -52,7 +62,7 @@ final class DeploymentWriter {
         if (gatewayCount < 1) {
             throw new IllegalArgumentException("the gateway count is " + gatewayCount + "; expected at least 1");
         }
-        planGroup(PARENT_GROUP, inventory, caller -> List.of(), false);
+        planGroup(PARENT_GROUP, PARENT_SERVICES, inventory, new Parent(PARENT_GROUP, caller -> List.of()), false);
         String secret = ApiToken.generateSecret();
         List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(secret)));
         List<String> urls = new ArrayList<>();
@@ -74,19 +84,21 @@ final class DeploymentWriter {
         clientConfig = new ClientConfig(urls.get(0), urls, secret, caFile.toString());
     }
 
-    /** @param parentAddresses the addresses of the parent's replicas, for the name of the replica that dials them */
-    void planDomain(
-            DomainInventory inventory, Function<String, List<Address>> parentAddresses, boolean sharesInterior) {
+    void planRegion(String region, ParentInventory inventory, Parent parent) {
+        planGroup(region, REGION_SERVICES, inventory, parent, false);
+    }
+
+    void planDomain(DomainInventory inventory, Parent parent, boolean sharesInterior) {
         String domain = inventory.getId();
-        planGroup(domain, inventory, parentAddresses, sharesInterior);
+        planGroup(domain, DOMAIN_SERVICES, inventory, parent, sharesInterior);
         domainIds.add(domain);
         String name = ProcessNames.getSwitchesName(domain);
         SwitchesConfig config = new SwitchesConfig(domain, listReplicaAddresses(name, domain, Service.OPENFLOW));
         processes.add(new PlannedProcess(new Identity(Role.SWITCH, domain, name), config, List.of(), null));
     }
 
-    List<Address> getParentAddresses(String caller) {
-        return listReplicaAddresses(caller, PARENT_GROUP, Service.CHILDREN);
+    Parent getPlannedParent(String group) {
+        return new Parent(group, caller -> listReplicaAddresses(caller, group, Service.CHILDREN));
     }
 
     GatewayConfig addPlannedDomains(GatewayConfig gateway) {
@@ -106,8 +118,7 @@ final class DeploymentWriter {
                 directory.writeInventory(process.inventory);
             }
             if (process.config instanceof ControllerConfig config) {
-                SystemdUnit.write(
-                        directory, name, "controller", config.isParent() ? JvmOptions.PARENT : JvmOptions.DOMAIN);
+                SystemdUnit.write(directory, name, "controller", config.selectJvmOptions());
             } else if (process.config instanceof GatewayConfig) {
                 SystemdUnit.write(directory, name, "gateway", JvmOptions.GATEWAY);
             }
@@ -118,21 +129,17 @@ final class DeploymentWriter {
     }
 
     private void planGroup(
-            String group,
-            MessageLite inventory,
-            Function<String, List<Address>> parentAddresses,
-            boolean sharesInterior) {
+            String group, List<Service> services, MessageLite inventory, Parent parent, boolean sharesInterior) {
         // First, so that an address plan can give each replica consecutive ports.
         for (String name : ProcessNames.getReplicaNames(group)) {
-            ControllerConfig.getServices(group).forEach(service -> getListenAddress(name, service));
+            services.forEach(service -> getListenAddress(name, service));
         }
         for (String name : ProcessNames.getReplicaNames(group)) {
             Map<Service, Address> listen = new EnumMap<>(Service.class);
-            ControllerConfig.getServices(group)
-                    .forEach(service -> listen.put(service, getListenAddress(name, service)));
+            services.forEach(service -> listen.put(service, getListenAddress(name, service)));
             Map<String, Address> replicas = getReplicaAddresses(name, group, Service.RAFT);
-            ControllerConfig config =
-                    new ControllerConfig(name, group, listen, replicas, parentAddresses.apply(name), sharesInterior);
+            ControllerConfig config = new ControllerConfig(
+                    name, group, listen, replicas, parent.group, parent.addressesByCaller.apply(name), sharesInterior);
             processes.add(new PlannedProcess(new Identity(Role.CONTROLLER, group, name), config, List.of(), inventory));
         }
         String name = ProcessNames.getAdministratorName(group);

@@ -22,12 +22,14 @@ import java.util.stream.Stream;
  */
 public record DomainBoundary(
         String domain,
+        String parentGroup,
         List<Address> parents,
         Map<String, Integer> boundaryLinks,
         Map<String, Integer> endpoints,
         Map<String, Integer> sharedSrlgs) {
 
-    public static DomainBoundary extract(ParentInventory parent, String domain, List<Address> parents) {
+    public static DomainBoundary extract(
+            ParentInventory parent, String domain, String parentGroup, List<Address> parents) {
         int number = parent.getDomainsList().stream()
                 .filter(entry -> entry.getId().equals(domain))
                 .map(DomainEntry::getNumber)
@@ -35,6 +37,7 @@ public record DomainBoundary(
                 .orElseThrow(() -> new IllegalArgumentException("the network has no domain " + domain));
         return new DomainBoundary(
                 domain,
+                parentGroup,
                 parents,
                 parent.getBoundaryLinksList().stream()
                         .filter(link -> link.getDomainA() == number || link.getDomainB() == number)

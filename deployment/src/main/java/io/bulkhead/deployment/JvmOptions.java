@@ -22,6 +22,17 @@ public enum JvmOptions {
             "-XX:MaxTenuringThreshold=1",
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0"),
+    /** As {@link #PARENT}, for the flows and routes of about 20 domains. */
+    REGION(
+            "-Xms2g",
+            "-Xmx2g",
+            "-Xmn1g",
+            "-XX:+AlwaysPreTouch",
+            "-XX:+UseG1GC",
+            "-XX:MaxTenuringThreshold=1",
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0"),
+
     /**
      * A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. The
      * optimizing compiler is off: a domain's hot path runs for under a second per failure, less than it takes to compile.
@@ -103,6 +114,8 @@ public enum JvmOptions {
             replaceInitialHeap(all, "-Xms96m", "-Xmn32m");
         } else if (startsCheaply && this == PARENT) {
             replaceInitialHeap(all, "-Xms1g", "-Xmn512m");
+        } else if (startsCheaply && this == REGION) {
+            replaceInitialHeap(all, "-Xms256m", "-Xmn128m");
         }
         return all;
     }

@@ -117,6 +117,7 @@ final class DeploymentTest {
     void deploysAnExternalDomainFromItsBoundaryAndSigningRequests() throws IOException {
         Deployment utility = Deployment.create(
                 root.resolve("utility"),
+                Hierarchy.TWO_TIERS,
                 split.parent(),
                 split.domains().subList(0, 1),
                 1,
@@ -147,7 +148,12 @@ final class DeploymentTest {
     @Test
     void refusesToSignForAnotherDomain() throws IOException {
         Deployment utility = Deployment.create(
-                root.resolve("utility"), split.parent(), List.of(), 1, HostList.createLoopback(17_000));
+                root.resolve("utility"),
+                Hierarchy.TWO_TIERS,
+                split.parent(),
+                List.of(),
+                1,
+                HostList.createLoopback(17_000));
         DomainBoundary boundary = JsonFiles.read(utility.getBoundaryFile("north"), DomainBoundary.class);
         Deployment north = Deployment.createExternal(
                 root.resolve("north"), boundary, split.domains(), HostList.createLoopback(18_000));
@@ -200,7 +206,8 @@ final class DeploymentTest {
     }
 
     private Deployment createDeployment(HostList hosts) throws IOException {
-        return Deployment.create(root.resolve("utility"), split.parent(), split.domains(), 2, hosts);
+        return Deployment.create(
+                root.resolve("utility"), Hierarchy.TWO_TIERS, split.parent(), split.domains(), 2, hosts);
     }
 
     private HostList readHosts(String content) throws IOException {

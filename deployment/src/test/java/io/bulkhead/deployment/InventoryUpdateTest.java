@@ -79,7 +79,7 @@ final class InventoryUpdateTest {
     private Update renumber(String json) throws IOException {
         Inventories split = TestNetworks.split(root, json);
         ParentInventory newParent = InventoryNumbers.renumberParent(split.parent(), parent);
-        DomainBoundary boundary = DomainBoundary.extract(newParent, "north", List.of());
+        DomainBoundary boundary = DomainBoundary.extract(newParent, "north", "parent", List.of());
         return new Update(
                 newParent, InventoryNumbers.renumberDomain(boundary.selectInventory(split.domains()), north, boundary));
     }

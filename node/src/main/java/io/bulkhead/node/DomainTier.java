@@ -61,7 +61,7 @@ final class DomainTier implements Tier {
                         PeerLimits.CHILD,
                         loop,
                         gateways));
-        parents = new Uplink(Identity.PARENT_GROUP, config.parents(), credentials, transport, loop);
+        parents = new Uplink(config.parentGroup(), config.parents(), credentials, transport, loop);
     }
 
     @Override

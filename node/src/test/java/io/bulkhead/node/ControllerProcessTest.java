@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.deployment.Service;
@@ -46,6 +47,7 @@ final class ControllerProcessTest {
                 Inventories.split(NetworkFile.read(Path.of("../examples/three-domains/network.json")), new Random(1));
         deployment = Deployment.create(
                 root,
+                Hierarchy.TWO_TIERS,
                 split.parent(),
                 split.domains(),
                 1,
@@ -109,7 +111,7 @@ final class ControllerProcessTest {
                 ProcessDirectory directory = deployment.getProcess(name);
                 ControllerConfig config = directory.readConfig(ControllerConfig.class);
                 directory.writeConfig(new ControllerConfig(
-                        name, config.group(), config.listen(), config.replicas(), config.parents(), false));
+                        name, config.group(), config.listen(), config.replicas(), "parent", config.parents(), false));
                 processes.add(new ControllerProcess(directory, DomainFactory.STANDARD));
                 transport.connect(
                         config.getListenAddress(Service.GATEWAYS),

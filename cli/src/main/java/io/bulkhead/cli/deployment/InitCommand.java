@@ -2,6 +2,7 @@ package io.bulkhead.cli.deployment;
 
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.DomainBoundary;
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.JsonFiles;
 import io.bulkhead.model.DomainInventory;
@@ -65,7 +66,8 @@ public final class InitCommand implements Callable<Integer> {
             List<DomainInventory> ownDomains = split.domains().stream()
                     .filter(domain -> !externalDomains.contains(domain.getId()))
                     .toList();
-            deployment = Deployment.create(directory, split.parent(), ownDomains, gatewayCount, hosts);
+            deployment = Deployment.create(
+                    directory, Hierarchy.fromNetwork(network), split.parent(), ownDomains, gatewayCount, hosts);
         } else {
             DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
             deployment = Deployment.createExternal(directory, boundary, split.domains(), hosts);

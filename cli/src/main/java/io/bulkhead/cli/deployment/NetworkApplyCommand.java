@@ -2,6 +2,7 @@ package io.bulkhead.cli.deployment;
 
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.DomainBoundary;
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.JsonFiles;
 import io.bulkhead.deployment.administration.NetworkUpdate;
@@ -78,7 +79,7 @@ final class NetworkApplyCommand implements Callable<Integer> {
             DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
             update.planDomain(boundary.selectInventory(split.domains()), boundary);
         } else if (deployment.hasGroup(Network.PARENT_GROUP)) {
-            update.planNetwork(split, placement.getExternalDomains(network));
+            update.planNetwork(split, Hierarchy.fromNetwork(network), placement.getExternalDomains(network));
         } else {
             throw new IllegalArgumentException(directory + " holds an external domain, which needs --boundary");
         }

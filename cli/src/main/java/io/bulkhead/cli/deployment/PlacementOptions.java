@@ -1,12 +1,11 @@
 package io.bulkhead.cli.deployment;
 
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.model.network.Network;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -35,9 +34,7 @@ final class PlacementOptions {
 
     HostList readHosts(Network network) throws IOException {
         HostList hosts = hostsFile == null ? HostList.createLoopback(firstPort) : HostList.read(hostsFile, firstPort);
-        List<String> groups = new ArrayList<>(List.of(Network.PARENT_GROUP));
-        network.domains().forEach(domain -> groups.add(domain.id()));
-        hosts.checkSelectors(groups);
+        hosts.checkSelectors(Hierarchy.listGroups(network));
         return hosts;
     }
 

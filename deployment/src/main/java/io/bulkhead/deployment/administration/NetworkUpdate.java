@@ -5,12 +5,14 @@ import static io.bulkhead.transport.Identity.PARENT_GROUP;
 import com.google.protobuf.MessageLite;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.DomainBoundary;
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.deployment.inventory.InventoryNumbers;
+import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Inventories;
@@ -22,7 +24,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The change from a running network to another. The parent learns of new elements first and forgets old ones last, so
@@ -39,23 +43,31 @@ public final class NetworkUpdate implements AutoCloseable {
     private final List<Step> dryRuns = new ArrayList<>();
     private final List<DomainInventory> newDomains = new ArrayList<>();
     private final List<String> externalDomains = new ArrayList<>();
-    private ParentInventory parent = ParentInventory.getDefaultInstance();
+    private ParentInventory flat = ParentInventory.getDefaultInstance();
+    private Hierarchy hierarchy = Hierarchy.TWO_TIERS;
 
     public NetworkUpdate(Deployment deployment) {
         this.deployment = deployment;
     }
 
-    /** Plans the update of the parent and its own domains. {@code newExternalDomains} get no directories. */
-    public void planNetwork(Inventories split, Set<String> newExternalDomains) throws IOException {
-        ParentInventory previous =
-                ParentInventory.parseFrom(getClient(PARENT_GROUP).fetchInventory());
-        parent = InventoryNumbers.renumberParent(split.parent(), previous);
-        ParentInventory union = InventoryNumbers.retainRemoved(previous, parent);
-        addChanges(InventoryDiff.compare(previous, parent), new Step(PARENT_GROUP, previous, parent));
-        steps.add(new Step(PARENT_GROUP, previous, union));
+    /** Plans the update of all groups that are not external. {@code newExternalDomains} get no directories. */
+    public void planNetwork(Inventories split, Hierarchy newHierarchy, Set<String> newExternalDomains)
+            throws IOException {
+        hierarchy = newHierarchy;
+        Map<String, ParentInventory> previousByGroup = fetchParentInventories();
+        flat = InventoryNumbers.renumberParent(
+                split.parent(), InventoryNumbers.collectElements(previousByGroup.values()));
+        List<Step> lastSteps = new ArrayList<>();
+        hierarchy.splitInventory(flat).forEach((group, next) -> {
+            ParentInventory previous = Objects.requireNonNull(previousByGroup.get(group));
+            ParentInventory union = InventoryNumbers.retainRemoved(previous, next);
+            addChanges(InventoryDiff.compare(previous, next), new Step(group, previous, next));
+            steps.add(new Step(group, previous, union));
+            lastSteps.add(0, new Step(group, union, next));
+        });
         for (DomainInventory domain : split.domains()) {
             String id = domain.getId();
-            DomainBoundary boundary = DomainBoundary.extract(parent, id, List.of());
+            DomainBoundary boundary = DomainBoundary.extract(flat, id, hierarchy.getParentGroup(id), List.of());
             if (deployment.hasGroup(id)) {
                 planDomain(domain, boundary);
             } else if (newExternalDomains.contains(id) || Files.exists(deployment.getBoundaryFile(id))) {
@@ -64,7 +76,7 @@ public final class NetworkUpdate implements AutoCloseable {
                 newDomains.add(InventoryNumbers.renumberDomain(domain, domain, boundary));
             }
         }
-        steps.add(new Step(PARENT_GROUP, union, parent));
+        steps.addAll(lastSteps);
     }
 
     /** Plans the update of one domain. It is contacted only if it may differ, so that it may be down otherwise. */
@@ -114,13 +126,37 @@ public final class NetworkUpdate implements AutoCloseable {
             administrator.writeInventory(step.inventory);
         }
         for (String domain : externalDomains) {
-            deployment.writeBoundary(parent, domain);
+            deployment.writeBoundary(flat, domain, hierarchy.getParentGroup(domain));
         }
     }
 
     @Override
     public void close() {
         clients.values().forEach(AdminClient::close);
+    }
+
+    /** A region's number and its ports' far ends derive from its domains' numbers, so its members cannot change. */
+    private Map<String, ParentInventory> fetchParentInventories() throws IOException {
+        ParentInventory top = ParentInventory.parseFrom(getClient(PARENT_GROUP).fetchInventory());
+        Map<String, String> regionIds = new HashMap<>();
+        for (DomainEntry child : top.getDomainsList()) {
+            child.getMemberDomainsList().forEach(domain -> regionIds.put(domain, child.getId()));
+        }
+        if (!regionIds.equals(hierarchy.regionIds())) {
+            List<String> changed = Stream.concat(regionIds.keySet().stream(), hierarchy.regionIds().keySet().stream())
+                    .filter(domain -> !Objects.equals(
+                            regionIds.get(domain), hierarchy.regionIds().get(domain)))
+                    .distinct()
+                    .sorted()
+                    .toList();
+            throw new IllegalArgumentException(
+                    "domains " + changed + " would join or leave a region; a running region keeps its domains");
+        }
+        Map<String, ParentInventory> inventories = new HashMap<>(Map.of(PARENT_GROUP, top));
+        for (String region : hierarchy.listRegions()) {
+            inventories.put(region, ParentInventory.parseFrom(getClient(region).fetchInventory()));
+        }
+        return inventories;
     }
 
     private void addChanges(List<InventoryChange> changes, Step step) {

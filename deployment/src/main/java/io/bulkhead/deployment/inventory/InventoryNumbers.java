@@ -12,6 +12,7 @@ import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.SwitchEntry;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -138,9 +139,27 @@ public final class InventoryNumbers {
                 .build();
     }
 
+    /** Returns every element of the top group's and the regions' inventories, for {@link #renumberParent}. */
+    public static ParentInventory collectElements(Collection<ParentInventory> inventories) {
+        ParentInventory.Builder all = ParentInventory.newBuilder();
+        for (ParentInventory inventory : inventories) {
+            inventory.getDomainsList().stream()
+                    .filter(child -> child.getMemberDomainsCount() == 0)
+                    .forEach(all::addDomains);
+            all.addAllBoundaryLinks(inventory.getBoundaryLinksList())
+                    .addAllEndpoints(inventory.getEndpointsList())
+                    .addAllSharedSrlgs(inventory.getSharedSrlgsList());
+        }
+        return all.build();
+    }
+
     /** Returns {@code next} with the elements that only {@code previous} has. */
     public static ParentInventory retainRemoved(ParentInventory previous, ParentInventory next) {
-        return ParentInventory.newBuilder()
+        return next.toBuilder()
+                .clearDomains()
+                .clearBoundaryLinks()
+                .clearEndpoints()
+                .clearSharedSrlgs()
                 .addAllDomains(mergeByNumber(previous.getDomainsList(), next.getDomainsList(), DomainEntry::getNumber))
                 .addAllBoundaryLinks(mergeByNumber(
                         previous.getBoundaryLinksList(), next.getBoundaryLinksList(), BoundaryLink::getNumber))

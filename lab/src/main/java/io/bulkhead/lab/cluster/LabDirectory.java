@@ -1,6 +1,7 @@
 package io.bulkhead.lab.cluster;
 
 import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.JsonFiles;
 import io.bulkhead.lab.dataplane.HostStarter;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A deployment, with the lab's own files under {@code lab/}. It can be copied to the other hosts of the lab. */
@@ -30,23 +30,16 @@ public record LabDirectory(Path root) {
         root = root.toAbsolutePath();
     }
 
-    /** Returns {@code parent} and the domain IDs. */
-    public static List<String> listGroups(Network network) {
-        return Stream.concat(
-                        Stream.of(Network.PARENT_GROUP),
-                        network.domains().stream().map(Domain::id))
-                .toList();
-    }
-
     public static Set<String> listDomains(Network network) {
         return network.domains().stream().map(Domain::id).collect(Collectors.toUnmodifiableSet());
     }
 
     public static void checkGroups(Set<String> names, Network network) {
-        List<String> groups = listGroups(network);
+        List<String> groups = Hierarchy.listGroups(network);
         for (String group : names) {
             if (!groups.contains(group)) {
-                throw new IllegalArgumentException("group=\"" + group + "\"; expected parent or a domain ID");
+                throw new IllegalArgumentException(
+                        "group=\"" + group + "\"; expected parent, a region ID or a domain ID");
             }
         }
     }
@@ -57,7 +50,7 @@ public record LabDirectory(Path root) {
         checkGroups(isolatableGroups, network);
         Supplier<Address> addresses = () -> new Address(Address.LOOPBACK, ports.allocatePort());
         LayoutPlanner planner = new LayoutPlanner(
-                listGroups(network), (process, service) -> addresses.get(), null, isolatableGroups, slowdown);
+                Hierarchy.listGroups(network), (process, service) -> addresses.get(), null, isolatableGroups, slowdown);
         createDeployment(network, planner);
         HostLayout switchHosts = HostStarter.chooseLocalLayout(network, addresses);
         createLabFiles(network, planner.getLayout(switchHosts, machine -> addresses.get()), switchHosts);
@@ -67,9 +60,10 @@ public record LabDirectory(Path root) {
     public void createDistributed(
             Network network, HostList hosts, @Nullable String bindAddress, SwitchPlacement switches)
             throws IOException {
-        hosts.checkSelectors(listGroups(network));
+        hosts.checkSelectors(Hierarchy.listGroups(network));
         Directories.createEmpty(root);
-        LayoutPlanner planner = new LayoutPlanner(listGroups(network), hosts, bindAddress, Set.of(), Slowdown.NONE);
+        LayoutPlanner planner =
+                new LayoutPlanner(Hierarchy.listGroups(network), hosts, bindAddress, Set.of(), Slowdown.NONE);
         createDeployment(network, planner);
         List<String> switchMachines = hosts.listSwitchHosts();
         HostLayout switchHosts = switches.createLayout(
@@ -118,7 +112,13 @@ public record LabDirectory(Path root) {
 
     private void createDeployment(Network network, LayoutPlanner planner) throws IOException {
         Inventories inventories = Inventories.split(network, new SecureRandom());
-        Deployment.create(root, inventories.parent(), inventories.domains(), Deployment.DEFAULT_GATEWAY_COUNT, planner);
+        Deployment.create(
+                root,
+                Hierarchy.fromNetwork(network),
+                inventories.parent(),
+                inventories.domains(),
+                Deployment.DEFAULT_GATEWAY_COUNT,
+                planner);
     }
 
     private void createLabFiles(Network network, Layout layout, HostLayout switchHosts) throws IOException {

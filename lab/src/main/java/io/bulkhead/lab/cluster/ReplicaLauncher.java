@@ -1,11 +1,12 @@
 package io.bulkhead.lab.cluster;
 
+import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.JvmOptions;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.lab.behavior.CompromisableMain;
 import io.bulkhead.lab.process.JavaCommand;
-import io.bulkhead.model.network.Network;
 import io.bulkhead.node.ControllerMain;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 
@@ -15,8 +16,8 @@ import java.util.Set;
  * @param compromisableDomains the domains that run the lab's main class; all others run as in a deployment
  */
 record ReplicaLauncher(Set<String> compromisableDomains, JvmSizing sizing) {
-    JavaCommand createCommand(Layout.Replica replica, ProcessDirectory directory) {
-        JvmOptions options = replica.group().equals(Network.PARENT_GROUP) ? JvmOptions.PARENT : JvmOptions.DOMAIN;
+    JavaCommand createCommand(Layout.Replica replica, ProcessDirectory directory) throws IOException {
+        JvmOptions options = directory.readConfig(ControllerConfig.class).selectJvmOptions();
         return new JavaCommand(
                 sizing.getOptions(options),
                 compromisableDomains.contains(replica.group()) ? CompromisableMain.class : ControllerMain.class,

@@ -1,5 +1,6 @@
 package io.bulkhead.lab.run;
 
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
@@ -80,7 +81,7 @@ public final class LabRun implements AutoCloseable {
     public LabDirectory createDeployment(boolean allowsAnyFault, Slowdown slowdown) throws IOException {
         Set<String> groups = new HashSet<>();
         if (allowsAnyFault) {
-            groups.addAll(LabDirectory.listGroups(workload.network()));
+            groups.addAll(Hierarchy.listGroups(workload.network()));
             compromisableDomains.addAll(LabDirectory.listDomains(workload.network()));
         }
         for (Event event : scenario.events()) {

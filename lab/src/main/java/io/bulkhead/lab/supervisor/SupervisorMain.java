@@ -1,6 +1,7 @@
 package io.bulkhead.lab.supervisor;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
@@ -119,7 +120,7 @@ public final class SupervisorMain {
 
     private Set<String> getIsolatableGroups(Network network) {
         return options.isolatableGroups().isEmpty() && network.switches().size() <= MAX_PROXIED_SWITCH_COUNT
-                ? Set.copyOf(LabDirectory.listGroups(network))
+                ? Set.copyOf(Hierarchy.listGroups(network))
                 : options.isolatableGroups();
     }
 }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.lab.dataplane.EmulatedNetwork.Elements;
 import io.bulkhead.lab.dataplane.EmulatedNetwork.TransitPolicy;
 import io.bulkhead.lab.evidence.Evidence;
@@ -65,6 +66,7 @@ final class SoftwareNetworkIT {
         Inventories inventories = Inventories.split(NETWORK, new Random(1));
         Deployment deployment = Deployment.create(
                 directory.resolve("deployment"),
+                Hierarchy.TWO_TIERS,
                 inventories.parent(),
                 inventories.domains(),
                 1,

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Flow;
+import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
@@ -112,11 +113,11 @@ class OvsHostsIT {
         }
         moveFlowsBackAndForth();
 
-        for (String group : LabDirectory.listGroups(NETWORK)) {
+        for (String group : Hierarchy.listGroups(NETWORK)) {
             applyAction(new Action.Fail(group, Failure.KILL, ReplicaSelector.ALL));
         }
         waitUntilReceived(udp, udp.getSentCount() + 800);
-        for (String group : LabDirectory.listGroups(NETWORK)) {
+        for (String group : Hierarchy.listGroups(NETWORK)) {
             applyAction(new Action.Restore(group, Failure.KILL, Disk.KEPT));
         }
         cluster.waitUntilReady(progress);
