@@ -70,6 +70,34 @@ final class DeploymentTest {
     }
 
     @Test
+    void connectsEachGroupToTheOneAboveItAndHidesARegionsLinks() throws IOException {
+        Hierarchy hierarchy = new Hierarchy(Map.of("north", "west", "carrier", "west"));
+        Deployment deployment = Deployment.create(
+                root.resolve("utility"),
+                hierarchy,
+                split.parent(),
+                split.domains(),
+                2,
+                HostList.createLoopback(17_000));
+
+        ControllerConfig region = deployment.getProcess("controller-west-1").readConfig(ControllerConfig.class);
+        ControllerConfig domain = deployment.getProcess("controller-north-1").readConfig(ControllerConfig.class);
+        assertThat(region.parentGroup()).isEqualTo("parent");
+        assertThat(domain.parentGroup()).isEqualTo("west");
+        assertThat(domain.parents()).contains(region.getListenAddress(Service.CHILDREN));
+        assertThat(deployment
+                        .getProcess("controller-west-1")
+                        .readParentInventory()
+                        .getBoundaryLinksList())
+                .hasSize(1);
+        assertThat(deployment
+                        .getProcess("controller-parent-1")
+                        .readParentInventory()
+                        .getBoundaryLinksList())
+                .isEmpty();
+    }
+
+    @Test
     void spreadsEachGroupOverItsHosts() throws IOException {
         Deployment deployment =
                 createDeployment(readHosts("\uFEFF# sites\r\nh1\r\nh2\r\n\r\nh3\r\nedge carrier, gateway-2\r\n"));

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Chooses links whose failure has a given effect on the placed flows. */
+/** Chooses links whose failure has a given effect on the placed flows of one area. */
 final class CutSelector {
     /** The customer's case: a cut of 64 links in 25 of 40 domains, which affects a third of the flows. */
     private static final double CUT_DOMAIN_FRACTION = 25.0 / 40;
@@ -17,11 +17,15 @@ final class CutSelector {
     private static final int SWITCHES_PER_CUT_LINK = 8;
 
     private final FlatNetwork network;
+    private final Areas areas;
+    private final int area;
     private final List<Placement> placements;
 
-    CutSelector(FlatNetwork network, List<Placement> placements) {
-        this.network = network;
-        this.placements = placements;
+    CutSelector(Areas areas, int area, List<Placement> placements) {
+        network = areas.network();
+        this.areas = areas;
+        this.area = area;
+        this.placements = areas.selectPlacements(area, placements);
     }
 
     /**
@@ -95,11 +99,10 @@ final class CutSelector {
 
     private List<Integer> listDomainsAround(int centerDomain) {
         int start = findFirstSwitch(centerDomain);
-        return listReachableSwitches(start, arc -> true).stream()
+        return listReachableSwitches(start, arc -> areas.getAreaOfSwitch(network.getHead(arc)) == area).stream()
                 .map(network::getDomain)
                 .distinct()
-                .limit((long) Math.ceil(
-                        CUT_DOMAIN_FRACTION * network.getNetwork().domains().size()))
+                .limit((long) Math.ceil(CUT_DOMAIN_FRACTION * areas.getDomainCountPerArea()))
                 .toList();
     }
 

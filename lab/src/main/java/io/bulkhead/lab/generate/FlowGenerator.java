@@ -21,12 +21,15 @@ import java.util.stream.IntStream;
 /**
  * Draws flows and the endpoints that they need. Teleprotection joins nearby relays. The other flows join a field device
  * to a hub: the master station of its domain, or one of a few control centers, of which the first is the busiest.
+ * Each area has its own control centers.
  */
 final class FlowGenerator {
     private static final int FIRST_IP = 10 << 24 | 1;
     private static final int MAX_CONTROL_CENTER_COUNT = 10;
     private static final int RELAY_WALK_LENGTH = 6;
     private static final double EXCLUSION_PROBABILITY = 0.07;
+
+    private static final double ADJACENT_AREA_PROBABILITY = 0.05;
 
     private record Device(String kind, int switchIndex, int ordinal) {}
 
@@ -42,15 +45,18 @@ final class FlowGenerator {
     /** The best-connected switch of each domain, by domain. */
     private final int[] masterSwitches;
 
-    private final List<Integer> controlCenters;
+    private final Areas areas;
+    private final List<List<Integer>> controlCentersByArea = new ArrayList<>();
+    private final List<List<String>> carriersByArea = new ArrayList<>();
     private final int hotSwitch;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Map<Device, String> endpointIds = new HashMap<>();
     private final Set<Match> matches = new HashSet<>();
     private final Map<String, Integer> idCounts = new HashMap<>();
 
-    FlowGenerator(FlatNetwork topology, double skew, Random random) {
-        this.topology = topology;
+    FlowGenerator(Areas areas, double skew, Random random) {
+        this.areas = areas;
+        this.topology = areas.network();
         this.network = topology.getNetwork();
         this.skew = skew;
         this.random = random;
@@ -70,8 +76,21 @@ final class FlowGenerator {
                 .distinct()
                 .toList());
         Collections.shuffle(masters, random);
-        controlCenters = masters.subList(0, Math.min(MAX_CONTROL_CENTER_COUNT, (masters.size() + 1) / 2));
+        for (int area = 0; area < areas.count(); area++) {
+            addArea(area, masters);
+        }
         hotSwitch = masters.get(masters.size() - 1);
+    }
+
+    private void addArea(int area, List<Integer> masters) {
+        List<Integer> areaMasters = masters.stream()
+                .filter(index -> areas.getAreaOfSwitch(index) == area)
+                .toList();
+        controlCentersByArea.add(
+                areaMasters.subList(0, Math.min(MAX_CONTROL_CENTER_COUNT, (areaMasters.size() + 1) / 2)));
+        carriersByArea.add(carriers.stream()
+                .filter(id -> areas.getAreaOfDomain(network.getDomainIndex(id)) == area)
+                .toList());
     }
 
     static List<String> getCarriers(Network network) {
@@ -91,6 +110,11 @@ final class FlowGenerator {
         if (random.nextDouble() < skew) {
             return createFlow(FlowClass.PHASOR, "pmu", site, "pdc", hotSwitch, true);
         }
+        int area = areas.getAreaOfSwitch(site);
+        if (areas.count() > 1 && random.nextDouble() < ADJACENT_AREA_PROBABILITY) {
+            area = pick(areas.listAdjacentAreas(area), random);
+        }
+        List<Integer> controlCenters = controlCentersByArea.get(area);
         int center = controlCenters.get((int) (controlCenters.size() * StrictMath.pow(random.nextDouble(), 2)));
         int perMille = random.nextInt(1000);
         if (perMille < 367) {
@@ -124,7 +148,7 @@ final class FlowGenerator {
                 .setSource(match.source())
                 .setDestination(match.destination());
         if (!carriers.isEmpty() && random.nextDouble() < EXCLUSION_PROBABILITY) {
-            flow.addExcludeDomains(pick(carriers, random));
+            flow.addExcludeDomains(pick(carriersByArea.get(areas.getAreaOfSwitch(site)), random));
         }
         return flow.build();
     }

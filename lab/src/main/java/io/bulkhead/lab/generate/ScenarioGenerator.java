@@ -32,6 +32,7 @@ final class ScenarioGenerator {
     private static final double SMALL_CUT_FLOW_FRACTION = 0.15;
     private static final Target LONG_HAUL = new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG);
 
+    private final Areas areas;
     private final FlatNetwork flat;
     private final Network network;
     private final BitSet longHaul;
@@ -40,12 +41,14 @@ final class ScenarioGenerator {
     private final int transitDomain;
     private final List<Scenario> scenarios = new ArrayList<>();
 
-    ScenarioGenerator(FlatNetwork flat, List<Placement> placements, BitSet longHaul, List<Change> changes) {
-        this.flat = flat;
+    /** All scenarios but {@code fiber-cut-all} aim at the first area. */
+    ScenarioGenerator(Areas areas, List<Placement> placements, BitSet longHaul, List<Change> changes) {
+        this.areas = areas;
+        this.flat = areas.network();
         this.network = flat.getNetwork();
         this.longHaul = longHaul;
         this.changes = changes;
-        selector = new CutSelector(flat, placements);
+        selector = new CutSelector(areas, 0, placements);
         transitDomain = findBusiestCarrier(placements);
     }
 
@@ -55,12 +58,23 @@ final class ScenarioGenerator {
         addControllerFaults("parent", PARENT_GROUP);
         addControllerFaults("domain", network.domains().get(0).id());
         addBehaviors();
+        String region = network.domains().get(transitDomain).region();
+        if (region != null) {
+            addRegionFaults(region);
+        }
         return List.copyOf(scenarios);
     }
 
     private void addCuts() {
         Event fiberCut = cutAt(FAULT_MS, LONG_HAUL);
         addScenario("fiber-cut", fiberCut);
+        if (areas.count() > 1) {
+            addScenario(
+                    "fiber-cut-all",
+                    IntStream.range(0, areas.count())
+                            .mapToObj(area -> cutAt(FAULT_MS, new Target.Srlg(WorkloadGenerator.getLongHaulSrlg(area))))
+                            .toArray(Event[]::new));
+        }
         addScenario("fiber-cut-silent", new Event(FAULT_MS, new Action.Cut(LONG_HAUL, true)));
         addScenario("fiber-cut-repair", fiberCut, new Event(RECOVERY_MS, new Action.Repair(LONG_HAUL)));
         addScenario(
@@ -133,6 +147,17 @@ final class ScenarioGenerator {
                 cutAt(FAULT_MS, LONG_HAUL));
     }
 
+    private void addRegionFaults(String region) {
+        addControllerFaults("region", region);
+        addScenario("fiber-cut-region-leader-kill", cutAt(FAULT_MS, LONG_HAUL), killLeaderAt(FAULT_MS, region));
+        for (Behavior behavior : List.of(Behavior.BLACKHOLE, Behavior.FORGE, Behavior.CENSOR)) {
+            addScenario(
+                    "region-" + formatName(behavior),
+                    new Event(COMPROMISE_MS, new Action.Compromise(region, behavior, null, false)),
+                    new Event(RECOVERY_MS, new Action.Recover(region)));
+        }
+    }
+
     private void addCompromise(String name, Action.Compromise compromise, Event cut) {
         addScenario(
                 name,
@@ -152,7 +177,7 @@ final class ScenarioGenerator {
             }
         }
         List<String> carriers = FlowGenerator.getCarriers(network);
-        return IntStream.range(0, entryCounts.length)
+        return IntStream.range(0, areas.getDomainCountPerArea())
                 .filter(domain -> carriers.isEmpty()
                         || carriers.contains(network.domains().get(domain).id()))
                 .boxed()

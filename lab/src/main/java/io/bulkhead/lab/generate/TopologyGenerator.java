@@ -1,5 +1,6 @@
 package io.bulkhead.lab.generate;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
@@ -8,14 +9,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Lays out a utility's network on 1,200 by 800 km. Each substation domain fills one cell of a grid with a backbone ring,
+ * Lays out a utility's network on areas of 1,200 by 800 km, in two columns.
+ * Each substation domain fills one cell of a grid with a backbone ring,
  * chords, and access chains between ring switches. Each carrier is a mesh over a band of rows or columns. Every domain
  * survives the loss of any one of its switches. Links have no capacity yet.
  */
@@ -48,21 +54,35 @@ final class TopologyGenerator {
     private final List<Switch> switches = new ArrayList<>();
     private final List<Span> spans = new ArrayList<>();
     private final Set<Span> connectedPairs = new HashSet<>();
+    /** The backbone rings of each area so far. */
+    private final List<List<List<Site>>> ringsByArea = new ArrayList<>();
+
+    private int area;
     private int domainStartIndex;
 
     TopologyGenerator(TopologyOptions options, Random random) {
         this.options = options;
         this.random = random;
-        gridCount = options.domainCount() - options.getCarrierCount();
+        gridCount = options.getAreaDomainCount() - options.getAreaCarrierCount();
         rowCount = (int) Math.max(1, Math.round(Math.sqrt(gridCount / 2.0)));
         columnCount = (gridCount + rowCount - 1) / rowCount;
     }
 
     Network generate() {
+        for (area = 0; area < options.areaCount(); area++) {
+            ringsByArea.add(addArea());
+            connectAreas();
+        }
+        return new Network(options.regionCount() == 0 ? domains : assignRegions(), switches, createLinks(), List.of());
+    }
+
+    /** Returns the area's backbone rings. */
+    private List<List<Site>> addArea() {
         int carrierSize = Math.max(
                 TopologyOptions.MIN_DOMAIN_SWITCH_COUNT, options.switchCount() * 2 / 3 / options.domainCount());
         List<List<Site>> rings = new ArrayList<>();
-        for (int size : divideSwitches(options.switchCount() - carrierSize * options.getCarrierCount())) {
+        for (int size :
+                divideSwitches(options.getAreaSwitchCount(area) - carrierSize * options.getAreaCarrierCount())) {
             int grid = rings.size();
             rings.add(addGrid(grid, size));
             if (grid % columnCount > 0) {
@@ -73,7 +93,42 @@ final class TopologyGenerator {
             }
         }
         addCarriers(rings, carrierSize);
-        return new Network(domains, switches, createLinks(), List.of());
+        return rings;
+    }
+
+    /** Links the latest area's grids to the adjacent ones of the areas to its east and north. */
+    private void connectAreas() {
+        List<List<Site>> rings = ringsByArea.get(area);
+        for (int grid = 0; grid < gridCount; grid++) {
+            int column = grid % columnCount;
+            if (area % 2 == 1 && (column == columnCount - 1 || grid == gridCount - 1)) {
+                connectNearest(rings.get(grid), ringsByArea.get(area - 1).get(grid - column), 2);
+            }
+            if (area >= 2 && grid + columnCount >= gridCount) {
+                connectNearest(rings.get(grid), ringsByArea.get(area - 2).get(column), 2);
+            }
+        }
+    }
+
+    /** Divides each area from west to east, into regions with equal numbers of domains. */
+    private List<Domain> assignRegions() {
+        Map<String, Double> longitudes = switches.stream()
+                .collect(Collectors.groupingBy(
+                        Switch::domain,
+                        Collectors.averagingDouble(element ->
+                                Objects.requireNonNull(element.location()).longitude())));
+        Map<String, String> regionIds = new HashMap<>();
+        for (List<Domain> members : Lists.partition(domains, options.getAreaDomainCount())) {
+            for (String id : members.stream()
+                    .map(Domain::id)
+                    .sorted(Comparator.comparing(longitudes::get))
+                    .toList()) {
+                regionIds.put(id, "region-" + (regionIds.size() * options.regionCount() / domains.size() + 1));
+            }
+        }
+        return domains.stream()
+                .map(domain -> new Domain(domain.id(), regionIds.get(domain.id()), domain.kind()))
+                .toList();
     }
 
     private int[] divideSwitches(int switchCount) {
@@ -92,8 +147,11 @@ final class TopologyGenerator {
 
     /** Returns the backbone ring. */
     private List<Site> addGrid(int grid, int size) {
-        startDomain(String.format(Locale.ROOT, "grid-%02d", grid + 1), "substation");
+        startDomain(String.format(Locale.ROOT, "grid-%02d", area * gridCount + grid + 1), "substation");
         int row = grid / columnCount;
+        int areaRow = area / 2;
+        double westKm = -WIDTH_KM * (area % 2);
+        double southKm = -HEIGHT_KM * areaRow;
         double width = WIDTH_KM / columnCount;
         double height = HEIGHT_KM / rowCount;
         int ringSize = Math.max(TopologyOptions.MIN_DOMAIN_SWITCH_COUNT, (int) (1.3 * Math.sqrt(size)));
@@ -102,8 +160,8 @@ final class TopologyGenerator {
             double angle = 2 * Math.PI * i / ringSize;
             double radius = random.nextDouble(0.25, 0.35);
             ring.add(addSite(
-                    width * (grid % columnCount + 0.5 + radius * StrictMath.cos(angle)),
-                    height * (row + 0.5 + radius * StrictMath.sin(angle))));
+                    westKm + width * (grid % columnCount + 0.5 + radius * StrictMath.cos(angle)),
+                    southKm + height * (row + 0.5 + radius * StrictMath.sin(angle))));
         }
         connectRing(ring);
         for (int i = 0; i < ringSize / 2; i += 2) {
@@ -135,9 +193,9 @@ final class TopologyGenerator {
     private void addCarriers(List<List<Site>> rings, int size) {
         List<List<Site>> ringsByColumn = new ArrayList<>(rings);
         ringsByColumn.sort(Comparator.comparingInt(ring -> rings.indexOf(ring) % columnCount));
-        int rowCarrierCount = (options.getCarrierCount() + 1) / 2;
+        int rowCarrierCount = (options.getAreaCarrierCount() + 1) / 2;
         List<List<Site>> rowCarriers = addCarrierBands(rings, rowCarrierCount, size);
-        for (List<Site> mesh : addCarrierBands(ringsByColumn, options.getCarrierCount() - rowCarrierCount, size)) {
+        for (List<Site> mesh : addCarrierBands(ringsByColumn, options.getAreaCarrierCount() - rowCarrierCount, size)) {
             rowCarriers.forEach(other -> connectNearest(other, mesh, 2));
         }
     }
@@ -151,7 +209,7 @@ final class TopologyGenerator {
     }
 
     private List<Site> addCarrier(List<List<Site>> rings, int size) {
-        startDomain("carrier-" + (domains.size() - gridCount + 1), "carrier");
+        startDomain("carrier-" + (domains.size() - (area + 1) * gridCount + 1), "carrier");
         List<Site> mesh = new ArrayList<>();
         for (int i = 0; i < size; i++) {
             List<Site> ring = rings.get(i % rings.size());

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** Generates workloads. The same arguments give the same workload. */
 public final class WorkloadGenerator {
     /** The SRLG that the scenario {@code fiber-cut} cuts. */
-    public static final String LONG_HAUL_SRLG = "long-haul-1";
+    public static final String LONG_HAUL_SRLG = getLongHaulSrlg(0);
 
     /** The capacity of a link that is to be sized for its load. */
     static final long UNKNOWN_CAPACITY = 0;
@@ -36,25 +36,34 @@ public final class WorkloadGenerator {
     private WorkloadGenerator() {}
 
     public static GeneratedWorkload generate(TopologyOptions size, TrafficOptions traffic, long seed) {
-        return addTraffic(new TopologyGenerator(size, new Random(seed)).generate(), traffic, seed);
+        return addTraffic(new TopologyGenerator(size, new Random(seed)).generate(), size.areaCount(), traffic, seed);
     }
 
     /** Adds endpoints, flows, the long-haul SRLG, missing capacities and scenarios to a connected topology. */
     public static GeneratedWorkload addTraffic(Network topology, TrafficOptions traffic, long seed) {
+        return addTraffic(topology, 1, traffic, seed);
+    }
+
+    static String getLongHaulSrlg(int area) {
+        return "long-haul-" + (area + 1);
+    }
+
+    private static GeneratedWorkload addTraffic(Network topology, int areaCount, TrafficOptions traffic, long seed) {
         Random random = new Random(seed);
         ChangeGenerator changeGenerator = new ChangeGenerator(traffic.changesPerMinute(), random);
-        FlowGenerator flowGenerator = new FlowGenerator(new FlatNetwork(topology), traffic.skew(), random);
+        FlowGenerator flowGenerator =
+                new FlowGenerator(new Areas(new FlatNetwork(topology), areaCount), traffic.skew(), random);
         List<FlowSpec> drawnFlows = Stream.generate(flowGenerator::drawFlow)
                 .limit((long) traffic.flowCount() + changeGenerator.getCreationCount())
                 .toList();
         FlatNetwork bare = new FlatNetwork(
                 new Network(topology.domains(), topology.switches(), topology.links(), flowGenerator.getEndpoints()));
 
-        BitSet longHaul = new CutSelector(bare, Placement.fitFlows(bare, drawnFlows))
-                .selectLinks(topology.domains().size() / 2, LONG_HAUL_FLOW_FRACTION, link -> true);
-        FlatNetwork network = new FlatNetwork(addLongHaul(bare.getNetwork(), longHaul));
+        List<BitSet> longHauls = selectLongHauls(new Areas(bare, areaCount), Placement.fitFlows(bare, drawnFlows));
+        BitSet longHaul = longHauls.get(0);
+        FlatNetwork network = new FlatNetwork(addLongHauls(bare.getNetwork(), longHauls));
         List<Placement> placements = Placement.fitFlows(network, drawnFlows);
-        Network sized = assignCapacities(network, placements, longHaul);
+        Network sized = assignCapacities(network, placements, longHauls);
 
         List<Placement> initial = placements.subList(0, traffic.flowCount());
         List<FlowSpec> flows = makeSomeInfeasible(network, initial);
@@ -63,26 +72,40 @@ public final class WorkloadGenerator {
                 placements.stream().skip(flows.size()).map(Placement::flow).toList(),
                 FlowGenerator.getCarriers(sized));
         return new GeneratedWorkload(
-                new Workload(sized, flows), new ScenarioGenerator(network, initial, longHaul, changes).generate(), (int)
-                        initial.stream()
-                                .filter(placement -> placement.usesAny(longHaul))
-                                .count());
+                new Workload(sized, flows),
+                new ScenarioGenerator(new Areas(network, areaCount), initial, longHaul, changes).generate(),
+                (int) initial.stream()
+                        .filter(placement -> placement.usesAny(longHaul))
+                        .count());
     }
 
-    private static Network addLongHaul(Network network, BitSet longHaul) {
+    private static List<BitSet> selectLongHauls(Areas areas, List<Placement> placements) {
+        int domainCount = areas.getDomainCountPerArea();
+        return IntStream.range(0, areas.count())
+                .parallel()
+                .mapToObj(area -> new CutSelector(areas, area, placements)
+                        .selectLinks(area * domainCount + domainCount / 2, LONG_HAUL_FLOW_FRACTION, link -> true))
+                .toList();
+    }
+
+    private static Network addLongHauls(Network network, List<BitSet> longHauls) {
         return replaceLinks(network, index -> {
             Link link = network.links().get(index);
             List<String> srlgs = new ArrayList<>(link.srlgs());
-            if (longHaul.get(index)) {
-                srlgs.add(LONG_HAUL_SRLG);
+            for (int area = 0; area < longHauls.size(); area++) {
+                if (longHauls.get(area).get(index)) {
+                    srlgs.add(getLongHaulSrlg(area));
+                }
             }
             return copyLink(link, link.capacityKbps(), srlgs);
         });
     }
 
-    private static Network assignCapacities(FlatNetwork network, List<Placement> placements, BitSet longHaul) {
+    private static Network assignCapacities(FlatNetwork network, List<Placement> placements, List<BitSet> longHauls) {
+        BitSet failedLinks = new BitSet();
+        longHauls.forEach(failedLinks::or);
         long[] beforeKbps = Placement.sumLoadsKbps(network, placements);
-        long[] afterKbps = Placement.sumLoadsKbps(network, Placement.reroute(network, placements, longHaul));
+        long[] afterKbps = Placement.sumLoadsKbps(network, Placement.reroute(network, placements, failedLinks));
         return replaceLinks(network.getNetwork(), index -> {
             Link link = network.getNetwork().links().get(index);
             double neededKbps = Math.max(

@@ -10,10 +10,13 @@ import io.bulkhead.lab.workload.Workload;
 import io.bulkhead.lab.workload.WorkloadFiles;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.network.Domain;
+import io.bulkhead.model.network.Network;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,26 @@ class WorkloadGeneratorTest {
                     .isEqualTo(scenario);
         }
         assertThatThrownBy(() -> generated.write(directory)).hasMessageContaining("is not empty");
+    }
+
+    @Test
+    void givesEachAreaItsOwnRegionsAndCut() {
+        GeneratedWorkload generated =
+                WorkloadGenerator.generate(new TopologyOptions(15, 150, 3, 6), new TrafficOptions(1500, 60, 0), 1);
+        Network network = generated.workload().network();
+        ToIntFunction<String> getArea =
+                switchId -> network.getDomainIndex(network.getSwitch(switchId).domain()) / 5;
+
+        assertThat(network.switches()).hasSize(150);
+        assertThat(network.domains().subList(5, 10)).extracting(Domain::region).containsOnly("region-3", "region-4");
+        assertThat(network.getSrlgLinks("long-haul-3")).allMatch(link -> getArea.applyAsInt(link.a()) == 2);
+        assertThat(generated.getScenario("fiber-cut-all").events()).hasSize(3);
+        assertThat(generated.workload().flows())
+                .filteredOn(flow ->
+                        getArea.applyAsInt(network.getEndpoint(flow.getSource()).switchId())
+                                != getArea.applyAsInt(network.getEndpoint(flow.getDestination())
+                                        .switchId()))
+                .hasSizeBetween(30, 150);
     }
 
     @Test

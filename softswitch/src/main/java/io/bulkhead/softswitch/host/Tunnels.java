@@ -28,7 +28,10 @@ import org.slf4j.LoggerFactory;
 final class Tunnels {
     private static final Logger LOG = LoggerFactory.getLogger(Tunnels.class);
     private static final int SOCKET_BUFFER_BYTES = 4 << 20;
-    private static final long TIMER_INTERVAL_MS = 10;
+
+    /** Long enough that most acknowledgements travel with other traffic. */
+    private static final long TIMER_INTERVAL_MS = 50;
+
     private static final int MAX_DATAGRAMS_PER_READ = 64;
 
     private final HostLayout layout;

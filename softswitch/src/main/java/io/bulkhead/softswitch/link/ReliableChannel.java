@@ -26,7 +26,10 @@ public final class ReliableChannel {
     /** About 10 s of the traffic between two full-size hosts. */
     private static final int MAX_BACKLOG_BYTES = 64 << 20;
 
-    private static final long MIN_TIMEOUT_NS = 50_000_000;
+    /** A busy sender must not wait for the receiver's timer. */
+    private static final int MAX_UNACKNOWLEDGED_BYTES = MAX_WINDOW_BYTES / 8;
+
+    private static final long MIN_TIMEOUT_NS = 150_000_000;
     private static final long MAX_TIMEOUT_NS = 400_000_000;
 
     private final long session;
@@ -41,7 +44,7 @@ public final class ReliableChannel {
     private long retransmitNs;
     private long peerSession;
     private long expectedSequence;
-    private boolean owesAcknowledgement;
+    private int owedBytes;
 
     /** {@code session} is not 0, and differs between incarnations of this side. */
     public ReliableChannel(long session, Consumer<byte[]> datagramSender, Consumer<byte[]> messageReceiver) {
@@ -80,7 +83,7 @@ public final class ReliableChannel {
         return !unacknowledged.isEmpty();
     }
 
-    /** Retransmits and acknowledges; call it a few milliseconds after any traffic, until all is acknowledged. */
+    /** Retransmits and acknowledges; call it within 50 ms of any traffic, until all is acknowledged. */
     public void advanceTime(long nowNs) {
         if (!unacknowledged.isEmpty() && nowNs >= retransmitNs) {
             long sequence = oldestSequence;
@@ -90,7 +93,7 @@ public final class ReliableChannel {
             timeoutNs = Math.min(2 * timeoutNs, MAX_TIMEOUT_NS);
             retransmitNs = nowNs + timeoutNs;
         }
-        if (owesAcknowledgement) {
+        if (owedBytes > 0) {
             sendDatagram(0, new byte[0]);
         }
     }
@@ -110,7 +113,7 @@ public final class ReliableChannel {
             expectedSequence = senderOldestSequence;
         }
         if (datagram.hasRemaining()) {
-            owesAcknowledgement = true;
+            owedBytes += datagram.remaining() + DATAGRAM_OVERHEAD;
             if (sequence == expectedSequence) {
                 expectedSequence++;
                 unpackMessages(datagram);
@@ -118,6 +121,9 @@ public final class ReliableChannel {
         }
         if (acknowledgedSession == session) {
             releaseWindow(acknowledgedSequence, nowNs);
+        }
+        if (owedBytes > MAX_UNACKNOWLEDGED_BYTES) {
+            sendDatagram(0, new byte[0]);
         }
     }
 
@@ -154,7 +160,7 @@ public final class ReliableChannel {
     }
 
     private void sendDatagram(long sequence, byte[] payload) {
-        owesAcknowledgement = false;
+        owedBytes = 0;
         datagramSender.accept(ByteBuffer.allocate(HEADER_LENGTH + payload.length)
                 .putLong(session)
                 .putLong(sequence)

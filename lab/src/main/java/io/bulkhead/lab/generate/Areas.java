@@ -1,0 +1,35 @@
+package io.bulkhead.lab.generate;
+
+import io.bulkhead.lab.flat.FlatNetwork;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A generated network's division into areas of consecutive domains. Areas are numbered by rows of two. */
+record Areas(FlatNetwork network, int count) {
+    int getDomainCountPerArea() {
+        return network.getNetwork().domains().size() / count;
+    }
+
+    int getAreaOfDomain(int domain) {
+        return domain / getDomainCountPerArea();
+    }
+
+    int getAreaOfSwitch(int switchIndex) {
+        return getAreaOfDomain(network.getDomain(switchIndex));
+    }
+
+    List<Integer> listAdjacentAreas(int area) {
+        return Stream.of(area - 2, area ^ 1, area + 2)
+                .filter(other -> other >= 0 && other < count)
+                .toList();
+    }
+
+    /** Returns the placements of the flows that start in {@code area}. */
+    List<Placement> selectPlacements(int area, List<Placement> placements) {
+        return placements.stream()
+                .filter(placement -> getAreaOfSwitch(
+                                network.getEndpointSwitch(placement.flow().getSource()))
+                        == area)
+                .toList();
+    }
+}
