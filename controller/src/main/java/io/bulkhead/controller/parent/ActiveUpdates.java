@@ -7,6 +7,9 @@ import java.util.function.Predicate;
 
 /** The updates in progress, and the one way to end them without leaking what they hold. */
 final class ActiveUpdates {
+    /** With more updates than this, background work waits. */
+    private static final int BUSY_UPDATE_COUNT = 2_000;
+
     private final BoundaryLedger ledger;
     private final RouteTable routes;
     private final Children children;
@@ -23,6 +26,10 @@ final class ActiveUpdates {
         this.children = children;
         this.flows = flows;
         this.retries = retries;
+    }
+
+    boolean isBusy() {
+        return getCount() > BUSY_UPDATE_COUNT;
     }
 
     int getCount() {

@@ -80,7 +80,7 @@ final class FailureHandler {
         }
     }
 
-    private static void strikeDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
+    static void strikeDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
         for (int index = fromIndex; index <= toIndex; index++) {
             if (!flow.hasEndpointIn(route.domains[index])) {
                 flow.getOrCreateStrikes().strikeDomain(route.domains[index], nowNs);

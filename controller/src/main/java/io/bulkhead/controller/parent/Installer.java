@@ -19,6 +19,9 @@ final class Installer {
     /** A switch may still drop the first probe after its barrier reply, so the first repeats come soon. */
     private static final long FIRST_PROBE_INTERVAL_NS = 50 * Timing.MS;
 
+    /** A flow that joins a route has it probed again, unless the parent is busy: a domain may have turned since. */
+    private static final long MAX_PROOF_AGE_NS = 50 * Timing.MS;
+
     private static final class Verification {
         final Route route;
         final long startNs;
@@ -145,10 +148,11 @@ final class Installer {
     private void verify(Update update, long nowNs) {
         update.enterPhase(Update.Phase.VERIFYING, nowNs);
         update.awaited = null;
+        update.minProofNs = updates.isBusy() ? Long.MIN_VALUE : nowNs - MAX_PROOF_AGE_NS;
         updates.recordPhase(update, RerouteTimeline.Phase.PREPARED, nowNs);
         for (Path path : update.newPaths) {
             Route route = path.route;
-            if (route != null && !route.isVerified && !route.isFailed) {
+            if (route != null && !route.isFailed && !isProven(route, update)) {
                 verificationsByRoute
                         .computeIfAbsent(route, unverified -> beginVerification(unverified, nowNs))
                         .waiters
@@ -156,6 +160,10 @@ final class Installer {
             }
         }
         commitIfVerified(update);
+    }
+
+    private static boolean isProven(Route route, Update update) {
+        return route.isVerified && route.verifiedNs >= update.minProofNs;
     }
 
     private Verification beginVerification(Route route, long nowNs) {
@@ -183,6 +191,7 @@ final class Installer {
         verificationsByNonce.remove(nonce);
         verificationsByRoute.remove(verification.route);
         verification.route.isVerified = true;
+        verification.route.verifiedNs = environment.getTimeNs();
         verifiedUpdates.addAll(verification.waiters);
     }
 
@@ -198,12 +207,20 @@ final class Installer {
             return;
         }
         for (Path path : update.newPaths) {
-            if (path.route != null && !path.route.isVerified) {
+            if (path.route != null && !isProven(path.route, update)) {
                 return;
             }
         }
         updates.complete(update);
         committer.offerPaths(update);
+    }
+
+    /** The route's installed flows stay, since a flood of probes from elsewhere can also cause the timeout. */
+    private void avoidRoute(Update update, Route route, long nowNs) {
+        if (update.phase == Update.Phase.VERIFYING) {
+            FailureHandler.strikeDomains(update.flow, route, 0, route.links.length, nowNs);
+            updates.restart(update, nowNs);
+        }
     }
 
     /** Repeats lost probes, and fails the routes that none has got through. */
@@ -220,7 +237,9 @@ final class Installer {
             if (!isAwaited || nowNs - verification.startNs > timeoutNs) {
                 verificationsByNonce.remove(nonce);
                 verificationsByRoute.remove(route);
-                if (isAwaited && route.isInUse()) {
+                if (isAwaited && route.isVerified) {
+                    verification.waiters.forEach(update -> avoidRoute(update, route, nowNs));
+                } else if (isAwaited && route.isInUse()) {
                     failures.failUnverifiedRoute(route, nowNs);
                 }
             } else if (nowNs >= verification.nextProbeNs + deadlines.getMedianLagNs()) {

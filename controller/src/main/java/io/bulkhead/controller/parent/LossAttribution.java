@@ -34,12 +34,17 @@ final class LossAttribution {
         this.trust = trust;
     }
 
-    /** Records that packets entered {@code route.domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
-    void recordLoss(Route route, int fromIndex, int toIndex, long nowNs) {
+    static BitSet getCulprits(Route route, int toIndex) {
         BitSet culprits = new BitSet();
         for (int index = 0; index <= toIndex; index++) {
             culprits.set(route.domains[index]);
         }
+        return culprits;
+    }
+
+    /** Records that packets entered {@code route.domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
+    void recordLoss(Route route, int fromIndex, int toIndex, long nowNs) {
+        BitSet culprits = getCulprits(route, toIndex);
         for (int index = fromIndex; index <= toIndex; index++) {
             int domain = route.domains[index];
             Losses losses = lossesByDomain.get(domain);

@@ -22,16 +22,30 @@ final class LossMeter {
     /** Bounds are renewed, so that the rare losses of a healthy link do not add up. */
     private static final int WINDOW_ROUND_COUNT = 40;
 
-    private static final int OVERDUE_ROUND_COUNT = 3;
+    /** Longer than an honest domain takes to report a cut, or a working switch to forward a packet. */
+    private static final long OVERDUE_NS = 300 * Timing.MS;
+
+    /** A switch that does not answer may only be stalled, and one route's loss must be surer than a pattern. */
+    private static final long CONFIRMED_NS = 600 * Timing.MS;
+
+    private static final int MIN_CONFIRMED_COUNT = 3;
     private static final int RESTART_ROUND_COUNT = 2;
 
-    /**
-     * Packets that passed observer {@code fromIndex} and not {@code toIndex}.
-     *
-     * @param lostCount those that are missing after one round, which a stalled switch can also explain
-     * @param overdueCount the same, once one of them has been missing for {@link #OVERDUE_ROUND_COUNT} rounds; else 0
-     */
-    record Loss(int fromIndex, int toIndex, long lostCount, long overdueCount, long sentCount) {}
+    /** In ascending order. */
+    enum Certainty {
+        /** The packets may still arrive. */
+        LATE,
+        /** Enough together with other evidence against a domain. */
+        OVERDUE,
+        /** Enough to fail the route. */
+        CONFIRMED
+    }
+
+    /** Packets that passed observer {@code fromIndex} and not {@code toIndex}. */
+    record Loss(int fromIndex, int toIndex, long lostCount, long sentCount, Certainty certainty) {}
+
+    /** When a round's counters were requested, and those of the round before; and the time to add to each deadline. */
+    record RoundTimes(long startNs, long previousStartNs, long congestionNs) {}
 
     private static final class Pair {
         final int fromIndex;
@@ -40,10 +54,11 @@ final class LossMeter {
         long windowStartCount;
         int windowRoundCount;
 
-        /** The number of consecutive rounds with a loss, and the upstream count that the first of them missed. */
+        /** The number of consecutive rounds with a loss, and the upstream count that the first missed, with its time. */
         int lossRoundCount;
 
         long firstMissedCount;
+        long firstMissedNs;
 
         Pair(int fromIndex, int toIndex) {
             this.fromIndex = fromIndex;
@@ -64,10 +79,14 @@ final class LossMeter {
 
     private int unsettledRoundCount;
 
+    /** By observer: how much its count grew in the latest round, if that and an earlier one had it. */
+    private final long[] increments;
+
     LossMeter(int observerCount) {
         counts = new long[observerCount];
         Arrays.fill(counts, UNKNOWN);
         earlierCounts = counts.clone();
+        increments = counts.clone();
         pairs = new Pair[observerCount * (observerCount - 1) / 2];
         int pairIndex = 0;
         for (int toIndex = 1; toIndex < observerCount; toIndex++) {
@@ -96,24 +115,30 @@ final class LossMeter {
         return -1;
     }
 
-    /** Ends a round, and returns the first loss that is overdue, or else the first. */
+    /** Returns the packets that the observer counted between the last two rounds, or a negative number if unknown. */
+    long getIncrement(int observerIndex) {
+        return increments[observerIndex];
+    }
+
+    /** Ends a round, and returns the first of the losses with the highest certainty. */
     @Nullable
-    Loss closeRound() {
+    Loss closeRound(RoundTimes times) {
         Loss firstLoss = null;
         for (Pair pair : pairs) {
-            Loss loss = compare(pair);
-            if (loss != null && (firstLoss == null || (firstLoss.overdueCount() == 0 && loss.overdueCount() > 0))) {
+            Loss loss = compare(pair, times);
+            if (loss != null && (firstLoss == null || loss.certainty().compareTo(firstLoss.certainty()) > 0)) {
                 firstLoss = loss;
             }
         }
         unsettledRoundCount = Math.max(0, unsettledRoundCount - 1);
-        idleRoundCount = counts[0] > earlierCounts[0] && earlierCounts[0] != UNKNOWN ? 0 : idleRoundCount + 1;
         for (int index = 0; index < counts.length; index++) {
+            increments[index] = earlierCounts[index] == UNKNOWN ? UNKNOWN : counts[index] - earlierCounts[index];
             if (counts[index] != UNKNOWN) {
                 earlierCounts[index] = counts[index];
                 counts[index] = UNKNOWN;
             }
         }
+        idleRoundCount = increments[0] > 0 ? 0 : idleRoundCount + 1;
         return firstLoss;
     }
 
@@ -121,7 +146,7 @@ final class LossMeter {
         return counts[index] != UNKNOWN && counts[index] < earlierCounts[index];
     }
 
-    private @Nullable Loss compare(Pair pair) {
+    private @Nullable Loss compare(Pair pair, RoundTimes times) {
         long upstream = counts[pair.fromIndex];
         long downstream = counts[pair.toIndex];
         long earlierUpstream = earlierCounts[pair.fromIndex];
@@ -154,8 +179,22 @@ final class LossMeter {
             // What was missing has arrived, so it was only late.
             pair.lossRoundCount = 1;
             pair.firstMissedCount = earlierUpstream;
+            pair.firstMissedNs = times.previousStartNs();
         }
-        long overdueCount = pair.lossRoundCount >= OVERDUE_ROUND_COUNT ? lostCount : 0;
-        return new Loss(pair.fromIndex, pair.toIndex, lostCount, overdueCount, earlierUpstream - pair.windowStartCount);
+        return new Loss(
+                pair.fromIndex,
+                pair.toIndex,
+                lostCount,
+                earlierUpstream - pair.windowStartCount,
+                getCertainty(pair, lostCount, times));
+    }
+
+    private static Certainty getCertainty(Pair pair, long lostCount, RoundTimes times) {
+        long missingNs = times.startNs() - pair.firstMissedNs - times.congestionNs();
+        if (pair.lossRoundCount >= 3 && missingNs >= CONFIRMED_NS) {
+            return lostCount >= MIN_CONFIRMED_COUNT ? Certainty.CONFIRMED : Certainty.OVERDUE;
+        }
+        boolean isAdjacent = pair.toIndex == pair.fromIndex + 1;
+        return isAdjacent && pair.lossRoundCount >= 2 && missingNs >= OVERDUE_NS ? Certainty.OVERDUE : Certainty.LATE;
     }
 }

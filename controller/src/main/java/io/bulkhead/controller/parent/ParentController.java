@@ -36,9 +36,6 @@ import java.util.stream.IntStream;
 public final class ParentController implements Controller {
     private static final long TIMEOUT_CHECK_INTERVAL_NS = 50 * Timing.MS;
 
-    /** With more updates than this, background work waits. */
-    private static final int BUSY_UPDATE_COUNT = 2_000;
-
     /** Each check visits every update. */
     private static final long BUSY_TIMEOUT_CHECK_INTERVAL_NS = 200 * Timing.MS;
 
@@ -101,7 +98,7 @@ public final class ParentController implements Controller {
         refusals = new Refusals(flows, children, network, trust, updates, retries);
         planner = new Planner(environment, network, ledger, children, trust, queue, updates, installer, refusals);
         reconciler = new Reconciler(flows, children, queue, updates, committer, refusals, retries);
-        monitor = new RouteMonitor(environment, topology, children, trust, deadlines, failures, attribution);
+        monitor = new RouteMonitor(environment, topology, children, routes, trust, deadlines, failures, attribution);
         routes.addListener(monitor);
         auditor = new LatencyAuditor(environment, routes, children, deadlines, failures, trust);
         damper = new FlowDamper(committer);
@@ -209,7 +206,7 @@ public final class ParentController implements Controller {
     @Override
     public boolean step() {
         long nowNs = environment.getTimeNs();
-        boolean isBusy = updates.getCount() > BUSY_UPDATE_COUNT;
+        boolean isBusy = updates.isBusy();
         if (isBusy && nowNs - steppedNs < BUSY_STEP_INTERVAL_NS) {
             return false;
         }

@@ -138,8 +138,10 @@ final class Planner {
         BitSet avoidedDomains = network.addDrainedDomains(trust.getBarred());
         BitSet lastResorts = trust.getLastResorts();
         BitSet avoidedLinks = NONE;
-        if (flow.strikes != null && !flow.strikes.expire(trust, nowNs)) {
-            flow.strikes = null;
+        if (flow.strikes != null) {
+            flow.strikes.removeExpired(nowNs);
+            flow.strikes.removeExplained(trust::isSuspect);
+            flow.strikes = flow.strikes.isEmpty() ? null : flow.strikes;
         }
         if (flow.strikes != null || !lastResorts.isEmpty()) {
             avoidedDomains = (BitSet) avoidedDomains.clone();
@@ -204,6 +206,8 @@ final class Planner {
             update.isTrial = false;
             update.usesLastResorts = false;
             beginNegotiation(update, nowNs);
+        } else if (step instanceof Step.Agreed && hasBarredTransit(update)) {
+            updates.restart(update, nowNs);
         } else if (step instanceof Step.Agreed agreed) {
             updates.recordPhase(update, RerouteTimeline.Phase.RESERVED, nowNs);
             Move move = update.flow.findMove();
@@ -219,6 +223,13 @@ final class Planner {
             trust.quarantine(invalid.domain(), invalid.kind(), invalid.detail());
             refusals.blameDomain(update, invalid.domain(), "gave an invalid answer", nowNs);
         }
+    }
+
+    /** A domain may have been barred since the negotiation began. */
+    private boolean hasBarredTransit(Update update) {
+        BitSet barred = trust.getBarred();
+        return barred.intersects(update.domains)
+                && barred.stream().anyMatch(domain -> update.domains.get(domain) && !update.flow.hasEndpointIn(domain));
     }
 
     /** Returns false, and keeps the earlier hold, if the links no longer have room. */

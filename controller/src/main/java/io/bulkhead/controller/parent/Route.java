@@ -67,6 +67,9 @@ final class Route {
     /** A probe has travelled along it. */
     boolean isVerified;
 
+    /** When the latest probe that verified it arrived. */
+    long verifiedNs = Long.MIN_VALUE;
+
     /** The index in {@link #domains} of the first that has counted no packet, as of the last round; or -1. */
     int silentObserverIndex = -1;
 

@@ -3,7 +3,7 @@ package io.bulkhead.controller.parent;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -18,13 +18,13 @@ final class RouteMonitor implements RouteTable.Listener {
     /** The pause between rounds, in which the packets that one has counted land, while any route is in doubt. */
     private static final long SHORT_PAUSE_NS = 40 * Timing.MS;
 
-    private static final long QUIET_PAUSE_NS = 200 * Timing.MS;
+    /** Otherwise the pause grows with the cost of a round, up to this. */
+    private static final long MAX_QUIET_PAUSE_NS = 200 * Timing.MS;
+
+    private static final long QUIET_PAUSE_PER_ROUTE_NS = 5_000;
 
     /** Counters wait during a storm, which needs the switches' time, but no domain can prolong that beyond this. */
     private static final long STORM_PAUSE_NS = 1_500 * Timing.MS;
-
-    /** A route fails when this many packets are overdue, or one is missing in or next to a distrusted domain. */
-    private static final int MIN_OVERDUE_COUNT = 3;
 
     private enum State {
         PAUSING,
@@ -40,8 +40,8 @@ final class RouteMonitor implements RouteTable.Listener {
     private final FailureHandler failures;
     private final CounterAnalysis analysis;
 
-    /** By domain: the counters that it has sent in this round. */
-    private final int[] counterCounts;
+    private final CounterCollection collection;
+    private final BlackholeEvacuator evacuator;
 
     private CounterAnalysis.Round round = new CounterAnalysis.Round();
     private List<CounterAnalysis.SilentObserver> silentObservers = List.of();
@@ -49,13 +49,19 @@ final class RouteMonitor implements RouteTable.Listener {
     private long stateStartNs;
     private long roundNumber;
     private int routeCount;
+    private long previousStartNs;
+
+    /** The last round found a loss on a route that is still in use; and one at a domain that is distrusted. */
     private boolean hasDoubts;
+
+    private boolean hasDistrustedLoss;
     private long lossyRouteCount;
 
     RouteMonitor(
             Environment environment,
             BoundaryTopology topology,
             Children children,
+            RouteTable routes,
             TrustRegistry trust,
             Deadlines deadlines,
             FailureHandler failures,
@@ -67,8 +73,10 @@ final class RouteMonitor implements RouteTable.Listener {
         this.failures = failures;
         this.attribution = attribution;
         analysis = new CounterAnalysis(topology);
-        counterCounts = new int[topology.getDomainCount()];
+        collection = new CounterCollection(children, topology.getDomainCount());
+        evacuator = new BlackholeEvacuator(topology, children, routes, trust, attribution, failures);
         stateStartNs = environment.getTimeNs();
+        previousStartNs = stateStartNs;
     }
 
     long getLossyRouteCount() {
@@ -93,33 +101,36 @@ final class RouteMonitor implements RouteTable.Listener {
     }
 
     void onCounters(Child child, RouteCounters counters) {
-        // No honest domain has many more counters than there are routes.
         if (state == State.COLLECTING
                 && counters.getRound() == roundNumber
-                && counterCounts[child.number] <= 4 * routeCount) {
-            counterCounts[child.number] += 1 + counters.getRouteLabelsCount();
+                && collection.admitCounters(child, counters, routeCount)) {
             round.counters.add(new CounterAnalysis.ChildCounters(child.number, counters));
         }
     }
 
     void advanceRound(boolean isStorm, long nowNs) {
         if (state == State.COLLECTING && nowNs - stateStartNs >= COLLECTION_NS + deadlines.getMedianLagNs()) {
-            enterState(State.ANALYZING, nowNs);
-            CounterAnalysis.Round closed = round;
-            round = new CounterAnalysis.Round();
-            environment.runOnWorker(() -> analysis.analyzeRound(closed), () -> applyFindings(closed));
+            collection.expectPresentCounts();
+            closeRound(nowNs);
+        } else if (state == State.COLLECTING && hasDoubts && collection.isComplete()) {
+            closeRound(nowNs);
         } else if (state == State.PAUSING
                 && nowNs - stateStartNs >= getPauseNs(isStorm)
                 && (routeCount > 0 || !round.removedRoutes.isEmpty())) {
             enterState(State.COLLECTING, nowNs);
-            roundNumber++;
-            Arrays.fill(counterCounts, 0);
-            for (Child child : children.getAll()) {
-                if (child.session != null) {
-                    child.session.getOutbox().setCounterRound(roundNumber);
-                }
-            }
+            collection.requestCounters(++roundNumber);
         }
+    }
+
+    private void closeRound(long nowNs) {
+        LossMeter.RoundTimes times =
+                new LossMeter.RoundTimes(stateStartNs, previousStartNs, deadlines.getCongestionNs());
+        previousStartNs = stateStartNs;
+        enterState(State.ANALYZING, nowNs);
+        CounterAnalysis.Round closed = round;
+        round = new CounterAnalysis.Round();
+        children.getAll().forEach(child -> closed.unreachableDomains.set(child.number, child.session == null));
+        environment.runOnWorker(() -> analysis.analyzeRound(closed, times), () -> applyFindings(closed));
     }
 
     private void enterState(State newState, long nowNs) {
@@ -129,24 +140,31 @@ final class RouteMonitor implements RouteTable.Listener {
 
     /** Congestion delays packets too, so it lengthens the pause. */
     private long getPauseNs(boolean isStorm) {
-        if (isStorm && !trust.hasSuspect()) {
+        if (isStorm && !hasDistrustedLoss) {
             return STORM_PAUSE_NS;
         }
-        return (hasDoubts || trust.hasDistrusted() ? SHORT_PAUSE_NS : QUIET_PAUSE_NS) + deadlines.getMedianLagNs();
+        long quietPauseNs = Math.min(MAX_QUIET_PAUSE_NS, SHORT_PAUSE_NS + routeCount * QUIET_PAUSE_PER_ROUTE_NS);
+        return (hasDoubts ? SHORT_PAUSE_NS : quietPauseNs) + deadlines.getMedianLagNs();
     }
 
     private void applyFindings(CounterAnalysis.Round closed) {
         // The pause began when the collection ended.
         state = State.PAUSING;
         long nowNs = environment.getTimeNs();
-        hasDoubts = !closed.losses.isEmpty();
+
         silentObservers.forEach(silent -> silent.route().silentObserverIndex = -1);
         silentObservers = closed.silentObservers;
         silentObservers.forEach(silent -> silent.route().silentObserverIndex = silent.index());
-        // Overdue packets first, since they may make a domain suspect. Waiting for them lets an honest domain report a
-        // cut.
-        failLossyRoutes(closed, found -> found.loss().overdueCount() >= MIN_OVERDUE_COUNT, nowNs);
-        failLossyRoutes(closed, this::involvesDistrusted, nowNs);
+        // An honest domain has reported a cut by the time that its packets are overdue.
+        closed.losses.removeIf(
+                found -> !found.route().isVerified || !found.route().isInUse());
+        lossyRouteCount += evacuator.evacuateBlackholes(closed, nowNs);
+        // Confirmed losses first, since they may make a domain suspect.
+        failLossyRoutes(closed, found -> found.loss().certainty() == LossMeter.Certainty.CONFIRMED, nowNs);
+        failLossyRoutes(closed, found -> found.isOverdue() && spansDistrusted(found), nowNs);
+        closed.losses.removeIf(found -> !found.route().isInUse());
+        hasDoubts = !closed.losses.isEmpty();
+        hasDistrustedLoss = closed.losses.stream().anyMatch(this::spansDistrusted);
         for (Route route : closed.idleRoutes) {
             Session source = children.findSession(route.getSourceDomain());
             if (source != null && route.isVerified && route.isInUse()) {
@@ -158,23 +176,25 @@ final class RouteMonitor implements RouteTable.Listener {
     private void failLossyRoutes(
             CounterAnalysis.Round closed, Predicate<CounterAnalysis.RouteLoss> isProven, long nowNs) {
         for (CounterAnalysis.RouteLoss found : closed.losses) {
-            Route route = found.route();
-            if (route.isVerified && route.isInUse() && isProven.test(found)) {
+            if (found.route().isInUse() && isProven.test(found)) {
                 lossyRouteCount++;
-                attribution.recordLoss(
-                        route, found.loss().fromIndex(), found.loss().toIndex(), nowNs);
-                failures.failLossyRoute(
-                        route, found.loss().fromIndex(), found.loss().toIndex(), nowNs);
+                failLossyRoute(found, closed.unreachableDomains, nowNs);
             }
         }
     }
 
-    private boolean involvesDistrusted(CounterAnalysis.RouteLoss found) {
-        for (int index = found.loss().fromIndex(); index <= found.loss().toIndex(); index++) {
-            if (trust.isDistrusted(found.route().domains[index])) {
-                return true;
-            }
+    private void failLossyRoute(CounterAnalysis.RouteLoss found, BitSet unreachableDomains, long nowNs) {
+        LossMeter.Loss loss = found.loss();
+        // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
+        if (found.spansTransitDomain(unreachableDomains::get)) {
+            failures.failRoute(found.route(), nowNs);
+        } else {
+            attribution.recordLoss(found.route(), loss.fromIndex(), loss.toIndex(), nowNs);
+            failures.failLossyRoute(found.route(), loss.fromIndex(), loss.toIndex(), nowNs);
         }
-        return false;
+    }
+
+    private boolean spansDistrusted(CounterAnalysis.RouteLoss found) {
+        return found.spansTransitDomain(trust.getBarred()::get);
     }
 }

@@ -2,9 +2,10 @@ package io.bulkhead.controller.parent;
 
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /**
  * What went wrong on one flow's own paths, and where. It steers that flow alone, so a false accusation can harm only
@@ -19,7 +20,7 @@ final class Strikes {
 
     private record Strike(int count, long atNs) {}
 
-    private final Int2ObjectMap<Strike> domainStrikes = new Int2ObjectArrayMap<>();
+    private final Int2ObjectMap<Strike> domainStrikes = new Int2ObjectOpenHashMap<>(2);
     private final Int2LongMap linkStrikeTimesNs = new Int2LongArrayMap();
 
     void strikeDomain(int domain, long nowNs) {
@@ -35,19 +36,24 @@ final class Strikes {
         return domainStrikes.containsKey(domain);
     }
 
-    /** Drops old strikes, and returns whether any remain. */
-    boolean expire(TrustRegistry trust, long nowNs) {
+    void removeExpired(long nowNs) {
         linkStrikeTimesNs.values().removeIf((long atNs) -> nowNs - atNs > LINK_LIFETIME_NS);
-        boolean hasSuspect = domainStrikes.keySet().intStream().anyMatch(trust::isSuspect);
-        for (int domain : domainStrikes.keySet().toIntArray()) {
-            Strike strike = domainStrikes.get(domain);
-            // A suspect explains the one strike that its neighbour got with it.
-            boolean isExplained = hasSuspect && !trust.isSuspect(domain) && strike.count() < BARRING_COUNT;
-            if (isExplained || nowNs - strike.atNs() > DOMAIN_LIFETIME_NS) {
-                domainStrikes.remove(domain);
-            }
+        domainStrikes.values().removeIf(strike -> nowNs - strike.atNs() > DOMAIN_LIFETIME_NS);
+    }
+
+    /** A loss strikes the domains on both sides of it, and their link. If one is a suspect, the others are excused once. */
+    void removeExplained(IntPredicate isSuspect) {
+        if (domainStrikes.keySet().intStream().anyMatch(isSuspect)) {
+            linkStrikeTimesNs.clear();
+            domainStrikes
+                    .int2ObjectEntrySet()
+                    .removeIf(entry -> isSuspect.test(entry.getIntKey())
+                            || entry.getValue().count() < BARRING_COUNT);
         }
-        return !domainStrikes.isEmpty() || !linkStrikeTimesNs.isEmpty();
+    }
+
+    boolean isEmpty() {
+        return domainStrikes.isEmpty() && linkStrikeTimesNs.isEmpty();
     }
 
     void addAvoided(BitSet barredDomains, BitSet lastResorts, BitSet barredLinks) {

@@ -96,18 +96,6 @@ final class TrustRegistry {
         return lastResorts;
     }
 
-    boolean isDistrusted(int domain) {
-        return standings[domain].isSuspect || standings[domain].isQuarantined;
-    }
-
-    boolean hasSuspect() {
-        return barred.stream().anyMatch(this::isSuspect);
-    }
-
-    boolean hasDistrusted() {
-        return !barred.isEmpty() || !lastResorts.isEmpty();
-    }
-
     boolean isSuspect(int domain) {
         return standings[domain].isSuspect;
     }

@@ -37,6 +37,9 @@ final class Update {
     Phase phase = Phase.SEARCHING;
     long phaseStartNs;
 
+    /** A probe must have crossed each new route since this time. */
+    long minProofNs;
+
     /** Seeks one path for a disconnected flow that has no diverse pair. */
     boolean isSinglePath;
 

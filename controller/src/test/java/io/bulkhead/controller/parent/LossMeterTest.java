@@ -2,14 +2,20 @@ package io.bulkhead.controller.parent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.parent.LossMeter.Certainty;
+import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class LossMeterTest {
     private static final long MISSING = -1;
+    private static final long ROUND_NS = 200 * Timing.MS;
 
     private final LossMeter meter = new LossMeter(3);
+    private long nowNs;
+    private long congestionNs;
 
     private LossMeter.@Nullable Loss closeRound(long... counts) {
         for (int index = 0; index < counts.length; index++) {
@@ -17,7 +23,8 @@ class LossMeterTest {
                 meter.recordCount(index, counts[index]);
             }
         }
-        return meter.closeRound();
+        nowNs += ROUND_NS;
+        return meter.closeRound(new LossMeter.RoundTimes(nowNs, nowNs - ROUND_NS, congestionNs));
     }
 
     @Test
@@ -42,9 +49,20 @@ class LossMeterTest {
         closeRound(5, 7, 9);
         closeRound(5, 7, 9);
         assertThat(closeRound(6, 8, 9)).isNull();
-        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 0, 1));
-        closeRound(6, 8, 9);
-        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, 1));
+        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, Certainty.LATE));
+        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, Certainty.OVERDUE));
+    }
+
+    @Test
+    void lossIsConfirmedLaterUnderCongestion() {
+        congestionNs = ROUND_NS;
+        closeRound(0, 0, 0);
+        closeRound(0, 0, 0);
+        closeRound(3, 3, 0);
+        assertThat(Stream.generate(() ->
+                                Objects.requireNonNull(closeRound(3, 3, 0)).certainty())
+                        .limit(4))
+                .containsExactly(Certainty.LATE, Certainty.LATE, Certainty.OVERDUE, Certainty.CONFIRMED);
     }
 
     @Test
@@ -53,7 +71,7 @@ class LossMeterTest {
         closeRound(0, 0, 0);
         for (int round = 1; round < 20; round++) {
             LossMeter.Loss loss = closeRound(10L * round, 10L * round, 10L * Math.max(0, round - 2));
-            assertThat(loss == null ? 0 : loss.overdueCount()).isZero();
+            assertThat(loss == null ? Certainty.LATE : loss.certainty()).isEqualTo(Certainty.LATE);
         }
     }
 
@@ -62,7 +80,7 @@ class LossMeterTest {
         closeRound(0, MISSING, 0);
         closeRound(0, MISSING, 0);
         closeRound(4, MISSING, 0);
-        assertThat(closeRound(8, MISSING, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 0, 4));
+        assertThat(closeRound(8, MISSING, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 4, Certainty.LATE));
     }
 
     @Test
@@ -70,7 +88,7 @@ class LossMeterTest {
         closeRound(0, 9, 0);
         closeRound(0, 8, 0);
         closeRound(4, 7, 0);
-        assertThat(closeRound(8, 6, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 0, 4));
+        assertThat(closeRound(8, 6, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 4, Certainty.LATE));
     }
 
     @Test

@@ -1,0 +1,52 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.protocol.RouteCounters;
+import java.util.Arrays;
+
+/** Counts the counters that each child sends in a round, to bound them and to tell when all have come. */
+final class CounterCollection {
+    private final Children children;
+    private final int[] counterCounts;
+
+    /** By domain: its count in the latest round that waited for its whole time. */
+    private final int[] expectedCounts;
+
+    CounterCollection(Children children, int domainCount) {
+        this.children = children;
+        counterCounts = new int[domainCount];
+        expectedCounts = new int[domainCount];
+    }
+
+    void requestCounters(long roundNumber) {
+        Arrays.fill(counterCounts, 0);
+        for (Child child : children.getAll()) {
+            if (child.session != null) {
+                child.session.getOutbox().setCounterRound(roundNumber);
+            }
+        }
+    }
+
+    /** Returns false for a child that has sent many more counters than there are routes, as no honest one does. */
+    boolean admitCounters(Child child, RouteCounters counters, int routeCount) {
+        if (counterCounts[child.number] > 4 * routeCount) {
+            return false;
+        }
+        counterCounts[child.number] += Math.max(1, counters.getRouteLabelsCount());
+        return true;
+    }
+
+    void expectPresentCounts() {
+        System.arraycopy(counterCounts, 0, expectedCounts, 0, counterCounts.length);
+    }
+
+    /** Allows for the routes that were removed meanwhile. A child can delay the result, but not hasten it. */
+    boolean isComplete() {
+        for (Child child : children.getAll()) {
+            int expectedCount = expectedCounts[child.number];
+            if (child.session != null && counterCounts[child.number] < expectedCount - expectedCount / 32) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
