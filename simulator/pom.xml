@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.bulkhead</groupId>
+      <artifactId>bulkhead-replay</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.bulkhead</groupId>
       <artifactId>bulkhead-softswitch</artifactId>
       <version>${project.version}</version>
     </dependency>

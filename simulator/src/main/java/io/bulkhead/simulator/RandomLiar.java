@@ -1,5 +1,7 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.simulator.runtime.MessageMutator;
+
 import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 
 import io.bulkhead.controller.PeerHandler;

@@ -1,5 +1,7 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.simulator.runtime.MessageMutator;
+
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 

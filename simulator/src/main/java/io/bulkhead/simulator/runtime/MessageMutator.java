@@ -1,14 +1,16 @@
-package io.bulkhead.simulator;
+package io.bulkhead.simulator.runtime;
+
+import java.util.Arrays;
+import com.google.protobuf.ByteString;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
-import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Changes one field of any message, at any depth, so that new fields of the protocol are covered without new code. */
-final class MessageMutator {
+public final class MessageMutator {
     /** The ports, route labels, flow keys and versions of a simulated network are mostly below this. */
     private static final int SMALL_NUMBER_LIMIT = 64;
 
@@ -17,11 +19,11 @@ final class MessageMutator {
 
     private final Scheduler scheduler;
 
-    MessageMutator(Scheduler scheduler) {
+    public MessageMutator(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    Message mutateMessage(Message message) {
+    public Message mutateMessage(Message message) {
         List<FieldDescriptor> presentFields = List.copyOf(message.getAllFields().keySet());
         FieldDescriptor field = scheduler.drawElement(
                 presentFields.isEmpty() || scheduler.drawChance(0.3)
@@ -52,6 +54,8 @@ final class MessageMutator {
             case MESSAGE -> DynamicMessage.getDefaultInstance(field.getMessageType());
             case INT -> Integer.valueOf(0);
             case LONG -> Long.valueOf(0);
+            case STRING -> "";
+            case BYTE_STRING -> ByteString.EMPTY;
             default -> throw new IllegalArgumentException("no default element for field " + field.getFullName());
         };
     }
@@ -64,8 +68,15 @@ final class MessageMutator {
             case BOOLEAN -> Boolean.valueOf(!(Boolean) value);
             case ENUM -> scheduler.drawElement(field.getEnumType().getValues());
             case STRING -> "forged";
+            case BYTE_STRING -> mutateBytes((ByteString) value);
             default -> throw new IllegalArgumentException("no mutation for field " + field.getFullName());
         };
+    }
+
+    private ByteString mutateBytes(ByteString value) {
+        byte[] bytes = Arrays.copyOf(value.toByteArray(), Math.max(value.size(), 1));
+        bytes[scheduler.getRandom().nextInt(bytes.length)] ^= (byte) scheduler.getRandom().nextInt(1, 256);
+        return ByteString.copyFrom(bytes);
     }
 
     private long mutateNumber(long value) {

@@ -1,0 +1,144 @@
+package io.bulkhead.simulator.agreement;
+
+import io.bulkhead.agreement.Agreement;
+import io.bulkhead.agreement.AgreementStatus;
+import io.bulkhead.agreement.Application;
+import java.util.function.Consumer;
+import io.bulkhead.agreement.DiskWrite;
+import io.bulkhead.agreement.Effects;
+import io.bulkhead.agreement.HashedInput;
+import java.util.List;
+import static io.bulkhead.simulator.runtime.Scheduler.MICROSECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import io.bulkhead.replay.Ordering;
+import io.bulkhead.agreement.wire.ReplicaMessage;
+import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.replication.Write;
+
+/** One running {@link Agreement} with its application. An honest process has one, and a compromised one has two. */
+public final class Instance implements Ordering, Effects {
+    /** Small, so that short runs compact their stores. */
+    private static final long MIN_CHAIN_BYTES = 8 << 10;
+
+    private static final double SLOW_WRITE_PROBABILITY = 0.02;
+
+    private final ReplicaProcess process;
+    private final Scheduler scheduler;
+    private final ReplicaDisk disk;
+    private final Agreement agreement;
+    private final HistoryChecker.Recorder recorder;
+    private final long clockOffsetNs;
+    private final long wallClockOffsetMs;
+    private long stepDueNs = Long.MAX_VALUE;
+
+    Instance(ReplicaProcess process, ReplicaDisk disk, long incarnation) {
+        this.process = process;
+        this.disk = disk;
+        ReplicaGroup group = process.getGroup();
+        scheduler = group.getScheduler();
+        clockOffsetNs = scheduler.getRandom().nextLong();
+        wallClockOffsetMs = scheduler.getRandom().nextLong(60_000);
+        recorder = group.getChecker().createRecorder(process.isHonest());
+        agreement = new Agreement(
+                process.getIndex(),
+                disk.readContents(),
+                SimulatedKeys.ofReplica(process.getIndex()),
+                this,
+                recorder,
+                incarnation,
+                MIN_CHAIN_BYTES);
+    }
+
+    void start(Application application) {
+        recorder.setApplication(application);
+        requestStep();
+    }
+
+    public ReplicaProcess getProcess() {
+        return process;
+    }
+
+    public AgreementStatus getStatus() {
+        return agreement.getStatus();
+    }
+
+    @Override
+    public void submit(HashedInput input) {
+        if (process.getAdversary().admitsInput(input.getInput())) {
+            runCall(() -> agreement.submit(input));
+        }
+    }
+
+    @Override
+    public void publish(HashedInput input) {
+        runCall(() -> agreement.publish(input));
+    }
+
+    @Override
+    public void append(long generation, List<Write> writes) {
+        runCall(() -> agreement.append(
+                generation, recorder.markAppend(generation, process.getAdversary().alterWrites(writes))));
+    }
+
+    @Override
+    public void stopExecuting(long generation, String reason) {
+        scheduler.trace(() -> process + " stops executing generation " + generation + ": " + reason);
+        runCall(() -> agreement.stopExecuting(generation, reason));
+    }
+
+    @Override
+    public void suspectLeader(int replica, String reason) {
+        runCall(() -> agreement.suspectLeader(replica, reason));
+    }
+
+    @Override
+    public void requestStep() {
+        scheduleStep(scheduler.getRandom().nextLong(10 * MICROSECOND_NS, 500 * MICROSECOND_NS));
+    }
+
+    @Override
+    public void send(int replica, ReplicaMessage message) {
+        process.getAdversary().routeMessage(this, replica, message);
+    }
+
+    /** A crash may come between a write and its confirmation. */
+    @Override
+    public void write(DiskWrite write) {
+        long maxDelayMs = scheduler.drawChance(SLOW_WRITE_PROBABILITY) ? 60 : 3;
+        process.getHost().schedule(scheduler.drawDuration(MILLISECOND_NS / 10, maxDelayMs * MILLISECOND_NS), () -> {
+            disk.applyWrite(write);
+            process.getHost().schedule(MILLISECOND_NS / 10, () -> call(Agreement::onWritten));
+        });
+    }
+
+    /** Must not be called from within a step. */
+    void call(Consumer<Agreement> event) {
+        event.accept(agreement);
+        requestStep();
+    }
+
+    private void runCall(Runnable call) {
+        process.getHost().schedule(0, () -> {
+            call.run();
+            requestStep();
+        });
+    }
+
+    private void scheduleStep(long delayNs) {
+        long dueNs = scheduler.getNowNs() + delayNs;
+        if (dueNs < stepDueNs) {
+            stepDueNs = dueNs;
+            process.getHost().schedule(delayNs, () -> {
+                if (stepDueNs == dueNs) {
+                    runStep();
+                }
+            });
+        }
+    }
+
+    private void runStep() {
+        stepDueNs = Long.MAX_VALUE;
+        long nowNs = scheduler.getNowNs();
+        scheduleStep(agreement.step(nowNs + clockOffsetNs, nowNs / MILLISECOND_NS + wallClockOffsetMs));
+    }
+}

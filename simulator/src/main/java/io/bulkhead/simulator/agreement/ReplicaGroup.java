@@ -1,0 +1,147 @@
+package io.bulkhead.simulator.agreement;
+
+import io.bulkhead.agreement.Agreement;
+import io.bulkhead.agreement.AgreementStatus;
+import io.bulkhead.agreement.Application;
+import java.util.Arrays;
+import java.util.Comparator;
+import io.bulkhead.simulator.runtime.Endpoint;
+import java.util.function.Function;
+import java.util.List;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import io.bulkhead.agreement.Quorums;
+import io.bulkhead.agreement.wire.ReplicaMessage;
+import io.bulkhead.simulator.runtime.Scheduler;
+
+/** Four replicas with their disks and connections. At most one of them, which is fixed for the run, ever lies. */
+public final class ReplicaGroup {
+    public static final int NO_LIAR = -1;
+
+    /** What a replica finds when it restarts. */
+    public enum DiskFault {
+        KEPT,
+        EMPTY,
+        /** The copy from the last call of {@link #copyDisks}. */
+        OLD
+    }
+
+    private final Scheduler scheduler;
+    private final int liarIndex;
+    private final Function<Instance, Application> applications;
+    private final HistoryChecker checker;
+    private final ReplicaProcess[] processes = new ReplicaProcess[Quorums.REPLICA_COUNT];
+    private final ReplicaDisk[] disks = new ReplicaDisk[Quorums.REPLICA_COUNT];
+    private final ReplicaDisk[] oldDisks = new ReplicaDisk[Quorums.REPLICA_COUNT];
+    private Adversary adversary = Adversary.NONE;
+    private int startCount;
+
+    public ReplicaGroup(Scheduler scheduler, int liarIndex, Function<Instance, Application> applications) {
+        this.scheduler = scheduler;
+        this.liarIndex = liarIndex;
+        this.applications = applications;
+        checker = new HistoryChecker(scheduler);
+        Arrays.setAll(oldDisks, index -> new ReplicaDisk());
+    }
+
+    public void start() {
+        for (int index = 0; index < Quorums.REPLICA_COUNT; index++) {
+            restartReplica(index, DiskFault.EMPTY);
+        }
+    }
+
+    public Scheduler getScheduler() {
+        return scheduler;
+    }
+
+    public HistoryChecker getChecker() {
+        return checker;
+    }
+
+    public int getLiarIndex() {
+        return liarIndex;
+    }
+
+    public Adversary getAdversary() {
+        return adversary;
+    }
+
+    public void setAdversary(Adversary newAdversary) {
+        adversary = newAdversary;
+    }
+
+    /** Returns the latest process of each replica, which may have been killed. */
+    public List<ReplicaProcess> getProcesses() {
+        return List.of(processes);
+    }
+
+    /** Returns the leader of the latest view that an honest replica has entered, or -1. */
+    public int getLeader() {
+        return getProcesses().stream()
+                .filter(process -> process.isHonest() && process.getHost().isAlive())
+                .map(ReplicaProcess::getStatus)
+                .max(Comparator.comparingLong(AgreementStatus::generation).thenComparingLong(AgreementStatus::view))
+                .map(AgreementStatus::leader)
+                .orElse(-1);
+    }
+
+    /** Returns whether every honest replica runs, and has a role in one generation. */
+    public boolean isReady() {
+        List<ReplicaProcess> honest =
+                getProcesses().stream().filter(ReplicaProcess::isHonest).toList();
+        long generation = honest.get(0).getStatus().generation();
+        return honest.stream()
+                .allMatch(process -> process.getHost().isReachable()
+                        && process.getStatus().isReady()
+                        && process.getStatus().generation() == generation);
+    }
+
+    /** Returns whether every replica runs and has proven its disk current, so that another disk may be lost. */
+    public boolean hasRecovered() {
+        return getProcesses().stream()
+                .allMatch(process ->
+                        process.getHost().isAlive() && process.getStatus().role() != AgreementStatus.Role.RECOVERING);
+    }
+
+    public void copyDisks() {
+        Arrays.setAll(oldDisks, index -> disks[index].copy());
+    }
+
+    public void forceRecovery(int index) {
+        processes[index].getInstances().forEach(instance -> instance.call(Agreement::forceRecovery));
+    }
+
+    /** Kills the replica if it runs, and starts it again. */
+    public void restartReplica(int index, DiskFault fault) {
+        if (processes[index] != null) {
+            processes[index].getHost().kill();
+        }
+        disks[index] = switch (fault) {
+            case KEPT -> disks[index];
+            case EMPTY -> new ReplicaDisk();
+            case OLD -> oldDisks[index].copy();
+        };
+        ReplicaProcess process = new ReplicaProcess(this, index, "parent-" + index + "#" + ++startCount);
+        scheduler.trace(() -> "start " + process + " with disk " + fault);
+        processes[index] = process;
+        process.startInstances(disks[index], applications);
+        for (ReplicaProcess peer : processes) {
+            if (peer != null && peer.getIndex() != index) {
+                scheduleConnect(process, peer);
+            }
+        }
+    }
+
+    private void scheduleConnect(ReplicaProcess client, ReplicaProcess server) {
+        scheduler.schedule(scheduler.drawDuration(MILLISECOND_NS, 100 * MILLISECOND_NS), () -> {
+            if (client.getHost().isReachable() && server.getHost().isReachable()) {
+                Endpoint.Pair<ReplicaMessage, ReplicaMessage> ends =
+                        Endpoint.connect(scheduler, client.getHost(), server.getHost());
+                client.attachLink(
+                        server.getIndex(), ends.client(), ends.server(), () -> scheduleConnect(client, server));
+                server.attachLink(client.getIndex(), ends.server(), ends.client(), () -> {});
+            } else if (client.getHost().isAlive() && server.getHost().isAlive()) {
+                scheduleConnect(client, server);
+            }
+        });
+    }
+}

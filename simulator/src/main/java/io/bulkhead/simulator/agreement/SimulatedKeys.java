@@ -1,0 +1,41 @@
+package io.bulkhead.simulator.agreement;
+
+import com.google.protobuf.ByteString;
+import io.bulkhead.agreement.HashedInput;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.attestation.InputSigner;
+import io.bulkhead.agreement.Keyring;
+import io.bulkhead.transport.Role;
+import io.bulkhead.agreement.wire.SignedInput;
+
+/** Signatures without cryptography: the signer's name and the digest. Simulated code signs only with its own name. */
+public record SimulatedKeys(String name) implements Keyring, InputSigner {
+    public static SimulatedKeys ofReplica(int index) {
+        return new SimulatedKeys(getReplicaIdentity(index).toString());
+    }
+
+    public static Identity getReplicaIdentity(int index) {
+        return new Identity(Role.CONTROLLER, Identity.PARENT_GROUP, "parent-" + index);
+    }
+
+    @Override
+    public ByteString sign(ByteString digest) {
+        return ByteString.copyFromUtf8(name).concat(digest);
+    }
+
+    @Override
+    public SignedInput signInput(SignedInput.Builder input) {
+        input.setOrigin(name);
+        return input.setSignature(sign(HashedInput.computeDigest(input))).build();
+    }
+
+    @Override
+    public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
+        return signature.equals(ofReplica(replica).sign(digest));
+    }
+
+    @Override
+    public boolean isAuthentic(SignedInput input, ByteString digest) {
+        return input.getSignature().equals(new SimulatedKeys(input.getOrigin()).sign(digest));
+    }
+}
