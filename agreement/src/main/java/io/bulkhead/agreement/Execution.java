@@ -167,8 +167,7 @@ final class Execution {
     private void commitAppends(Appender running) {
         long divergedIndex = running.certifyEntries();
         if (divergedIndex != 0) {
-            LOG.error("This replica's entry {} differs from the one that two others built", divergedIndex);
-            stop("its state has diverged");
+            stop("its entry " + divergedIndex + " differs from the one that two other replicas built");
             return;
         }
         long count = running.countCommittedAppends();

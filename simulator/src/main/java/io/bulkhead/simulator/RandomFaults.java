@@ -6,6 +6,7 @@ import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ReplicatedParent;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Host;
@@ -29,7 +30,7 @@ final class RandomFaults {
         fabric = simulation.fabric();
         cluster = simulation.cluster();
         List<Runnable> faults = List.of(
-                () -> failGroup(cluster.getGroup(Network.PARENT_GROUP)),
+                this::failParent,
                 () -> failGroup(scheduler.drawElement(cluster.getGroups())),
                 () -> scheduler.drawElement(cluster.getGroups()).closeConnections(),
                 this::cutLinks,
@@ -58,6 +59,15 @@ final class RandomFaults {
 
     private long drawDetectionTime() {
         return scheduler.drawChance(0.3) ? SILENT_DETECTION_NS : MILLISECOND_NS;
+    }
+
+    private void failParent() {
+        ReplicatedParent replicas = cluster.findReplicatedParent();
+        if (replicas != null) {
+            replicas.injectFault(drawFaultDuration());
+        } else {
+            failGroup(cluster.getGroup(Network.PARENT_GROUP));
+        }
     }
 
     private void failGroup(Group group) {

@@ -1,7 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.simulator.runtime.MessageMutator;
-
 import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 
 import io.bulkhead.controller.PeerHandler;
@@ -12,6 +10,7 @@ import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.ForwardingDataPlane;
+import io.bulkhead.simulator.runtime.MessageMutator;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;

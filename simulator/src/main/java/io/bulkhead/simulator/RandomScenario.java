@@ -4,6 +4,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
@@ -51,14 +52,14 @@ public final class RandomScenario {
     }
 
     /** Runs {@code seed}. The same seed and code always give the same run, with or without {@code traceSink}. */
-    public static Result run(long seed, @Nullable Consumer<String> traceSink) {
+    public static Result run(long seed, ParentMode mode, @Nullable Consumer<String> traceSink) {
         Scheduler scheduler = new Scheduler(seed, traceSink);
         Throwable failure = null;
         try {
             Network network = RandomNetwork.generate(scheduler);
             network.links().forEach(link -> scheduler.trace(link::toString));
             RandomLiar liar = new RandomLiar(scheduler);
-            new RandomScenario(Simulation.start(scheduler, network, liar), liar).runRounds();
+            new RandomScenario(Simulation.start(scheduler, network, liar, mode), liar).runRounds();
         } catch (AssertionError | RuntimeException e) {
             failure = e;
         }

@@ -1,6 +1,7 @@
 package io.bulkhead.simulator;
 
 import io.bulkhead.simulator.RandomScenario.Result;
+import io.bulkhead.simulator.cluster.ParentMode;
 import java.util.Collections;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -15,12 +16,13 @@ public final class SeedRunner {
     private SeedRunner() {}
 
     /** Runs {@code seedCount} seeds from {@code firstSeed}. {@code listener} is called by one thread at a time. */
-    public static void runSeeds(long firstSeed, long seedCount, int threadCount, Consumer<Result> listener)
+    public static void runSeeds(
+            long firstSeed, long seedCount, ParentMode mode, int threadCount, Consumer<Result> listener)
             throws InterruptedException, ExecutionException {
         AtomicLong nextIndex = new AtomicLong();
         Callable<Object> worker = Executors.callable(() -> {
             for (long index = nextIndex.getAndIncrement(); index < seedCount; index = nextIndex.getAndIncrement()) {
-                Result result = RandomScenario.run(firstSeed + index, null);
+                Result result = RandomScenario.run(firstSeed + index, mode, null);
                 synchronized (nextIndex) {
                     listener.accept(result);
                 }

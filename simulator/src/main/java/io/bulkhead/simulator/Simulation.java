@@ -6,6 +6,7 @@ import io.bulkhead.simulator.check.QuiescenceChecker;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Operator;
+import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.runtime.Scheduler;
 
@@ -14,8 +15,12 @@ public record Simulation(
         Scheduler scheduler, Fabric fabric, Cluster cluster, Checker checker, QuiescenceChecker quiescence) {
     /** Starts the switches and controllers, and runs until they are ready for flows. */
     public static Simulation start(Scheduler scheduler, Network network, DomainWrapper wrapper) {
+        return start(scheduler, network, wrapper, ParentMode.MODEL);
+    }
+
+    public static Simulation start(Scheduler scheduler, Network network, DomainWrapper wrapper, ParentMode mode) {
         Fabric fabric = new Fabric(scheduler, network);
-        Cluster cluster = new Cluster(scheduler, fabric, wrapper);
+        Cluster cluster = new Cluster(scheduler, fabric, wrapper, mode);
         Checker checker = new Checker(scheduler, fabric, cluster);
         QuiescenceChecker quiescence = new QuiescenceChecker(scheduler, fabric, cluster, checker);
         quiescence.waitUntilStarted();

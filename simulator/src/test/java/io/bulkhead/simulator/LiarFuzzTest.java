@@ -1,7 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.simulator.runtime.MessageMutator;
-
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,7 @@ import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.ScriptedLiar.Script;
+import io.bulkhead.simulator.runtime.MessageMutator;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 

@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import io.bulkhead.simulator.RandomScenario;
 import io.bulkhead.simulator.RandomScenario.Result;
 import io.bulkhead.simulator.SeedRunner;
+import io.bulkhead.simulator.cluster.ParentMode;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -37,6 +38,14 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "COUNT", description = "Seeds to run at once (default: one per core).")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
+    @Option(
+            names = "--parent",
+            paramLabel = "MODE",
+            description = "The top group: model (one controller over a modelled store), replicas (the real protocol),"
+                    + " liar (with one hostile replica), or unattested_liar (whose word alone is believed, so that seeds"
+                    + " fail). Default: model.")
+    private ParentMode mode = ParentMode.MODEL;
+
     @Option(names = "--trace", description = "Print each fault, control message and path change of one seed.")
     private boolean isTraced;
 
@@ -57,17 +66,17 @@ final class SimulateCommand implements Callable<Integer> {
 
         PrintWriter out = spec.commandLine().getOut();
         if (isTraced) {
-            Result result = RandomScenario.run(firstSeed, out::println);
+            Result result = RandomScenario.run(firstSeed, mode, out::println);
             reportResult(result, seedCount);
             if (result.failure() != null) {
                 result.failure().printStackTrace(out);
             }
         } else {
-            SeedRunner.runSeeds(firstSeed, seedCount, threadCount, result -> reportResult(result, seedCount));
+            SeedRunner.runSeeds(firstSeed, seedCount, mode, threadCount, result -> reportResult(result, seedCount));
         }
         out.printf("%d of %d seeds passed%n", seedCount - failedCount, seedCount);
         if (failedCount > 0 && !isTraced) {
-            out.println("Replay a failure with: bulkhead lab simulate --seeds SEED --trace");
+            out.println("Replay a failure with the same options, and --seeds SEED --trace");
         }
         return failedCount == 0 ? 0 : 1;
     }

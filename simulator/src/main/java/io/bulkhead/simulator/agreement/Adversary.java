@@ -1,9 +1,10 @@
 package io.bulkhead.simulator.agreement;
 
-import java.util.List;
+import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.replication.Write;
+import java.util.List;
 
 /** What stands between a process's instances and the outside. The default methods are an honest replica's. */
 public interface Adversary {
@@ -23,6 +24,10 @@ public interface Adversary {
 
     default boolean admitsInput(SignedInput input) {
         return true;
+    }
+
+    default ByteString alterLeaderData(ByteString data) {
+        return data;
     }
 
     default List<Write> alterWrites(List<Write> writes) {

@@ -1,27 +1,28 @@
 package io.bulkhead.simulator.agreement;
 
-import io.bulkhead.agreement.Application;
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.agreement.AgreementStatus;
+import io.bulkhead.agreement.Application;
 import io.bulkhead.agreement.Deposition;
 import io.bulkhead.agreement.GenerationStart;
+import io.bulkhead.agreement.OrderedBatch;
+import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
-import com.google.protobuf.Int64Value;
-import java.util.stream.IntStream;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.bulkhead.agreement.OrderedBatch;
-import io.bulkhead.simulator.runtime.Scheduler;
-import io.bulkhead.agreement.wire.SignedInput;
-import io.bulkhead.replication.StoreContents;
-import java.util.function.Supplier;
 import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import io.bulkhead.replication.Write;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what the protocol promises to the applications of honest replicas: they start a generation from the same store,
@@ -62,8 +63,8 @@ public final class HistoryChecker {
         return depositions;
     }
 
-    Recorder createRecorder(boolean isHonest) {
-        return new Recorder(isHonest);
+    Recorder createRecorder(ReplicaProcess process) {
+        return new Recorder(process);
     }
 
     private GenerationRecord recordStart(GenerationStart start, StoreContents store) {
@@ -74,8 +75,12 @@ public final class HistoryChecker {
             return new GenerationRecord(values);
         });
         check(record.start.equals(values), () -> "replicas start generation " + start.generation() + " differently");
-        store.getTable(MARKER_TABLE).forEach((generation, marker) -> record.baseMarkers.put(generation, parseMarker(marker)));
-        generations.headMap(start.generation()).values().forEach(earlier -> checkDurability(earlier, start.generation()));
+        store.getTable(MARKER_TABLE)
+                .forEach((generation, marker) -> record.baseMarkers.put(generation, parseMarker(marker)));
+        generations
+                .headMap(start.generation())
+                .values()
+                .forEach(earlier -> checkDurability(earlier, start.generation()));
         return record;
     }
 
@@ -133,19 +138,28 @@ public final class HistoryChecker {
 
     /** Passes one instance's calls on to its application, and records those of an honest one. */
     final class Recorder implements Application {
-        private final boolean isHonest;
+        private final ReplicaProcess process;
         private @Nullable Application application;
         private @Nullable GenerationRecord record;
         private long generation;
         private long appendCount;
         private long batchIndex;
 
-        private Recorder(boolean isHonest) {
-            this.isHonest = isHonest;
+        private Recorder(ReplicaProcess process) {
+            this.process = process;
         }
 
         void setApplication(Application newApplication) {
             application = newApplication;
+        }
+
+        /** No fault of a run is long enough for an honest replica to give up, so this means that it has diverged. */
+        void checkStatus(AgreementStatus status) {
+            check(
+                    record == null
+                            || status.generation() != generation
+                            || status.role() != AgreementStatus.Role.WITNESS,
+                    () -> process + " has stopped executing generation " + generation);
         }
 
         List<Write> markAppend(long appendGeneration, List<Write> writes) {
@@ -161,7 +175,7 @@ public final class HistoryChecker {
             generation = start.generation();
             appendCount = 0;
             batchIndex = 1;
-            record = isHonest ? recordStart(start, store) : null;
+            record = process.isHonest() ? recordStart(start, store) : null;
             getApplication().startGeneration(start, store);
         }
 
@@ -205,7 +219,7 @@ public final class HistoryChecker {
 
         @Override
         public ByteString takeLeaderData() {
-            return getApplication().takeLeaderData();
+            return process.getAdversary().alterLeaderData(getApplication().takeLeaderData());
         }
 
         private Application getApplication() {

@@ -1,19 +1,20 @@
 package io.bulkhead.simulator.agreement;
 
+import static io.bulkhead.simulator.runtime.Scheduler.MICROSECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+
 import io.bulkhead.agreement.Agreement;
 import io.bulkhead.agreement.AgreementStatus;
 import io.bulkhead.agreement.Application;
-import java.util.function.Consumer;
 import io.bulkhead.agreement.DiskWrite;
 import io.bulkhead.agreement.Effects;
 import io.bulkhead.agreement.HashedInput;
-import java.util.List;
-import static io.bulkhead.simulator.runtime.Scheduler.MICROSECOND_NS;
-import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
-import io.bulkhead.replay.Ordering;
 import io.bulkhead.agreement.wire.ReplicaMessage;
-import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.replay.Ordering;
 import io.bulkhead.replication.Write;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** One running {@link Agreement} with its application. An honest process has one, and a compromised one has two. */
 public final class Instance implements Ordering, Effects {
@@ -38,7 +39,7 @@ public final class Instance implements Ordering, Effects {
         scheduler = group.getScheduler();
         clockOffsetNs = scheduler.getRandom().nextLong();
         wallClockOffsetMs = scheduler.getRandom().nextLong(60_000);
-        recorder = group.getChecker().createRecorder(process.isHonest());
+        recorder = group.getChecker().createRecorder(process);
         agreement = new Agreement(
                 process.getIndex(),
                 disk.readContents(),
@@ -77,12 +78,16 @@ public final class Instance implements Ordering, Effects {
     @Override
     public void append(long generation, List<Write> writes) {
         runCall(() -> agreement.append(
-                generation, recorder.markAppend(generation, process.getAdversary().alterWrites(writes))));
+                generation,
+                recorder.markAppend(generation, process.getAdversary().alterWrites(writes))));
     }
 
+    /** No simulated application has a reason for this, apart from an exception. */
     @Override
     public void stopExecuting(long generation, String reason) {
-        scheduler.trace(() -> process + " stops executing generation " + generation + ": " + reason);
+        if (process.isHonest()) {
+            throw new AssertionError(process + " stopped executing generation " + generation + ": " + reason);
+        }
         runCall(() -> agreement.stopExecuting(generation, reason));
     }
 
@@ -140,5 +145,6 @@ public final class Instance implements Ordering, Effects {
         stepDueNs = Long.MAX_VALUE;
         long nowNs = scheduler.getNowNs();
         scheduleStep(agreement.step(nowNs + clockOffsetNs, nowNs / MILLISECOND_NS + wallClockOffsetMs));
+        recorder.checkStatus(agreement.getStatus());
     }
 }

@@ -1,18 +1,18 @@
 package io.bulkhead.simulator.agreement;
 
-import java.util.ArrayList;
-import io.bulkhead.agreement.wire.Certificate;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import com.google.protobuf.Message;
-import io.bulkhead.simulator.runtime.MessageMutator;
+import io.bulkhead.agreement.Statements;
+import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.ReplicaMessage;
-import io.bulkhead.simulator.runtime.Scheduler;
 import io.bulkhead.agreement.wire.Signature;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.agreement.wire.Statement;
-import io.bulkhead.agreement.Statements;
+import io.bulkhead.simulator.runtime.MessageMutator;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** Builds what a replica can build from its own key and all that it has seen. */

@@ -1,22 +1,23 @@
 package io.bulkhead.simulator.agreement;
 
-import java.util.Arrays;
-import io.bulkhead.agreement.wire.Batch;
-import java.util.EnumSet;
-import java.util.HashMap;
-import io.bulkhead.agreement.wire.Statement.Kind;
-import java.util.List;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
-import java.util.Map;
-import io.bulkhead.agreement.Quorums;
-import io.bulkhead.agreement.wire.ReplicaMessage;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
-import io.bulkhead.simulator.runtime.Scheduler;
-import java.util.Set;
+
+import io.bulkhead.agreement.Quorums;
+import io.bulkhead.agreement.wire.Batch;
+import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.agreement.wire.Statement;
+import io.bulkhead.agreement.wire.Statement.Kind;
 import io.bulkhead.agreement.wire.Status;
 import io.bulkhead.replication.Write;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Controls one replica, with its key. It runs two instances of the real protocol and shows each peer one of them, which
@@ -66,7 +67,9 @@ public final class RandomAdversary implements Adversary {
         ReplicaMessage altered = applyTactics(recipient, message);
         ReplicaMessage sent = scheduler.drawChance(treatment.forgeProbability) ? forger.forgeMessage(altered) : altered;
         process.getHost()
-                .schedule(scheduler.getRandom().nextLong(treatment.maxDelayNs + 1), () -> process.sendMessage(recipient, sent));
+                .schedule(
+                        scheduler.getRandom().nextLong(treatment.maxDelayNs + 1),
+                        () -> process.sendMessage(recipient, sent));
     }
 
     @Override
@@ -102,7 +105,9 @@ public final class RandomAdversary implements Adversary {
         }
         redrawNs = scheduler.getNowNs() + scheduler.drawDuration(20 * MILLISECOND_NS, 2 * SECOND_NS);
         tactics.clear();
-        Arrays.stream(Tactic.values()).filter(tactic -> scheduler.drawChance(0.3)).forEach(tactics::add);
+        Arrays.stream(Tactic.values())
+                .filter(tactic -> scheduler.drawChance(0.3))
+                .forEach(tactics::add);
         Arrays.setAll(
                 treatments,
                 index -> new Treatment(
@@ -145,20 +150,25 @@ public final class RandomAdversary implements Adversary {
         }
         Statement.Builder statement = Statement.newBuilder().setGeneration(status.getGeneration());
         if (tactics.contains(Tactic.UNDERSTATE)) {
-            status.setGenerationPromise(forger.sign(statement.setKind(Kind.GENERATION_PROMISE).build()))
+            status.setGenerationPromise(forger.sign(
+                            statement.setKind(Kind.GENERATION_PROMISE).build()))
                     .clearTip();
         }
         if (tactics.contains(Tactic.COMPLAIN)) {
-            status.setGenerationComplaint(forger.sign(statement.setKind(Kind.GENERATION_COMPLAINT).build()));
+            status.setGenerationComplaint(
+                    forger.sign(statement.setKind(Kind.GENERATION_COMPLAINT).build()));
         }
         statement.setView(status.getOrdering().getView());
         if (tactics.contains(Tactic.UNDERSTATE)) {
             status.getOrderingBuilder()
-                    .setViewPromise(forger.sign(statement.setKind(Kind.VIEW_PROMISE).build()))
+                    .setViewPromise(
+                            forger.sign(statement.setKind(Kind.VIEW_PROMISE).build()))
                     .clearLock();
         }
         if (tactics.contains(Tactic.COMPLAIN)) {
-            status.getOrderingBuilder().setViewComplaint(forger.sign(statement.setKind(Kind.VIEW_COMPLAINT).build()));
+            status.getOrderingBuilder()
+                    .setViewComplaint(
+                            forger.sign(statement.setKind(Kind.VIEW_COMPLAINT).build()));
         }
     }
 }

@@ -1,11 +1,11 @@
 package io.bulkhead.simulator.agreement;
 
 import io.bulkhead.agreement.DiskContents;
-import io.bulkhead.agreement.wire.DiskState;
 import io.bulkhead.agreement.DiskWrite;
+import io.bulkhead.agreement.wire.DiskState;
+import io.bulkhead.agreement.wire.StoreEntry;
 import java.util.List;
 import java.util.NavigableMap;
-import io.bulkhead.agreement.wire.StoreEntry;
 import java.util.TreeMap;
 
 /** A replica's disk, on which each write is atomic. */

@@ -1,10 +1,11 @@
 package io.bulkhead.simulator.agreement;
 
-import io.bulkhead.simulator.runtime.Host;
-import java.util.List;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+
 import io.bulkhead.agreement.Quorums;
+import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.List;
 
 /** Crashes, pauses and partitions of any number of replicas. At most one disk at a time is old or empty. */
 public final class ReplicaFaults {
@@ -47,16 +48,19 @@ public final class ReplicaFaults {
                 ? scheduler.drawElement(List.of(ReplicaGroup.DiskFault.values()))
                 : ReplicaGroup.DiskFault.KEPT;
         switch (kind) {
-            case 0 -> scheduleFault(index, "pause", durationNs, () -> host.setPaused(true), () -> host.setPaused(false));
+            case 0 ->
+                scheduleFault(index, "pause", durationNs, () -> host.setPaused(true), () -> host.setPaused(false));
             case 1 ->
-                scheduleFault(index, "isolate", durationNs, () -> host.setIsolated(true), () -> host.setIsolated(false));
+                scheduleFault(
+                        index, "isolate", durationNs, () -> host.setIsolated(true), () -> host.setIsolated(false));
             case 2 -> scheduleFault(index, "reset the connections of", 0, host::closeConnections, () -> {});
             default -> scheduleFault(index, "kill", durationNs, host::kill, () -> group.restartReplica(index, disk));
         }
     }
 
     private void scheduleFault(int index, String name, long durationNs, Runnable start, Runnable end) {
-        scheduler.trace(() -> "%s %s for %d ms".formatted(name, group.getProcesses().get(index), durationNs / MILLISECOND_NS));
+        scheduler.trace(
+                () -> "%s %s for %d ms".formatted(name, group.getProcesses().get(index), durationNs / MILLISECOND_NS));
         isFaulty[index] = true;
         activeCount++;
         start.run();

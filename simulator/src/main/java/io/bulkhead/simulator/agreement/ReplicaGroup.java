@@ -1,17 +1,18 @@
 package io.bulkhead.simulator.agreement;
 
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+
 import io.bulkhead.agreement.Agreement;
 import io.bulkhead.agreement.AgreementStatus;
 import io.bulkhead.agreement.Application;
-import java.util.Arrays;
-import java.util.Comparator;
-import io.bulkhead.simulator.runtime.Endpoint;
-import java.util.function.Function;
-import java.util.List;
-import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import io.bulkhead.agreement.Quorums;
 import io.bulkhead.agreement.wire.ReplicaMessage;
+import io.bulkhead.simulator.runtime.Endpoint;
 import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
 
 /** Four replicas with their disks and connections. At most one of them, which is fixed for the run, ever lies. */
 public final class ReplicaGroup {

@@ -2,14 +2,14 @@ package io.bulkhead.simulator.agreement;
 
 import io.bulkhead.agreement.AgreementStatus;
 import io.bulkhead.agreement.Application;
-import java.util.ArrayList;
+import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.simulator.runtime.Endpoint;
-import java.util.function.Function;
-import java.util.HashMap;
 import io.bulkhead.simulator.runtime.Host;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.bulkhead.agreement.wire.ReplicaMessage;
+import java.util.function.Function;
 
 /** One run of a replica, from its start until it is killed. */
 public final class ReplicaProcess {

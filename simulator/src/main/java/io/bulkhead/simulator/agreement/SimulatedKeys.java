@@ -2,11 +2,11 @@ package io.bulkhead.simulator.agreement;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.HashedInput;
-import io.bulkhead.transport.Identity;
-import io.bulkhead.attestation.InputSigner;
 import io.bulkhead.agreement.Keyring;
-import io.bulkhead.transport.Role;
 import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.attestation.InputSigner;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.Role;
 
 /** Signatures without cryptography: the signer's name and the digest. Simulated code signs only with its own name. */
 public record SimulatedKeys(String name) implements Keyring, InputSigner {

@@ -105,7 +105,7 @@ public final class QuiescenceChecker {
     }
 
     public void waitUntilParentAnswers() {
-        while (!cluster.getGroups().stream().allMatch(Group::isHealthy) || operator.findOverview() == null) {
+        while (!cluster.isHealthy() || operator.findOverview() == null) {
             scheduler.runFor(POLL_INTERVAL_NS);
         }
     }
@@ -146,8 +146,7 @@ public final class QuiescenceChecker {
     }
 
     private boolean isQuiet() {
-        return scheduler.getNowNs() - checker.getLastTableChangeNs() >= QUIET_PERIOD_NS
-                && cluster.getGroups().stream().allMatch(Group::isHealthy);
+        return scheduler.getNowNs() - checker.getLastTableChangeNs() >= QUIET_PERIOD_NS && cluster.isHealthy();
     }
 
     private Overview checkControllers() {
@@ -315,7 +314,9 @@ public final class QuiescenceChecker {
             throw new Violation(
                     NO_LEAK, "the parent has " + overview.getRouteCount() + " routes; reservations: " + hasReservation);
         }
-        for (Group group : cluster.getGroups().subList(1, cluster.getGroups().size())) {
+        for (Group group : fabric.getNetwork().domains().stream()
+                .map(domain -> cluster.getGroup(domain.id()))
+                .toList()) {
             Map<String, Double> metrics = group.collectMetrics();
             for (String gauge : DOMAIN_GAUGES) {
                 double value = Objects.requireNonNull(metrics.get("bulkhead_domain_" + gauge));

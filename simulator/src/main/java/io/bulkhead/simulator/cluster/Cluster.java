@@ -5,7 +5,6 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.bulkhead.controller.Controller;
-import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.domain.DomainController;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.model.DomainInventory;
@@ -17,6 +16,7 @@ import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.simulator.network.ControlConnection;
@@ -25,6 +25,7 @@ import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Endpoint;
 import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.transport.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,11 +33,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The controller groups of a network, the operator, and the connections among them. */
 public final class Cluster {
-    private record Peer<I, O>(Host host, String name, PeerHandler<I, O> handler) {}
-
     private final Scheduler scheduler;
     private final Fabric fabric;
     private final DomainWrapper wrapper;
@@ -46,16 +46,25 @@ public final class Cluster {
     private final List<Peer<ChildMessage, ParentMessage>> parentLeaders = new ArrayList<>();
     private final List<Peer<ParentMessage, ChildMessage>> domainLeaders = new ArrayList<>();
     private final Map<String, Peer<InteriorRequest, InteriorReply>> gatewayHandlers = new HashMap<>();
+    private final @Nullable ReplicatedParent replicatedParent;
     private Consumer<Message> parentInputListener = message -> {};
 
-    public Cluster(Scheduler scheduler, Fabric fabric, DomainWrapper wrapper) {
+    public Cluster(Scheduler scheduler, Fabric fabric, DomainWrapper wrapper, ParentMode mode) {
         this.scheduler = scheduler;
         this.fabric = fabric;
         this.wrapper = wrapper;
         Inventories inventories = Inventories.split(fabric.getNetwork(), scheduler.getRandom());
         parentInventory = inventories.parent();
         operator = new Operator(scheduler);
-        groups.add(new Group(scheduler, Network.PARENT_GROUP, host -> this::createParent));
+        if (mode == ParentMode.MODEL) {
+            replicatedParent = null;
+            groups.add(new Group(scheduler, Network.PARENT_GROUP, host -> this::createParent));
+        } else {
+            replicatedParent = new ReplicatedParent(
+                    scheduler, mode, parentInventory, message -> parentInputListener.accept(message));
+            replicatedParent.addClient(
+                    new Peer<>(operator.getHost(), "gateway", operator), Role.GATEWAY, LeaderMessage.parser());
+        }
         for (DomainInventory inventory : inventories.domains()) {
             groups.add(new Group(scheduler, inventory.getId(), host -> startDomainReplica(inventory, host)));
         }
@@ -65,7 +74,16 @@ public final class Cluster {
         return operator;
     }
 
-    /** Returns the parent, then the domains. */
+    /** Returns null in {@link ParentMode#MODEL}. */
+    public @Nullable ReplicatedParent findReplicatedParent() {
+        return replicatedParent;
+    }
+
+    public boolean isHealthy() {
+        return groups.stream().allMatch(Group::isHealthy) && (replicatedParent == null || replicatedParent.isHealthy());
+    }
+
+    /** Returns the parent if it is a model, then the domains. */
     public List<Group> getGroups() {
         return groups;
     }
@@ -87,8 +105,8 @@ public final class Cluster {
     public void sendInteriorRequest(String domainId, InteriorRequest request, Consumer<InteriorReply> onReply) {
         Peer<InteriorRequest, InteriorReply> server = Objects.requireNonNull(gatewayHandlers.get(domainId));
         Endpoint.Pair<InteriorRequest, InteriorReply> ends =
-                Endpoint.connect(scheduler, operator.getHost(), server.host);
-        ends.client().setPeerReceiver(message -> server.handler.onMessage(ends.server(), message));
+                Endpoint.connect(scheduler, operator.getHost(), server.host());
+        ends.client().setPeerReceiver(message -> server.handler().onMessage(ends.server(), message));
         ends.server().setPeerReceiver(onReply);
         ends.client().send(request);
     }
@@ -120,6 +138,9 @@ public final class Cluster {
             domainLeaders.add(domain);
             gatewayHandlers.put(id, new Peer<>(host, id, controller.getGatewayHandler()));
             parentLeaders.forEach(parent -> scheduleConnect(domain, parent));
+            if (replicatedParent != null) {
+                replicatedParent.addClient(domain, Role.CONTROLLER, ParentMessage.parser());
+            }
             return controller;
         };
     }
@@ -127,37 +148,40 @@ public final class Cluster {
     /** Keeps the two connected for as long as both live. */
     private <U extends Message, D extends Message> void scheduleConnect(Peer<D, U> client, Peer<U, D> server) {
         scheduler.schedule(scheduler.drawDuration(MILLISECOND_NS, 100 * MILLISECOND_NS), () -> {
-            if (client.host.isReachable() && server.host.isReachable()) {
+            if (client.host().isReachable() && server.host().isReachable()) {
                 connect(client, server);
-            } else if (client.host.isAlive() && server.host.isAlive()) {
+            } else if (client.host().isAlive() && server.host().isAlive()) {
                 scheduleConnect(client, server);
             }
         });
     }
 
     private <U extends Message, D extends Message> void connect(Peer<D, U> client, Peer<U, D> server) {
-        Endpoint.Pair<U, D> ends = Endpoint.connect(scheduler, client.host, server.host);
+        Endpoint.Pair<U, D> ends = Endpoint.connect(scheduler, client.host(), server.host());
         ends.client().setPeerReceiver(message -> {
             traceMessage(client, server, message);
             parentInputListener.accept(message);
-            server.handler.onMessage(ends.server(), message);
+            server.handler().onMessage(ends.server(), message);
         });
         ends.server().setPeerReceiver(message -> {
             traceMessage(server, client, message);
-            client.handler.onMessage(ends.client(), message);
+            client.handler().onMessage(ends.client(), message);
         });
-        ends.server().setCloseListener(() -> server.handler.onDisconnected(ends.server()));
+        ends.server().setCloseListener(() -> server.handler().onDisconnected(ends.server()));
         ends.client().setCloseListener(() -> {
-            scheduler.trace(() -> client.host + " lost its connection to " + server.host);
-            client.handler.onDisconnected(ends.client());
+            scheduler.trace(() -> client.host() + " lost its connection to " + server.host());
+            client.handler().onDisconnected(ends.client());
             scheduleConnect(client, server);
         });
-        server.host.schedule(0, () -> server.handler.onConnected(ends.server(), client.name));
-        client.host.schedule(0, () -> client.handler.onConnected(ends.client(), server.name));
+        server.host().schedule(0, () -> server.handler().onConnected(ends.server(), client.name()));
+        client.host().schedule(0, () -> client.handler().onConnected(ends.client(), server.name()));
     }
 
     private void traceMessage(Peer<?, ?> sender, Peer<?, ?> receiver, Message message) {
-        scheduler.trace(() -> sender.host + " -> " + receiver.host + ": "
-                + TextFormat.printer().emittingSingleLine(true).printToString(message));
+        scheduler.trace(() -> sender.host() + " -> " + receiver.host() + ": " + formatMessage(message));
+    }
+
+    static String formatMessage(Message message) {
+        return TextFormat.printer().emittingSingleLine(true).printToString(message);
     }
 }

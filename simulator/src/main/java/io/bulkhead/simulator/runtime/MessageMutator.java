@@ -1,12 +1,11 @@
 package io.bulkhead.simulator.runtime;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
-
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Changes one field of any message, at any depth, so that new fields of the protocol are covered without new code. */
@@ -75,7 +74,8 @@ public final class MessageMutator {
 
     private ByteString mutateBytes(ByteString value) {
         byte[] bytes = Arrays.copyOf(value.toByteArray(), Math.max(value.size(), 1));
-        bytes[scheduler.getRandom().nextInt(bytes.length)] ^= (byte) scheduler.getRandom().nextInt(1, 256);
+        bytes[scheduler.getRandom().nextInt(bytes.length)] ^=
+                (byte) scheduler.getRandom().nextInt(1, 256);
         return ByteString.copyFrom(bytes);
     }
 

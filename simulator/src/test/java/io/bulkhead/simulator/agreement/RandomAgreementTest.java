@@ -1,17 +1,18 @@
 package io.bulkhead.simulator.agreement;
 
-import io.bulkhead.agreement.AgreementStatus;
-import java.util.Arrays;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.stream.LongStream;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
-import java.util.Objects;
-import io.bulkhead.agreement.Quorums;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
-import io.bulkhead.simulator.runtime.Scheduler;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.agreement.AgreementStatus;
+import io.bulkhead.agreement.Quorums;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /**
  * The protocol alone, under the random adversary. {@code -Dagreement.seeds=FIRST-LAST} runs other seeds, and traces a
@@ -22,7 +23,8 @@ class RandomAgreementTest {
 
     @Test
     void historiesAgreeAndInputsCommit() {
-        long[] range = Arrays.stream(SEEDS.split("-", 2)).mapToLong(Long::parseLong).toArray();
+        long[] range =
+                Arrays.stream(SEEDS.split("-", 2)).mapToLong(Long::parseLong).toArray();
         List<String> failures = LongStream.rangeClosed(range[0], range[range.length - 1])
                 .parallel()
                 .mapToObj(seed -> runSeed(seed, range.length == 1 ? System.out::println : null))

@@ -1,28 +1,29 @@
 package io.bulkhead.simulator.agreement;
 
-import io.bulkhead.agreement.Application;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.function.BooleanSupplier;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import io.bulkhead.agreement.GenerationStart;
-import java.util.HashMap;
-import java.util.HashSet;
-import io.bulkhead.agreement.HashedInput;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
-import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
-import java.util.Map;
+import io.bulkhead.agreement.Application;
+import io.bulkhead.agreement.GenerationStart;
+import io.bulkhead.agreement.HashedInput;
 import io.bulkhead.agreement.OrderedBatch;
 import io.bulkhead.agreement.Quorums;
-import io.bulkhead.simulator.runtime.Scheduler;
-import java.util.Set;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.replication.StoreContents;
-import java.io.UncheckedIOException;
 import io.bulkhead.replication.Write;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** A group whose application stores its inputs, and a client that counts an input as done at two honest commits. */
 final class TestGroup {
@@ -52,9 +53,10 @@ final class TestGroup {
                 .max()
                 .orElseThrow();
         lastId++;
-        SignedInput input = new SimulatedKeys("client-" + lastId).signInput(SignedInput.newBuilder()
-                .setGeneration(generation)
-                .setBody(ByteString.copyFromUtf8(Long.toString(lastId))));
+        SignedInput input = new SimulatedKeys("client-" + lastId)
+                .signInput(SignedInput.newBuilder()
+                        .setGeneration(generation)
+                        .setBody(ByteString.copyFromUtf8(Long.toString(lastId))));
         replicas.getProcesses().forEach(process -> submitInput(process, input));
         return lastId;
     }
@@ -137,7 +139,8 @@ final class TestGroup {
         @Override
         public void executeBatch(OrderedBatch batch) {
             for (SignedInput input : batch.inputs()) {
-                assertThat(input.getOrigin()).isEqualTo("client-" + input.getBody().toStringUtf8());
+                assertThat(input.getOrigin())
+                        .isEqualTo("client-" + input.getBody().toStringUtf8());
                 long id = Long.parseLong(input.getBody().toStringUtf8());
                 // Low keys are written rarely, so compaction has to carry them.
                 int key = KEY_COUNT - 1 - Math.min(Long.numberOfTrailingZeros(id), KEY_COUNT - 1);
@@ -147,7 +150,10 @@ final class TestGroup {
                         generation,
                         List.of(
                                 new Write(0, key, values[key] == 0 ? null : Int64Value.of(id)),
-                                new Write(0, KEY_COUNT, Int64Value.of(Arrays.stream(values).sum()))));
+                                new Write(
+                                        0,
+                                        KEY_COUNT,
+                                        Int64Value.of(Arrays.stream(values).sum()))));
             }
         }
 

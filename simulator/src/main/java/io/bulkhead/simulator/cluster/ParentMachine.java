@@ -1,0 +1,52 @@
+package io.bulkhead.simulator.cluster;
+
+import io.bulkhead.controller.parent.ParentController;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.replay.Generation;
+import io.bulkhead.replay.StateMachine;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.simulator.runtime.Endpoint;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.Role;
+import java.util.function.ObjDoubleConsumer;
+
+/** The parent's controller as the replicas execute it. */
+record ParentMachine(ParentController controller) implements StateMachine {
+    private static final int MAX_MESSAGE_BYTES = 8 << 20;
+
+    static StateMachine.Factory createFactory(ParentInventory inventory) {
+        return new StateMachine.Factory() {
+            @Override
+            public StateMachine createMachine(StoreContents store, Generation generation) {
+                return new ParentMachine(new ParentController(inventory, store, generation));
+            }
+
+            @Override
+            public void onPeerFailure(Identity peer) {}
+        };
+    }
+
+    @Override
+    public Endpoint<?, ?> findEndpoint(Identity peer) {
+        return peer.role() == Role.GATEWAY
+                ? new Endpoint<>(GatewayMessage.parser(), MAX_MESSAGE_BYTES, controller.getGatewayHandler())
+                : new Endpoint<>(ChildMessage.parser(), MAX_MESSAGE_BYTES, controller.getChildHandler());
+    }
+
+    /** The replay would start a new generation after an exception, and so hide it from the run. */
+    @Override
+    public boolean step() {
+        try {
+            return controller.step();
+        } catch (RuntimeException e) {
+            throw new AssertionError("the parent's controller threw " + e, e);
+        }
+    }
+
+    @Override
+    public void collectMetrics(ObjDoubleConsumer<String> collector) {
+        controller.collectMetrics(collector);
+    }
+}
