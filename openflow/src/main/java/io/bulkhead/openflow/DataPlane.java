@@ -72,6 +72,9 @@ public interface DataPlane {
 
     void removeIngress(FlowMatch match);
 
+    /** Drops, or admits again, the packets that arrive at an interior port. */
+    void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked);
+
     /**
      * Sends the changes. {@code onConfirmed} runs, in the order of the flushes, when each switch with changes in this
      * or an earlier flush has answered a barrier or has been reported to {@link Listener#onSwitchUnavailable}.

@@ -25,6 +25,7 @@ public final class DomainController implements Controller {
     private static final int MAX_LOCAL_SEARCHES_PER_STEP = 32;
 
     private final DomainContext context;
+    private final SwitchFences fences;
     private final HopTable hops;
     private final RoutingQueue routingQueue = new RoutingQueue();
     private final IngressTable flows;
@@ -42,6 +43,7 @@ public final class DomainController implements Controller {
     public DomainController(
             DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane) {
         context = new DomainContext(inventory, environment, dataPlane);
+        fences = new SwitchFences(context);
         hops = new HopTable(context);
         PathResources resources = new PathResources(context);
         flows = new IngressTable(context, resources, routingQueue::reviewFlow);
@@ -53,6 +55,7 @@ public final class DomainController implements Controller {
         failedAtNs = cleanedAtNs - STORM_DURATION_NS;
         shortagesCheckedNs = cleanedAtNs;
         gateways = new GatewayService(context, flows);
+        fences.restore(store);
         context.drains.restore(store);
         context.legs.restore(store);
         hops.restore(store);
@@ -102,6 +105,9 @@ public final class DomainController implements Controller {
         boolean isNetworkChanged = network.update(nowNs);
         if (!isNetworkChanged && !context.routes.hasNewFailure()) {
             return false;
+        }
+        if (isNetworkChanged) {
+            fences.updateFences();
         }
         boolean hasNetworkFailure = network.takeNewFailure();
         if (hasNetworkFailure) {

@@ -65,6 +65,16 @@ final class FlowPath {
         return paths.isEmpty() || paths.get(0).isBroken ? List.of() : paths;
     }
 
+    StoredPath createRecord() {
+        return StoredPath.newBuilder()
+                .setVersion(version)
+                .setLegId(getLeg().getId())
+                .setRouteLabel(getRouteLabel())
+                .setBandwidthKbps(bandwidthKbps)
+                .setExitMeterId(exitMeterId)
+                .build();
+    }
+
     Leg getLeg() {
         return installedLeg.leg;
     }

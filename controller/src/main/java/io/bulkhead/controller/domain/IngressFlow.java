@@ -27,6 +27,12 @@ final class IngressFlow {
 
     final List<RetiringPath> retiringPaths = new ArrayList<>(0);
 
+    /** The retiring paths that a move replaced. A switch that has missed the move still forwards on one of them. */
+    final List<FlowPath> replacedPaths = new ArrayList<>(0);
+
+    /** The revision that {@link #replacedPaths} were placed for. */
+    long replacedRevision;
+
     /** The latest Ingress that took effect, without its paths. */
     Ingress request;
 
@@ -95,7 +101,9 @@ final class IngressFlow {
         return source.getSwitchNumber();
     }
 
-    /** Returns whether the flow has lost every path, as opposed to never having had one. */
+    boolean isWithinOneSwitch() { return destination != null && destination.getSwitchNumber() == getIngressSwitch(); }
+
+/** Returns whether the flow has lost every path, as opposed to never having had one. */
     boolean isDisconnected() {
         return paths.isEmpty() && pathsRevision != 0;
     }
@@ -105,7 +113,7 @@ final class IngressFlow {
         if (isRemoved || destination == null || !request.getDelegated()) {
             return false;
         }
-        boolean needsStandby = getSpec().getDiversityCount() > 0 && destination.getSwitchNumber() != getIngressSwitch();
+        boolean needsStandby = getSpec().getDiversityCount() > 0 && !isWithinOneSwitch();
         return pathsRevision != request.getRevision() || paths.size() < (needsStandby ? 2 : 1);
     }
 
@@ -125,12 +133,12 @@ final class IngressFlow {
                 .addAllAdoptedVersions(adoptedVersions)
                 .addAllRetiringPaths(retiringPaths);
         for (FlowPath path : paths) {
-            stored.addPaths(StoredPath.newBuilder()
-                    .setVersion(path.version)
-                    .setLegId(path.getLeg().getId())
-                    .setRouteLabel(path.getRouteLabel())
-                    .setBandwidthKbps(path.bandwidthKbps)
-                    .setExitMeterId(path.exitMeterId));
+            stored.addPaths(path.createRecord());
+        }
+        for (FlowPath path : replacedPaths) {
+            if (!path.isRouteFailed()) {
+                stored.addReplacedPaths(path.createRecord()).setReplacedRevision(replacedRevision);
+            }
         }
         if (refusal != null) {
             stored.setRefusal(refusal);

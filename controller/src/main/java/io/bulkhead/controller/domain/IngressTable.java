@@ -77,6 +77,8 @@ final class IngressTable {
                     .map(path -> resources.restorePath(flow, path))
                     .toList();
             resources.restoreRetiringPaths(stored.getRetiringPathsList(), flow.retiringPaths);
+            stored.getReplacedPathsList().forEach(path -> resources.restoreReplacedPath(flow, path));
+            flow.replacedRevision = stored.getReplacedRevision();
             flow.loggedPaths = flow.paths;
             flow.programmedRevision = flow.pathsRevision;
             flow.loggedStatus = flow.createStatus();
@@ -145,6 +147,7 @@ final class IngressTable {
         for (FlowPath path : flow.paths) {
             if (!paths.contains(path)) {
                 resources.retirePath(path);
+                flow.replacedRevision = flow.pathsRevision;
             }
         }
         for (FlowPath path : paths) {
@@ -221,7 +224,8 @@ final class IngressTable {
     /** Gives the data plane those of {@code loggedPaths} that have not failed since. */
     void programEntries(IngressFlow flow, List<FlowPath> loggedPaths) {
         List<FlowPath> paths = FlowPath.omitBrokenPaths(loggedPaths);
-        if (paths.equals(flow.programmedPaths)) {
+        // A flow within one switch has no path only while that switch seems dead. If it is alive, the entry works.
+if (paths.equals(flow.programmedPaths) || (paths.isEmpty() && !flow.isRemoved && flow.isWithinOneSwitch())) {
             return;
         }
         flow.programmedPaths = paths;

@@ -10,8 +10,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,9 @@ final class NetworkState {
         final List<Runnable> readyActions = new ArrayList<>();
         Session session = Session.CONNECTING;
 
+        /** Each of its neighbours that is ready drops its packets. */
+        boolean isFenced;
+
         /** The latest error with which it rejected a change, until it is ready again. */
         @Nullable
         String rejection;
@@ -60,7 +65,17 @@ final class NetworkState {
         }
 
         boolean isSettled(boolean requiresReady) {
-            return session == Session.READY || (!requiresReady && isDead());
+            return session == Session.READY || (!requiresReady && isContained(new HashSet<>()));
+        }
+
+        /** Returns whether its packets can reach only fenced switches of the domain. */
+        private boolean isContained(Set<Switch> visited) {
+            if (!visited.add(this)) {
+                return true;
+            }
+            return isFenced && interiorLinks.stream()
+                            .flatMap(link -> link.ends.stream())
+                            .allMatch(end -> end.owner.session == Session.READY || end.owner.isContained(visited));
         }
     }
 
@@ -169,6 +184,11 @@ final class NetworkState {
         }
     }
 
+    void setSwitchFenced(int switchNumber, boolean isFenced) {
+        get(switches, switchNumber).isFenced = isFenced;
+        isChanged = true;
+    }
+
     /** Ignores ports that are on no link, such as access ports: an unplugged host is no reason to move a flow. */
     void setPortStatus(int switchNumber, int switchPort, boolean isUp, long nowNs) {
         LinkEnd changed = get(switches, switchNumber).ends.get(switchPort);
@@ -240,7 +260,7 @@ final class NetworkState {
     /**
      * Returns whether the switch is known to forward nothing but the desired state.
      *
-     * @param requiresReady a switch that seems dead does not count, because the rule in question needs no interior link
+     * @param requiresReady a fenced switch does not count, because the rule in question needs no interior link
      */
     boolean isSwitchSettled(int switchNumber, boolean requiresReady) {
         return areAllSwitchesReady() || get(switches, switchNumber).isSettled(requiresReady);

@@ -56,6 +56,25 @@ final class PathFailures {
         removeBrokenPaths(false);
     }
 
+    /** Keeps the old path of each flow whose switch missed a move to paths that have failed since. */
+    void resumeReplacedPaths(int switchNumber, LongSet activeVersions) {
+        for (IngressFlow flow : flows.getFlows()) {
+            if (!flow.paths.isEmpty() || flow.getIngressSwitch() != switchNumber) {
+                continue;
+            }
+            List<FlowPath> activePaths = flow.replacedPaths.stream()
+                    .filter(path -> activeVersions.contains(path.version))
+                    .limit(1)
+                    .toList();
+            if (rollBackMove(flow, activePaths, flow.replacedRevision)) {
+                flow.programmedRevision = flow.pathsRevision;
+                flows.programEntries(flow, flow.paths);
+                flows.markChanged(flow);
+                dataPlane.flush(() -> {});
+            }
+        }
+    }
+
     void findPathsWithBrokenLegs(long nowNs) {
         for (IngressFlow flow : flows.getFlows()) {
             List<FlowPath> paths = flow.paths;
@@ -74,6 +93,7 @@ final class PathFailures {
     }
 
     void findPathsOnRoute(Route failed) {
+        failed.replacedPaths.forEach(path -> flows.markRecordDirty(path.flow));
         for (FlowPath path : failed.paths) {
             if (path.flow.paths.contains(path)) {
                 addBrokenPath(path);
@@ -111,7 +131,8 @@ final class PathFailures {
                 resources.withdrawPath(broken);
             }
             flow.paths = FlowPath.omitBrokenPaths(flow.paths);
-            boolean isRolledBack = flow.paths.isEmpty() && rollBackMove(flow);
+            boolean isRolledBack =
+                    flow.paths.isEmpty() && rollBackMove(flow, flow.programmedPaths, flow.programmedRevision);
             if (areRoutesReported && broken.isRouteFailed() && flow.destination == null && !isRolledBack) {
                 flows.markRecordDirty(flow);
             } else {
@@ -132,9 +153,9 @@ final class PathFailures {
     }
 
     /** If the flow's new paths failed before they reached the switch, it may still have healthy old ones. */
-    private boolean rollBackMove(IngressFlow flow) {
+    private boolean rollBackMove(IngressFlow flow, List<FlowPath> oldPaths, long oldRevision) {
         List<FlowPath> paths = new ArrayList<>(2);
-        for (FlowPath old : flow.programmedPaths) {
+        for (FlowPath old : oldPaths) {
             boolean isRouteFailed = old.route != null && routes.isKnownFailed(old.getRouteLabel(), old.getLeg());
             if (!old.isBroken && !isRouteFailed && !isFirstLegBroken(old)) {
                 FlowPath path =
@@ -145,7 +166,7 @@ final class PathFailures {
         }
         if (!paths.isEmpty()) {
             flow.paths = List.copyOf(paths);
-            flow.pathsRevision = flow.programmedRevision;
+            flow.pathsRevision = oldRevision;
             flow.rollbackCount++;
         }
         return !paths.isEmpty();

@@ -61,6 +61,48 @@ final class PathResources {
         }
     }
 
+    /** Requires the flow's retiring paths to be restored, which hold the leg and the capacity. */
+    void restoreReplacedPath(IngressFlow flow, StoredPath stored) {
+        Leg leg = legs.findLeg(stored.getLegId());
+        if (leg != null) {
+            int routeLabel = stored.getRouteLabel();
+            Route route = routeLabel == DataPlane.NO_LABEL ? null : routes.acquire(routeLabel, leg);
+            InstalledLeg installed = legs.acquire(leg);
+            FlowPath path = new FlowPath(flow, stored.getVersion(), installed, route, stored.getBandwidthKbps(), 0);
+            watchReplacedPath(path);
+            if (route != null) {
+                routes.release(route);
+            }
+            legs.release(installed);
+            forgetWhenSettled(path);
+        }
+    }
+
+    /** Keeps the route, to learn of its failure for as long as the path could be resumed. */
+    private void watchReplacedPath(FlowPath path) {
+        path.flow.replacedPaths.add(path);
+        if (path.route != null) {
+            routes.acquire(path.route.label, path.getLeg()).replacedPaths.add(path);
+        }
+    }
+
+    /** The parent frees the path's route once the switch has settled, so the path cannot be resumed after that. */
+    private void forgetWhenSettled(FlowPath path) {
+        Leg leg = path.getLeg();
+        interior.network.runWhenSettled(leg.getStartSwitch(), needsNoInteriorLink(path), () -> {
+            path.flow.replacedPaths.remove(path);
+            if (path.route != null) {
+                path.route.replacedPaths.remove(path);
+                routes.release(path.route);
+            }
+        });
+    }
+
+    private static boolean needsNoInteriorLink(FlowPath path) {
+        Leg leg = path.getLeg();
+        return leg.getLinkCount() == 0 && leg.hasExitPort() && !path.isRouteFailed();
+    }
+
     /** Frees a path that no ingress entry ever selected. */
     void discardPath(FlowPath path) {
         releaseRoute(path);
@@ -70,9 +112,11 @@ final class PathResources {
 
     /** Frees a path whose entry the open batch replaces. It carries traffic until the switch has confirmed that. */
     void retirePath(FlowPath path) {
+        watchReplacedPath(path);
         startRetirement(path);
         pipeline.onConfirmed(() -> {
             releaseCapacity(path);
+            forgetWhenSettled(path);
             finishRetirement(path);
         });
     }
@@ -95,7 +139,7 @@ final class PathResources {
         path.retirement = RetiringPath.newBuilder()
                 .setLegId(leg.getId())
                 .setBandwidthKbps(path.bandwidthKbps)
-                .setNeedsNoInteriorLink(leg.getLinkCount() == 0 && leg.hasExitPort() && !path.isRouteFailed())
+                .setNeedsNoInteriorLink(needsNoInteriorLink(path))
                 .build();
         path.flow.retiringPaths.add(path.retirement);
         releaseRoute(path);

@@ -23,6 +23,9 @@ final class RouteTable {
         /** The ingress paths on it, those of staged updates included. */
         final Set<FlowPath> paths = new LinkedHashSet<>(0);
 
+        /** The {@link IngressFlow#replacedPaths} on it. */
+        final Set<FlowPath> replacedPaths = new LinkedHashSet<>(0);
+
         private final IntSet exitPorts = new IntArraySet();
         private int referenceCount;
         private boolean isFailed;

@@ -23,6 +23,7 @@ final class SwitchListener implements DataPlane.Listener {
     @Override
     public void onActiveVersions(int switchNumber, LongSet versions) {
         failures.adoptSwitchovers(switchNumber, versions);
+        failures.resumeReplacedPaths(switchNumber, versions);
     }
 
     @Override

@@ -7,9 +7,11 @@ import io.bulkhead.openflow.DataPlane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Records the desired state, and confirms flushes only on request. */
@@ -17,6 +19,8 @@ final class FakeDataPlane implements DataPlane {
     record SegmentKey(int switchNumber, int label) {}
 
     record SegmentRule(int nextLabel, int outPort) {}
+
+    record PortKey(int switchNumber, int switchPort) {}
 
     record RouteKey(int boundaryPort, int routeLabel) {}
 
@@ -34,6 +38,7 @@ final class FakeDataPlane implements DataPlane {
     final Map<RouteKey, HopRule> hops = new HashMap<>();
     final Map<FlowMatch, IngressRule> ingresses = new HashMap<>();
     final Map<RouteKey, Integer> exitMeterIds = new HashMap<>();
+    final Set<PortKey> blockedPorts = new HashSet<>();
     final List<SentFrame> sentFrames = new ArrayList<>();
     final List<RouteKey> sentProbes = new ArrayList<>();
     private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
@@ -89,6 +94,13 @@ final class FakeDataPlane implements DataPlane {
     @Override
     public void removeIngress(FlowMatch match) {
         assertThat(ingresses.remove(match)).isNotNull();
+    }
+
+    @Override
+    public void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked) {
+        PortKey port = new PortKey(switchNumber, switchPort);
+        assertThat(isBlocked ? blockedPorts.add(port) : blockedPorts.remove(port))
+                .isTrue();
     }
 
     @Override

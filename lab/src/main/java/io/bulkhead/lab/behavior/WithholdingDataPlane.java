@@ -81,6 +81,11 @@ final class WithholdingDataPlane implements DataPlane {
     }
 
     @Override
+    public void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked) {
+        apply(() -> dataPlane.setPortBlocked(switchNumber, switchPort, isBlocked));
+    }
+
+    @Override
     public void flush(Runnable onConfirmed) {
         dataPlane.flush(onConfirmed);
     }

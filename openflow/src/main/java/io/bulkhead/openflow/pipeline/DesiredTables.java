@@ -23,6 +23,7 @@ public final class DesiredTables {
     private static final long SEGMENT_KEYS = 0;
     private static final long HOP_KEYS = 1L << 61;
     private static final long EXIT_COUNTER_KEYS = 2L << 61;
+    private static final long BLOCKED_PORT_KEYS = 3L << 61;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
 
@@ -93,6 +94,12 @@ public final class DesiredTables {
         long key = getIngressKey(match);
         entries.stage(key | STANDBY_BIT, null);
         replaceMetered(key, null);
+    }
+
+    public void setPortBlocked(int switchPort, boolean isBlocked) {
+        entries.stage(
+                BLOCKED_PORT_KEYS | Integer.toUnsignedLong(switchPort),
+                isBlocked ? new Rule(Pipeline.compileBlockedPort(switchPort), Rule.NO_METER) : null);
     }
 
     /** Applies the staged changes, and returns what a switch with the previous state needs. */

@@ -91,6 +91,10 @@ final class Pipeline {
         }
     }
 
+    static byte[] compileBlockedPort(int port) {
+        return matchPort(OVERRIDE_PRIORITY, port, MPLS).drop();
+    }
+
     byte[] compileSegment(int label, int nextLabel, int outPort) {
         EntryWriter entry = matchLabel(label, false);
         if (nextLabel == NO_LABEL) {

@@ -111,6 +111,11 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
+    public void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked) {
+        editTables(switchNumber).setPortBlocked(switchPort, isBlocked);
+    }
+
+    @Override
     public void flush(Runnable onConfirmed) {
         if (isRunning()) {
             commitChanges(flushes.addFlush(onConfirmed));

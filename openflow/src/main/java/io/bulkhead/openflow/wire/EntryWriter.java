@@ -84,6 +84,11 @@ public final class EntryWriter {
         return writer.padToAlignment().closeStructure(openOffset).finishMessage();
     }
 
+    /** Ends an entry that has only a match. */
+    public byte[] drop() {
+        return writer.closeStructure(openOffset).padToAlignment().finishMessage();
+    }
+
     public byte[] goToTable(int table) {
         return startInstruction(GOTO_TABLE, 8).writeU8(table).padToAlignment().finishMessage();
     }

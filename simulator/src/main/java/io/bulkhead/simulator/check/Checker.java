@@ -109,7 +109,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         long[] loadsKbps = new long[fabric.getWires().size()];
         for (FlowMonitor monitor : monitors.values()) {
             Walk active = monitor.active;
-            if (active == null || monitor.wasCutOff(active)) {
+            if (active == null) {
                 continue;
             }
             for (Wire wire : active.wires().subList(0, active.loadedWireCount())) {

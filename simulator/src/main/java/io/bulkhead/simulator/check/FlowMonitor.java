@@ -25,8 +25,6 @@ final class FlowMonitor {
     /** A controller that was stalled may act on an outage this long after it ended. */
     private static final long STALE_NEWS_NS = 4 * SECOND_NS;
 
-    private static final long RESYNCHRONIZATION_NS = 100 * MILLISECOND_NS;
-
     /** Keeps the packets within the meters' bursts. */
     private static final long MIN_PACKET_INTERVAL_NS = MILLISECOND_NS;
 
@@ -145,7 +143,7 @@ final class FlowMonitor {
     }
 
     private void checkTransition(@Nullable Walk newActive, @Nullable Walk newStandby) {
-        if (active != null && newActive == null && !isExcused(active) && !mayHaveSkippedVersion(active)) {
+        if (active != null && newActive == null && !isExcused(active)) {
             throw createViolation(FAIL_STATIC, "the healthy active " + active + " was removed");
         }
         isBystander &= (active == null || !isExcused(active)) && (standby == null || !isExcused(standby));
@@ -155,14 +153,6 @@ final class FlowMonitor {
                     "with no request or failure, %s and %s became %s and %s"
                             .formatted(active, standby, newActive, newStandby));
         }
-    }
-
-    /** A switch that was disconnected never shows a later revision's path that was adopted and failed meanwhile. */
-    private boolean mayHaveSkippedVersion(Walk walk) {
-        long nowNs = scheduler.getNowNs();
-        return nowNs - ingress.getLastTableReadNs() < RESYNCHRONIZATION_NS
-                && nowNs - STALE_NEWS_NS < fabric.getLastOutageNs()
-                && history.hasRequestAfter(getVersion(walk).oldestRequestIndex);
     }
 
     /** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */
@@ -193,15 +183,6 @@ final class FlowMonitor {
                 throw createViolation(WHOLE_PATH, "a packet of " + expected + " took " + wires + " and was " + outcome);
             }
         });
-    }
-
-    /**
-     * Returns whether the ingress switch has lost its control connection and all its interior links. Its domain cannot
-     * tell that from its death, and frees the capacity of its paths.
-     */
-    boolean wasCutOff(Walk walk) {
-        long sinceNs = getVersion(walk).firstSeenNs;
-        return ingress.wasDisconnectedSince(sinceNs) && fabric.wasWithoutInteriorLinks(ingress, sinceNs);
     }
 
     /** Returns a lower bound, because the tables do not say which revision a path implements. */

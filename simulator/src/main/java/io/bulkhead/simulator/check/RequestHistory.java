@@ -75,10 +75,6 @@ final class RequestHistory {
         return requests.stream().anyMatch(request -> request.spec != null && predicate.test(request.spec));
     }
 
-    boolean hasRequestAfter(int index) {
-        return index < requests.size() - 1;
-    }
-
     long getLatestRevision() {
         return requests.get(requests.size() - 1).revision;
     }

@@ -58,6 +58,11 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
+    public void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked) {
+        delegate.setPortBlocked(switchNumber, switchPort, isBlocked);
+    }
+
+    @Override
     public void flush(Runnable onConfirmed) {
         delegate.flush(onConfirmed);
     }

@@ -11,7 +11,6 @@ import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
 import io.bulkhead.softswitch.core.ControllerSession;
 import java.util.List;
-import org.projectfloodlight.openflow.protocol.OFFlowStatsRequest;
 
 /** Keeps one switch connected to one replica's driver, for as long as the replica lives. */
 public final class ControlConnection {
@@ -65,12 +64,8 @@ public final class ControlConnection {
         });
         ends.client().setPeerReceiver(driverSide::onMessage);
         ends.server().setPeerReceiver(messages -> executeMessages(switchSide, messages));
-        ends.server().setCloseListener(() -> {
-            node.lastDisconnectNs = scheduler.getNowNs();
-            driverSide.close("the connection was lost");
-        });
+        ends.server().setCloseListener(() -> driverSide.close("the connection was lost"));
         ends.client().setCloseListener(() -> {
-            node.lastDisconnectNs = scheduler.getNowNs();
             node.core.disconnect(switchSide);
             scheduleConnect();
         });
@@ -84,10 +79,7 @@ public final class ControlConnection {
                 isFirstChange = false;
                 fabric.getListeners().forEach(listener -> listener.beforeTableChanges(node));
             }
-            if (Wire.getType(message) == Wire.MULTIPART_REQUEST
-                    && Wire.decodeMessage(message) instanceof OFFlowStatsRequest) {
-                node.lastTableReadNs = scheduler.getNowNs();
-            }
+
             node.core.receiveMessage(session, message, scheduler.getNowNs());
             if (isChange) {
                 fabric.getListeners().forEach(listener -> listener.onTableChange(node));

@@ -180,14 +180,6 @@ public final class Fabric {
         return !isUp(wire) || lastCutNs[wire.index() / 2] >= sinceNs || wire.to().lastDownNs >= sinceNs;
     }
 
-    /** Returns whether the switch has interior links, and each has been down at some time since {@code sinceNs}. */
-    public boolean wasWithoutInteriorLinks(SwitchNode node, long sinceNs) {
-        List<Wire> interiorWires = node.wires.values().stream()
-                .filter(wire -> !network.isBoundary(wire.link()))
-                .toList();
-        return !interiorWires.isEmpty() && interiorWires.stream().allMatch(wire -> wasDownSince(wire, sinceNs));
-    }
-
     public boolean hasCompromisedDomain() {
         return switches.stream().anyMatch(SwitchNode::wasCompromised);
     }

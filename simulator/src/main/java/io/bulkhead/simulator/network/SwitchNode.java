@@ -27,9 +27,6 @@ public final class SwitchNode {
     boolean isDown;
     long lastDownNs = Long.MIN_VALUE;
 
-    long lastTableReadNs;
-    long lastDisconnectNs = Long.MIN_VALUE;
-
     private boolean wasCompromised;
     private final Switch element;
     private final Host host;
@@ -56,16 +53,6 @@ public final class SwitchNode {
 
     public boolean wasCompromised() {
         return wasCompromised;
-    }
-
-    /** Returns when a controller last read its flow tables, which starts a resynchronization. */
-    public long getLastTableReadNs() {
-        return lastTableReadNs;
-    }
-
-    /** Returns whether it has lacked a control connection at any time since {@code sinceNs}. */
-    public boolean wasDisconnectedSince(long sinceNs) {
-        return !host.isReachable() || lastDisconnectNs >= sinceNs || lastTableReadNs >= sinceNs;
     }
 
     public boolean isDown() {
