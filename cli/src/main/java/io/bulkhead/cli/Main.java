@@ -18,6 +18,7 @@ import io.bulkhead.cli.deployment.RestoreCommand;
 import io.bulkhead.cli.lab.BenchCommand;
 import io.bulkhead.cli.lab.DemoCommand;
 import io.bulkhead.cli.lab.LabCommand;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -30,8 +31,9 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         versionProvider = Main.ManifestVersion.class,
         scope = ScopeType.INHERIT,
-        usageHelpAutoWidth = true,
-        subcommands = {
+        usageHelpAutoWidth = true)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             GatewayCommand.class,
             StatusCommand.class,
@@ -53,19 +55,29 @@ import picocli.CommandLine.ScopeType;
             SwitchHostCommand.class,
             LabCommand.class,
             BenchCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Picocli takes 0.3 s to inspect every subcommand, so a named one is registered alone.
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> type != CommandLine.HelpCommand.class
+                        && arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
     }
 
     static CommandLine createCommandLine() {
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        CommandLine root = new CommandLine(new Main());
+        subcommands.forEach(root::addSubcommand);
         ErrorReporter errorReporter = new ErrorReporter();
-        return new CommandLine(new Main())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        return root.setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
     }

@@ -1,5 +1,6 @@
 package io.bulkhead.cli.api;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
 import io.bulkhead.client.ChangeResult;
@@ -12,6 +13,7 @@ import io.bulkhead.model.FlowSheet.Row;
 import io.bulkhead.model.FlowSheet.RowError;
 import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,9 +79,9 @@ final class FlowImportCommand extends ApiCommand {
             printMessage("Warning: ignoring the unknown columns " + String.join(", ", sheet.getIgnoredColumns()));
         }
         errors.addAll(sheet.getErrors());
-        List<Row> validRows = submitRows(client, sheet.getRows(), true);
+        List<Row> validRows = validateRows(client, sheet.getRows());
         List<Row> importedRows =
-                !dryRun && (errors.isEmpty() || skipInvalid) ? submitRows(client, validRows, false) : List.of();
+                !dryRun && (errors.isEmpty() || skipInvalid) ? importRows(client, validRows) : List.of();
         States states =
                 waitTimeout == null || importedRows.isEmpty() ? null : awaitStates(client, importedRows, waitTimeout);
 
@@ -93,24 +95,50 @@ final class FlowImportCommand extends ApiCommand {
         return states != null && states.refused() > 0 ? FlowPutCommand.REFUSED_EXIT_CODE : 0;
     }
 
-    /** Returns the rows that were accepted, and adds an error for each of the others. */
-    private List<Row> submitRows(BulkheadClient client, List<Row> rows, boolean isValidation) throws IOException {
-        List<Row> acceptedRows = new ArrayList<>();
-        for (int start = 0; start < rows.size(); start += BulkheadClient.MAX_BATCH_SIZE) {
-            List<Row> batch = rows.subList(start, Math.min(rows.size(), start + BulkheadClient.MAX_BATCH_SIZE));
-            List<ChangeResult> results = client.submitBatch(
-                    batch.stream().map(row -> Change.createPut(row.spec())).toList(), isValidation);
-            for (int index = 0; index < batch.size(); index++) {
-                Problem problem = results.get(index).problem();
-                if (problem == null) {
-                    acceptedRows.add(batch.get(index));
-                } else {
-                    errors.add(new RowError(batch.get(index).lineNumber(), problem.detail()));
-                }
-            }
+    /** Returns the valid rows. Validation changes nothing, so the batches are sent in parallel. */
+    private List<Row> validateRows(BulkheadClient client, List<Row> rows) throws IOException {
+        try {
+            return collectAcceptedRows(
+                    rows,
+                    Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE).parallelStream()
+                            .flatMap(batch -> {
+                                try {
+                                    return client.submitBatch(createPuts(batch), true).stream();
+                                } catch (IOException e) {
+                                    throw new UncheckedIOException(e);
+                                }
+                            })
+                            .toList());
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    /** Returns the imported rows. Batches are sent in file order, which decides the flows that get scarce capacity. */
+    private List<Row> importRows(BulkheadClient client, List<Row> rows) throws IOException {
+        List<ChangeResult> results = new ArrayList<>();
+        for (List<Row> batch : Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE)) {
+            results.addAll(client.submitBatch(createPuts(batch), false));
             if (rows.size() > BulkheadClient.MAX_BATCH_SIZE) {
-                printMessage((isValidation ? "Validated " : "Sent ") + (start + batch.size()) + " of " + rows.size()
-                        + " rows");
+                printMessage("Sent " + results.size() + " of " + rows.size() + " rows");
+            }
+        }
+        return collectAcceptedRows(rows, results);
+    }
+
+    private static List<Change> createPuts(List<Row> rows) {
+        return rows.stream().map(row -> Change.createPut(row.spec())).toList();
+    }
+
+    /** Also adds an error for each rejected row. */
+    private List<Row> collectAcceptedRows(List<Row> rows, List<ChangeResult> results) {
+        List<Row> acceptedRows = new ArrayList<>();
+        for (int index = 0; index < rows.size(); index++) {
+            Problem problem = results.get(index).problem();
+            if (problem == null) {
+                acceptedRows.add(rows.get(index));
+            } else {
+                errors.add(new RowError(rows.get(index).lineNumber(), problem.detail()));
             }
         }
         return acceptedRows;

@@ -4,10 +4,10 @@ import io.bulkhead.client.Flow;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.RefusalReason;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** Describes flows for a terminal. */
@@ -61,7 +61,7 @@ final class FlowText {
     }
 
     private static String formatLatency(int latencyUs) {
-        return String.format(Locale.ROOT, "%.3f ms", latencyUs / 1000.0);
+        return BigDecimal.valueOf(latencyUs, 3) + " ms";
     }
 
     private static void addLine(List<String> lines, String label, String value) {
