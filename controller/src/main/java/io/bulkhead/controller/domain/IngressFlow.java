@@ -101,9 +101,11 @@ final class IngressFlow {
         return source.getSwitchNumber();
     }
 
-    boolean isWithinOneSwitch() { return destination != null && destination.getSwitchNumber() == getIngressSwitch(); }
+    boolean isWithinOneSwitch() {
+        return destination != null && destination.getSwitchNumber() == getIngressSwitch();
+    }
 
-/** Returns whether the flow has lost every path, as opposed to never having had one. */
+    /** Returns whether the flow has lost every path, as opposed to never having had one. */
     boolean isDisconnected() {
         return paths.isEmpty() && pathsRevision != 0;
     }

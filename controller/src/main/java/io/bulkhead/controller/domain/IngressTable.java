@@ -225,7 +225,7 @@ final class IngressTable {
     void programEntries(IngressFlow flow, List<FlowPath> loggedPaths) {
         List<FlowPath> paths = FlowPath.omitBrokenPaths(loggedPaths);
         // A flow within one switch has no path only while that switch seems dead. If it is alive, the entry works.
-if (paths.equals(flow.programmedPaths) || (paths.isEmpty() && !flow.isRemoved && flow.isWithinOneSwitch())) {
+        if (paths.equals(flow.programmedPaths) || (paths.isEmpty() && !flow.isRemoved && flow.isWithinOneSwitch())) {
             return;
         }
         flow.programmedPaths = paths;

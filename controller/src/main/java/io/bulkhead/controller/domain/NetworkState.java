@@ -73,7 +73,8 @@ final class NetworkState {
             if (!visited.add(this)) {
                 return true;
             }
-            return isFenced && interiorLinks.stream()
+            return isFenced
+                    && interiorLinks.stream()
                             .flatMap(link -> link.ends.stream())
                             .allMatch(end -> end.owner.session == Session.READY || end.owner.isContained(visited));
         }
