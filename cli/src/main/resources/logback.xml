@@ -1,6 +1,12 @@
 <configuration>
   <!-- Standard output is reserved for a command's result. BULKHEAD_LOG_FORMAT names one of these appenders. -->
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <!-- The failures that a domain's warm-up logs are not real. -->
+  <turboFilter class="ch.qos.logback.classic.turbo.MDCFilter">
+    <MDCKey>warmUp</MDCKey>
+    <Value>true</Value>
+    <OnMatch>DENY</OnMatch>
+  </turboFilter>
   <appender name="text" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>

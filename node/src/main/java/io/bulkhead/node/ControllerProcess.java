@@ -1,5 +1,6 @@
 package io.bulkhead.node;
 
+import io.bulkhead.model.DomainInventory;
 import com.google.protobuf.ByteString;
 import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.controller.Controller;
@@ -30,7 +31,10 @@ public final class ControllerProcess extends ReplicaProcess {
     /** A domain has one: a thread that serves more connections is woken less often for the same messages. */
     private static final int MAX_PARENT_IO_THREAD_COUNT = 4;
 
-    /** An idle domain has only retries and clean-ups due, which may be this late. */
+    /** A smaller domain has too few flows for their reroute to repay about a second of CPU time at each start. */
+private static final int MIN_WARM_UP_SWITCH_COUNT = 50;
+
+/** An idle domain has only retries and clean-ups due, which may be this late. */
     private static final long MAX_DOMAIN_IDLE_WAIT_NS = 4 * Controller.MAX_STEP_INTERVAL_NS;
 
     private final ControllerLoop loop = new ControllerLoop(this::onControllerException, this::fail);
@@ -68,7 +72,9 @@ public final class ControllerProcess extends ReplicaProcess {
             loop.start(config.isParent() ? Controller.MAX_STEP_INTERVAL_NS : MAX_DOMAIN_IDLE_WAIT_NS);
             if (config.isParent()) {
                 warmUpRouting(directory.readParentInventory(), workers);
-            }
+            } else {
+warmUpDomain(directory.readDomainInventory(), workers);
+}
 
             ControllerMonitor monitor = new ControllerMonitor(config, credentials, replica, loop, leadership);
             addResource(new MonitoringServer(
@@ -90,7 +96,13 @@ public final class ControllerProcess extends ReplicaProcess {
                 .run();
     }
 
-    /** The controller's memory may be half changed, so the next leader builds a new one from the store. */
+    private static void warmUpDomain(DomainInventory inventory, ExecutorService workers) {
+if (inventory.getSwitchesCount() >= MIN_WARM_UP_SWITCH_COUNT) {
+workers.execute(() -> DomainWarmUp.run(inventory));
+}
+}
+
+/** The controller's memory may be half changed, so the next leader builds a new one from the store. */
     private void onControllerException(RuntimeException cause) {
         LOG.error("The controller has failed; ending term {}", leadership.getTermNumber(), cause);
         leadership.stopController();

@@ -34,6 +34,7 @@ public final class DomainController implements Controller {
     private final LocalRouter localRouter;
     private final ParentClient parent;
     private final GatewayService gateways;
+private final SwitchListener switchListener;
     private long cleanedAtNs;
     private long failedAtNs;
     private long notifiedAtNs;
@@ -62,14 +63,19 @@ public final class DomainController implements Controller {
         flows.restore(store);
         parent.restore(store);
         failures = new PathFailures(context, resources, flows);
-        dataPlane.start(environment.getLog().getTerm(), new SwitchListener(context, failures));
+        switchListener = new SwitchListener(context, failures);
+dataPlane.start(environment.getLog().getTerm(), switchListener);
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
         return parent;
     }
 
-    public PeerHandler<InteriorRequest, InteriorReply> getGatewayHandler() {
+    public DataPlane.Listener getSwitchListener() {
+return switchListener;
+}
+
+public PeerHandler<InteriorRequest, InteriorReply> getGatewayHandler() {
         return gateways;
     }
 

@@ -21,11 +21,6 @@ final class Pacer {
     }
 
     void takeToken(long nowNs) {
-        takeToken(nowNs, 0);
-    }
-
-    /** Also delays the next token by {@code extraDelayNs}. */
-    void takeToken(long nowNs, long extraDelayNs) {
-        fullAtNs = (isFull(nowNs) ? nowNs : fullAtNs) + intervalNs + extraDelayNs;
+fullAtNs = (isFull(nowNs) ? nowNs : fullAtNs) + intervalNs;
     }
 }

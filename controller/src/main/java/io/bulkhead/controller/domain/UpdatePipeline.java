@@ -22,7 +22,12 @@ final class UpdatePipeline {
     static final long BUSY_INTERVAL_NS = 20_000_000;
     static final long MAX_DELAY_NS = 100_000_000;
 
-    /** Enough for all the batches of one update. */
+    /** Requests for legs that arrive more often than this show a storm's negotiation. */
+private static final long BUSY_REQUEST_INTERVAL_NS = 500_000;
+
+private static final long MAX_NEGOTIATION_GAP_NS = 25_000_000;
+
+/** Enough for all the batches of one update. */
     private static final int BURST_COUNT = 3;
 
     private static final int MAX_IN_FLIGHT_COUNT = 2;
@@ -35,8 +40,8 @@ final class UpdatePipeline {
         final List<Runnable> confirmationActions = new ArrayList<>();
         boolean isAwaited;
 
-        /** It has moves, which were paced already. */
-        boolean isOverdue;
+        /** It is exempt from pacing: it reports a failure, or has moves that were paced already. */
+boolean isUrgent;
 
         Batch(long number) {
             this.number = number;
@@ -64,12 +69,16 @@ final class UpdatePipeline {
     private long lastConfirmedBatch;
     private boolean isOpenBatchEmpty = true;
     private long openedAtNs;
+private long submittedAtNs;
+private long negotiatingUntilNs;
 
     UpdatePipeline(Environment environment, DataPlane dataPlane, NetworkState network) {
         this.log = environment.getLog();
         this.dataPlane = dataPlane;
         this.network = network;
         pacer = new Pacer(BUSY_INTERVAL_NS, BURST_COUNT, environment.getTimeNs());
+submittedAtNs = environment.getTimeNs();
+negotiatingUntilNs = submittedAtNs;
     }
 
     void addWrite(Write write) {
@@ -106,7 +115,21 @@ final class UpdatePipeline {
         open.isAwaited = true;
     }
 
-    /** Runs {@code action} once the switches have answered for the open batch and all earlier ones. */
+    /** Submits the open batch as soon as the log is free. */
+void markUrgent() {
+open.isUrgent = true;
+}
+
+/**
+ * Notes requests for legs. While many arrive, more changes are sure to follow them, and the last flow of the storm
+ * gains more from the CPU time of a batch than the first flows gain from the batch.
+ */
+void recordRequests(int requestCount, long nowNs) {
+long remainingNs = Math.max(0, negotiatingUntilNs - nowNs) + requestCount * BUSY_REQUEST_INTERVAL_NS;
+negotiatingUntilNs = nowNs + Math.min(remainingNs, MAX_NEGOTIATION_GAP_NS);
+}
+
+/** Runs {@code action} once the switches have answered for the open batch and all earlier ones. */
     void onConfirmed(Runnable action) {
         open.confirmationActions.add(action);
     }
@@ -165,20 +188,20 @@ final class UpdatePipeline {
             openedAtNs = nowNs;
         }
         open.isAwaited &= !isOpenBatchEmpty;
-        open.isOverdue &= !isOpenBatchEmpty;
+        open.isUrgent &= !isOpenBatchEmpty;
         boolean canAppend = lastCommittedBatch == open.number - 1 && getInFlightCount() < MAX_IN_FLIGHT_COUNT;
-        if (open.isOverdue) {
+        if (open.isUrgent) {
             if (canAppend) {
                 submitBatch();
             }
-        } else if (isFlushingMoves || !pacer.hasToken(nowNs)) {
+        } else if (isFlushingMoves || !hasToken(nowNs)) {
             // The open batch waits for the moves, so that one commit serves both.
             return;
         } else if (hasOpenMoves() && lastReleaseBatch < open.number) {
-            pacer.takeToken(nowNs);
+            takeToken(nowNs);
             flushMoves();
         } else if (canAppend && isBatchDue(nowNs)) {
-            pacer.takeToken(nowNs);
+            takeToken(nowNs);
             submitBatch();
             if (hasOpenMoves()) {
                 flushMoves();
@@ -186,7 +209,17 @@ final class UpdatePipeline {
         }
     }
 
-    private boolean isBatchDue(long nowNs) {
+    private boolean hasToken(long nowNs) {
+boolean isNegotiating = negotiatingUntilNs - nowNs > 4 * BUSY_REQUEST_INTERVAL_NS;
+return pacer.hasToken(nowNs) && (!isNegotiating || nowNs - submittedAtNs >= MAX_DELAY_NS);
+}
+
+private void takeToken(long nowNs) {
+pacer.takeToken(nowNs);
+submittedAtNs = nowNs;
+}
+
+private boolean isBatchDue(long nowNs) {
         return !isOpenBatchEmpty && (open.isAwaited || hasOpenMoves() || nowNs - openedAtNs >= MAX_DELAY_NS);
     }
 
@@ -239,7 +272,7 @@ final class UpdatePipeline {
     private void runSafeMoves() {
         while (!flushedMoves.isEmpty() && flushedMoves.element().requiredBatch <= lastConfirmedBatch) {
             flushedMoves.remove().moves.forEach(Runnable::run);
-            open.isOverdue = true;
+            open.isUrgent = true;
         }
     }
 }

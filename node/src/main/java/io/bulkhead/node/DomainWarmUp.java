@@ -1,0 +1,115 @@
+package io.bulkhead.node;
+
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.DomainInventory;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.controller.domain.DomainController;
+import io.bulkhead.controller.domain.NeighbourMessage;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.session.SwitchDriver;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/**
+ * Takes a scratch controller through failures and failovers, with a driver that has no connections. Otherwise the JVM
+ * would load, link and compile that code during the first real failure. It shares no state with the real controller.
+ */
+final class DomainWarmUp {
+    /** The logging configuration drops what a thread logs while it has this key. */
+    private static final String LOG_CONTEXT_KEY = "warmUp";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(DomainWarmUp.class);
+    private static final int TERM_COUNT = 3;
+    private static final int CUTS_PER_TERM = 3;
+    private static final int LINKS_PER_CUT = 3;
+    private static final int STEPS_PER_PHASE = 12;
+    private static final long STEP_INTERVAL_NS = 100_000_000;
+
+    /** After these the driver has given up on its switches, and confirms each flush at once. */
+    private static final int TIMEOUT_TICK_COUNT = 4;
+
+    private final DomainInventory inventory;
+    private final WarmUpEnvironment environment;
+    private final WarmUpParent parent;
+    private final DomainController controller;
+    private final DataPlane.Listener switches;
+
+    private DomainWarmUp(DomainInventory inventory, WarmUpEnvironment environment, WarmUpParent parent) {
+        this.inventory = inventory;
+        this.environment = environment;
+        this.parent = parent;
+        SwitchDriver driver = new SwitchDriver(inventory, environment);
+        controller = new DomainController(inventory, environment, environment, driver.openDataPlane());
+        switches = controller.getSwitchListener();
+        for (int tick = 0; tick < TIMEOUT_TICK_COUNT; tick++) {
+            driver.tick();
+        }
+    }
+
+    /** Returns the metrics of the last scratch controller. A domain without links, ports or endpoints is skipped. */
+    static Map<String, Double> run(DomainInventory inventory) {
+        Map<String, Double> metrics = new HashMap<>();
+        if (inventory.getLinksCount() == 0 || inventory.getPortsCount() == 0 || inventory.getEndpointsCount() == 0) {
+            return metrics;
+        }
+        WarmUpEnvironment environment = new WarmUpEnvironment();
+        WarmUpParent parent = new WarmUpParent(inventory, environment.getRandom());
+        try (var unused = MDC.putCloseable(LOG_CONTEXT_KEY, "true")) {
+            for (int term = 0; term < TERM_COUNT; term++) {
+                DomainWarmUp warmUp = new DomainWarmUp(inventory, environment, parent);
+                warmUp.runTerm();
+                warmUp.controller.collectMetrics(metrics::put);
+            }
+        } catch (InvalidProtocolBufferException | RuntimeException e) {
+            LOGGER.warn("The warm-up failed, so the first reroute may be slow", e);
+        }
+        return metrics;
+    }
+
+    private void runTerm() throws InvalidProtocolBufferException {
+        inventory.getSwitchesList().forEach(entry -> switches.onSwitchReady(entry.getNumber()));
+        parent.openSession(controller.getParentHandler());
+        for (int cut = 0; cut < CUTS_PER_TERM; cut++) {
+            repairLinks();
+            runSteps();
+            parent.placeFlows();
+            runSteps();
+            cutLinks();
+            parent.removePaths();
+            runSteps();
+        }
+    }
+
+    private void repairLinks() {
+        for (InteriorLink link : inventory.getLinksList()) {
+            switches.onPortStatus(link.getSwitchA(), link.getPortA(), true);
+            switches.onPortStatus(link.getSwitchB(), link.getPortB(), true);
+        }
+        inventory.getPortsList().forEach(port -> switches.onPortStatus(port.getSwitchNumber(), port.getSwitchPort(), true));
+    }
+
+    private void cutLinks() {
+        for (int count = 0; count < LINKS_PER_CUT; count++) {
+            InteriorLink link = inventory.getLinks(environment.getRandom().nextInt(inventory.getLinksCount()));
+            switches.onPortStatus(link.getSwitchA(), link.getPortA(), false);
+        }
+        BoundaryPort cutPort = inventory.getPorts(environment.getRandom().nextInt(inventory.getPortsCount()));
+        switches.onPortStatus(cutPort.getSwitchNumber(), cutPort.getSwitchPort(), false);
+        for (BoundaryPort port : inventory.getPortsList()) {
+            NeighbourMessage.Builder message = NeighbourMessage.newBuilder().addFailedRoutes(parent.chooseRouteLabel());
+            switches.onNeighbourMessage(port.getNumber(), message.build().toByteArray());
+        }
+    }
+
+    private void runSteps() throws InvalidProtocolBufferException {
+        for (int step = 0; step < STEPS_PER_PHASE; step++) {
+            controller.step();
+            parent.sendCommands(controller.getParentHandler());
+            environment.runEvents(STEP_INTERVAL_NS);
+        }
+    }
+}

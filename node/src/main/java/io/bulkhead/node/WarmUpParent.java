@@ -1,0 +1,181 @@
+package io.bulkhead.node;
+
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.protocol.HeldLeg;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.LegCredit;
+import io.bulkhead.protocol.IngressPath;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.Probe;
+import io.bulkhead.protocol.Welcome;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.model.Diversity;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.routing.Terminal;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The parent of {@link DomainWarmUp}: requests random legs, and installs those that the domain offers. */
+final class WarmUpParent implements Connection<ChildMessage> {
+    private static final int FLOW_COUNT = 90;
+    private static final int BANDWIDTH_KBPS = 16;
+    private static final int MAX_LATENCY_US = 100_000;
+
+    private final DomainInventory inventory;
+    private final RandomGenerator random;
+    private final Long2ObjectMap<Reserve> reserves = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<HeldLeg> previousLegs = new Long2ObjectOpenHashMap<>();
+    private final List<Hop> hops = new ArrayList<>();
+    private Commands.Builder outbox = Commands.newBuilder();
+    private long sequence;
+    private int nextLabel = DataPlane.MIN_LABEL;
+
+    WarmUpParent(DomainInventory inventory, RandomGenerator random) {
+        this.inventory = inventory;
+        this.random = random;
+    }
+
+    void openSession(PeerHandler<ParentMessage, ChildMessage> child) {
+        child.onMessage(this, ParentMessage.newBuilder().setWelcome(Welcome.getDefaultInstance()).build());
+    }
+
+    /** Delivers the commands that have accumulated. Messages are encoded and decoded, as on a real connection. */
+    void sendCommands(PeerHandler<ParentMessage, ChildMessage> child) throws InvalidProtocolBufferException {
+        outbox.setSequence(++sequence).setCounterRound(sequence).setAwaited(outbox.getReleasedHoldsCount() > 0);
+        byte[] bytes = ParentMessage.newBuilder().setCommands(outbox).build().toByteArray();
+        outbox = Commands.newBuilder();
+        child.onMessage(this, ParentMessage.parseFrom(bytes));
+    }
+
+    /** Requests new paths for every flow. By its key, a flow is local, starts here, or enters by a port. */
+    void placeFlows() {
+        for (int flowKey = 1; flowKey <= FLOW_COUNT; flowKey++) {
+            switch (flowKey % 3) {
+                case 0 -> outbox.addIngresses(createIngress(flowKey, getEndpoint(flowKey + 1).getId()).setDelegated(true));
+                case 1 -> addReserve(flowKey, Terminal.ofEndpoint(getEndpoint(flowKey).getNumber()), 1 + flowKey % 2);
+                default -> addReserve(flowKey, choosePort(), 1);
+            }
+        }
+    }
+
+    /** Fails a tenth of the routes, and removes all hops and a few flows. */
+    void removePaths() {
+        for (int label = DataPlane.MIN_LABEL; label < nextLabel; label += 10) {
+            outbox.addFailedRoutes(label);
+        }
+        hops.forEach(hop -> outbox.addHops(hop.toBuilder().setRateKbps(1)).addHops(hop.toBuilder().setRateKbps(0)));
+        hops.clear();
+        for (int flowKey = 1; flowKey <= FLOW_COUNT; flowKey += 7) {
+            outbox.addRemovedFlows(flowKey);
+        }
+    }
+
+    int chooseRouteLabel() {
+        return random.nextInt(DataPlane.MIN_LABEL, nextLabel + 1);
+    }
+
+    private void addReserve(int flowKey, int entry, int sideCount) {
+        LegRequest.Builder request = LegRequest.newBuilder()
+                .setBandwidthKbps(BANDWIDTH_KBPS)
+                .setNodeDisjoint(random.nextBoolean())
+                .setSrlgDisjoint(random.nextBoolean())
+                .setNeedsAllRows(random.nextBoolean());
+        for (int side = 0; side < sideCount; side++) {
+            request.addSides(SideRequest.newBuilder()
+                    .addTerminals(entry)
+                    .addTerminals(choosePort())
+                    .setTargetUs(random.nextInt(4) == 0 ? 0 : MAX_LATENCY_US)
+                    .setLimitUs(MAX_LATENCY_US)
+                    .addAvoidedSrlgs(random.nextInt(1 + inventory.getSharedSrlgsCount())));
+        }
+        HeldLeg previous = previousLegs.get(flowKey);
+        if (previous != null) {
+            request.addCredits(LegCredit.newBuilder().setLegId(previous.getId()).setBandwidthKbps(BANDWIDTH_KBPS));
+            if (random.nextInt(4) == 0) {
+                request.addFixedLegIds(previous.getId());
+            }
+        }
+        Reserve reserve = Reserve.newBuilder().setFlowKey(flowKey).setRequest(request).build();
+        reserves.put(flowKey, reserve);
+        outbox.addReserves(reserve);
+    }
+
+    @Override
+    public void send(ChildMessage message) {
+        var unused = message.toByteArray();
+        for (ReserveReply reply : message.getReport().getRepliesList()) {
+            if (reply.getAnswer().getLegsCount() > 0) {
+                installLegs((int) reply.getFlowKey(), reply.getAnswer().getLegsList());
+            }
+        }
+    }
+
+    private void installLegs(int flowKey, List<HeldLeg> legs) {
+        previousLegs.put(flowKey, legs.get(0));
+        SideRequest side = reserves.get(flowKey).getRequest().getSides(0);
+        if (Terminal.isEndpoint(side.getTerminals(0))) {
+            Ingress.Builder ingress = createIngress(flowKey, "");
+            for (HeldLeg leg : legs) {
+                ingress.addPaths(IngressPath.newBuilder().setVersion(nextLabel).setFirstLegId(leg.getId()).setRouteLabel(nextLabel));
+                nextLabel++;
+            }
+            outbox.addIngresses(ingress)
+                    .addProbes(Probe.newBuilder().setRouteLabel(nextLabel - 1).setExitPort(Terminal.getNumber(side.getTerminals(1))));
+        } else {
+            Hop hop = Hop.newBuilder()
+                    .setRouteLabel(nextLabel++)
+                    .setEntryPort(Terminal.getNumber(side.getTerminals(0)))
+                    .setLegId(legs.get(0).getId())
+                    .setRateKbps(BANDWIDTH_KBPS)
+                    .build();
+            hops.add(hop);
+            outbox.addHops(hop).addReleasedHolds(flowKey);
+        }
+    }
+
+    private Ingress.Builder createIngress(int flowKey, String destination) {
+        FlowSpec.Builder spec = FlowSpec.newBuilder()
+                .setSource(getEndpoint(flowKey).getId())
+                .setDestination(destination)
+                .setPort(flowKey)
+                .setBandwidthKbps(BANDWIDTH_KBPS)
+                .setMaxLatencyUs(random.nextInt(8) == 0 ? 1 : MAX_LATENCY_US);
+        if (flowKey % 2 == 0) {
+            spec.addDiversity(Diversity.NODE).addDiversity(Diversity.SRLG);
+        }
+        return Ingress.newBuilder().setFlowKey(flowKey).setEpoch(sequence + 1).setRevision(1).setSpec(spec);
+    }
+
+    /** Consecutive endpoints share a switch, so the flows' endpoints are spread over the inventory. */
+    private AccessPort getEndpoint(int flowKey) {
+        return inventory.getEndpoints((int) (flowKey * 7919L % inventory.getEndpointsCount()));
+    }
+
+    private int choosePort() {
+        return Terminal.ofPort(inventory.getPorts(random.nextInt(inventory.getPortsCount())).getNumber());
+    }
+
+    @Override
+    public boolean isWritable() {
+        return true;
+    }
+
+    @Override
+    public void close(String reason) {
+        throw new IllegalStateException("the domain closed the warm-up session: " + reason);
+    }
+}
