@@ -1,6 +1,5 @@
 package io.bulkhead.node;
 
-import io.bulkhead.model.DomainInventory;
 import com.google.protobuf.ByteString;
 import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.controller.Controller;
@@ -9,6 +8,7 @@ import io.bulkhead.deployment.MonitoringServer;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.Service;
 import io.bulkhead.deployment.administration.AdminRequest;
+import io.bulkhead.model.DomainInventory;
 import io.bulkhead.replication.Member;
 import io.bulkhead.replication.Replica;
 import io.bulkhead.replication.ReplicaConfig;
@@ -32,9 +32,9 @@ public final class ControllerProcess extends ReplicaProcess {
     private static final int MAX_PARENT_IO_THREAD_COUNT = 4;
 
     /** A smaller domain has too few flows for their reroute to repay about a second of CPU time at each start. */
-private static final int MIN_WARM_UP_SWITCH_COUNT = 50;
+    private static final int MIN_WARM_UP_SWITCH_COUNT = 50;
 
-/** An idle domain has only retries and clean-ups due, which may be this late. */
+    /** An idle domain has only retries and clean-ups due, which may be this late. */
     private static final long MAX_DOMAIN_IDLE_WAIT_NS = 4 * Controller.MAX_STEP_INTERVAL_NS;
 
     private final ControllerLoop loop = new ControllerLoop(this::onControllerException, this::fail);
@@ -73,8 +73,8 @@ private static final int MIN_WARM_UP_SWITCH_COUNT = 50;
             if (config.isParent()) {
                 warmUpRouting(directory.readParentInventory(), workers);
             } else {
-warmUpDomain(directory.readDomainInventory(), workers);
-}
+                warmUpDomain(directory.readDomainInventory(), workers);
+            }
 
             ControllerMonitor monitor = new ControllerMonitor(config, credentials, replica, loop, leadership);
             addResource(new MonitoringServer(
@@ -96,13 +96,13 @@ warmUpDomain(directory.readDomainInventory(), workers);
                 .run();
     }
 
-    private static void warmUpDomain(DomainInventory inventory, ExecutorService workers) {
-if (inventory.getSwitchesCount() >= MIN_WARM_UP_SWITCH_COUNT) {
-workers.execute(() -> DomainWarmUp.run(inventory));
-}
-}
+    private static void warmUpDomain(DomainInventory inventory, Executor workers) {
+        if (inventory.getSwitchesCount() >= MIN_WARM_UP_SWITCH_COUNT) {
+            workers.execute(() -> DomainWarmUp.run(inventory));
+        }
+    }
 
-/** The controller's memory may be half changed, so the next leader builds a new one from the store. */
+    /** The controller's memory may be half changed, so the next leader builds a new one from the store. */
     private void onControllerException(RuntimeException cause) {
         LOG.error("The controller has failed; ending term {}", leadership.getTermNumber(), cause);
         leadership.stopController();

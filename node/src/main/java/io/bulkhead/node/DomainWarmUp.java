@@ -1,11 +1,11 @@
 package io.bulkhead.node;
 
-import io.bulkhead.model.BoundaryPort;
-import io.bulkhead.model.InteriorLink;
-import io.bulkhead.model.DomainInventory;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.domain.DomainController;
 import io.bulkhead.controller.domain.NeighbourMessage;
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.InteriorLink;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.session.SwitchDriver;
 import java.util.HashMap;
@@ -89,7 +89,9 @@ final class DomainWarmUp {
             switches.onPortStatus(link.getSwitchA(), link.getPortA(), true);
             switches.onPortStatus(link.getSwitchB(), link.getPortB(), true);
         }
-        inventory.getPortsList().forEach(port -> switches.onPortStatus(port.getSwitchNumber(), port.getSwitchPort(), true));
+        inventory
+                .getPortsList()
+                .forEach(port -> switches.onPortStatus(port.getSwitchNumber(), port.getSwitchPort(), true));
     }
 
     private void cutLinks() {

@@ -1,27 +1,27 @@
 package io.bulkhead.node;
 
-import io.bulkhead.model.AccessPort;
-import io.bulkhead.protocol.HeldLeg;
-import io.bulkhead.protocol.Ingress;
-import io.bulkhead.protocol.Hop;
-import io.bulkhead.protocol.LegCredit;
-import io.bulkhead.protocol.IngressPath;
-import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.Connection;
-import io.bulkhead.protocol.ParentMessage;
-import io.bulkhead.protocol.ReserveReply;
-import io.bulkhead.protocol.ChildMessage;
-import io.bulkhead.model.FlowSpec;
-import io.bulkhead.protocol.Probe;
-import io.bulkhead.protocol.Welcome;
-import io.bulkhead.model.DomainInventory;
-import io.bulkhead.protocol.LegRequest;
-import io.bulkhead.protocol.SideRequest;
-import io.bulkhead.protocol.Commands;
-import io.bulkhead.model.Diversity;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.HeldLeg;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressPath;
+import io.bulkhead.protocol.LegCredit;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.Probe;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.protocol.SideRequest;
+import io.bulkhead.protocol.Welcome;
 import io.bulkhead.routing.Terminal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -50,7 +50,11 @@ final class WarmUpParent implements Connection<ChildMessage> {
     }
 
     void openSession(PeerHandler<ParentMessage, ChildMessage> child) {
-        child.onMessage(this, ParentMessage.newBuilder().setWelcome(Welcome.getDefaultInstance()).build());
+        child.onMessage(
+                this,
+                ParentMessage.newBuilder()
+                        .setWelcome(Welcome.getDefaultInstance())
+                        .build());
     }
 
     /** Delivers the commands that have accumulated. Messages are encoded and decoded, as on a real connection. */
@@ -65,8 +69,12 @@ final class WarmUpParent implements Connection<ChildMessage> {
     void placeFlows() {
         for (int flowKey = 1; flowKey <= FLOW_COUNT; flowKey++) {
             switch (flowKey % 3) {
-                case 0 -> outbox.addIngresses(createIngress(flowKey, getEndpoint(flowKey + 1).getId()).setDelegated(true));
-                case 1 -> addReserve(flowKey, Terminal.ofEndpoint(getEndpoint(flowKey).getNumber()), 1 + flowKey % 2);
+                case 0 ->
+                    outbox.addIngresses(
+                            createIngress(flowKey, getEndpoint(flowKey + 1).getId())
+                                    .setDelegated(true));
+                case 1 ->
+                    addReserve(flowKey, Terminal.ofEndpoint(getEndpoint(flowKey).getNumber()), 1 + flowKey % 2);
                 default -> addReserve(flowKey, choosePort(), 1);
             }
         }
@@ -77,7 +85,8 @@ final class WarmUpParent implements Connection<ChildMessage> {
         for (int label = DataPlane.MIN_LABEL; label < nextLabel; label += 10) {
             outbox.addFailedRoutes(label);
         }
-        hops.forEach(hop -> outbox.addHops(hop.toBuilder().setRateKbps(1)).addHops(hop.toBuilder().setRateKbps(0)));
+        hops.forEach(hop -> outbox.addHops(hop.toBuilder().setRateKbps(1))
+                .addHops(hop.toBuilder().setRateKbps(0)));
         hops.clear();
         for (int flowKey = 1; flowKey <= FLOW_COUNT; flowKey += 7) {
             outbox.addRemovedFlows(flowKey);
@@ -109,7 +118,8 @@ final class WarmUpParent implements Connection<ChildMessage> {
                 request.addFixedLegIds(previous.getId());
             }
         }
-        Reserve reserve = Reserve.newBuilder().setFlowKey(flowKey).setRequest(request).build();
+        Reserve reserve =
+                Reserve.newBuilder().setFlowKey(flowKey).setRequest(request).build();
         reserves.put(flowKey, reserve);
         outbox.addReserves(reserve);
     }
@@ -130,11 +140,16 @@ final class WarmUpParent implements Connection<ChildMessage> {
         if (Terminal.isEndpoint(side.getTerminals(0))) {
             Ingress.Builder ingress = createIngress(flowKey, "");
             for (HeldLeg leg : legs) {
-                ingress.addPaths(IngressPath.newBuilder().setVersion(nextLabel).setFirstLegId(leg.getId()).setRouteLabel(nextLabel));
+                ingress.addPaths(IngressPath.newBuilder()
+                        .setVersion(nextLabel)
+                        .setFirstLegId(leg.getId())
+                        .setRouteLabel(nextLabel));
                 nextLabel++;
             }
             outbox.addIngresses(ingress)
-                    .addProbes(Probe.newBuilder().setRouteLabel(nextLabel - 1).setExitPort(Terminal.getNumber(side.getTerminals(1))));
+                    .addProbes(Probe.newBuilder()
+                            .setRouteLabel(nextLabel - 1)
+                            .setExitPort(Terminal.getNumber(side.getTerminals(1))));
         } else {
             Hop hop = Hop.newBuilder()
                     .setRouteLabel(nextLabel++)
@@ -157,7 +172,11 @@ final class WarmUpParent implements Connection<ChildMessage> {
         if (flowKey % 2 == 0) {
             spec.addDiversity(Diversity.NODE).addDiversity(Diversity.SRLG);
         }
-        return Ingress.newBuilder().setFlowKey(flowKey).setEpoch(sequence + 1).setRevision(1).setSpec(spec);
+        return Ingress.newBuilder()
+                .setFlowKey(flowKey)
+                .setEpoch(sequence + 1)
+                .setRevision(1)
+                .setSpec(spec);
     }
 
     /** Consecutive endpoints share a switch, so the flows' endpoints are spread over the inventory. */
@@ -166,7 +185,8 @@ final class WarmUpParent implements Connection<ChildMessage> {
     }
 
     private int choosePort() {
-        return Terminal.ofPort(inventory.getPorts(random.nextInt(inventory.getPortsCount())).getNumber());
+        return Terminal.ofPort(
+                inventory.getPorts(random.nextInt(inventory.getPortsCount())).getNumber());
     }
 
     @Override

@@ -20,6 +20,8 @@ final class DomainWarmUpTest {
         Map<String, Double> metrics = DomainWarmUp.run(inventories.domains().get(0));
 
         assertThat(List.of("adopted_updates", "failed_routes", "switchovers", "local_searches", "rejected_reserves"))
-                .allSatisfy(name -> assertThat(metrics.get("bulkhead_domain_" + name + "_total")).as(name).isPositive());
+                .allSatisfy(name -> assertThat(metrics.get("bulkhead_domain_" + name + "_total"))
+                        .as(name)
+                        .isPositive());
     }
 }

@@ -4,19 +4,19 @@ package io.bulkhead.routing;
 public final class Terminal {
     private Terminal() {}
 
-     public static  int ofPort(int port) {
+    public static int ofPort(int port) {
         return 2 * port;
     }
 
-     public static  int ofEndpoint(int endpoint) {
+    public static int ofEndpoint(int endpoint) {
         return 2 * endpoint + 1;
     }
 
-     public static  boolean isEndpoint(int terminal) {
+    public static boolean isEndpoint(int terminal) {
         return (terminal & 1) != 0;
     }
 
-     public static  int getNumber(int terminal) {
+    public static int getNumber(int terminal) {
         return terminal >>> 1;
     }
 }

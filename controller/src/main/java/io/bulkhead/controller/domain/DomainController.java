@@ -34,7 +34,7 @@ public final class DomainController implements Controller {
     private final LocalRouter localRouter;
     private final ParentClient parent;
     private final GatewayService gateways;
-private final SwitchListener switchListener;
+    private final SwitchListener switchListener;
     private long cleanedAtNs;
     private long failedAtNs;
     private long notifiedAtNs;
@@ -64,7 +64,7 @@ private final SwitchListener switchListener;
         parent.restore(store);
         failures = new PathFailures(context, resources, flows);
         switchListener = new SwitchListener(context, failures);
-dataPlane.start(environment.getLog().getTerm(), switchListener);
+        dataPlane.start(environment.getLog().getTerm(), switchListener);
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
@@ -72,10 +72,10 @@ dataPlane.start(environment.getLog().getTerm(), switchListener);
     }
 
     public DataPlane.Listener getSwitchListener() {
-return switchListener;
-}
+        return switchListener;
+    }
 
-public PeerHandler<InteriorRequest, InteriorReply> getGatewayHandler() {
+    public PeerHandler<InteriorRequest, InteriorReply> getGatewayHandler() {
         return gateways;
     }
 

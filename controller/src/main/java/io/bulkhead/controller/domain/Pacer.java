@@ -21,6 +21,6 @@ final class Pacer {
     }
 
     void takeToken(long nowNs) {
-fullAtNs = (isFull(nowNs) ? nowNs : fullAtNs) + intervalNs;
+        fullAtNs = (isFull(nowNs) ? nowNs : fullAtNs) + intervalNs;
     }
 }

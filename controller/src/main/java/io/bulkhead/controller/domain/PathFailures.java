@@ -137,10 +137,10 @@ final class PathFailures {
                 flows.markRecordDirty(flow);
             } else {
                 flows.markChanged(flow);
-// The parent starts the repair only on the status.
-if (!flow.needsLocalRouting()) {
-pipeline.markUrgent();
-}
+                // The parent starts the repair only on the status.
+                if (!flow.needsLocalRouting()) {
+                    pipeline.markUrgent();
+                }
             }
         }
         brokenPaths.clear();

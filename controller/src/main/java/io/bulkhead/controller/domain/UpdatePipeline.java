@@ -23,11 +23,11 @@ final class UpdatePipeline {
     static final long MAX_DELAY_NS = 100_000_000;
 
     /** Requests for legs that arrive more often than this show a storm's negotiation. */
-private static final long BUSY_REQUEST_INTERVAL_NS = 500_000;
+    private static final long BUSY_REQUEST_INTERVAL_NS = 500_000;
 
-private static final long MAX_NEGOTIATION_GAP_NS = 25_000_000;
+    private static final long MAX_NEGOTIATION_GAP_NS = 25_000_000;
 
-/** Enough for all the batches of one update. */
+    /** Enough for all the batches of one update. */
     private static final int BURST_COUNT = 3;
 
     private static final int MAX_IN_FLIGHT_COUNT = 2;
@@ -41,7 +41,7 @@ private static final long MAX_NEGOTIATION_GAP_NS = 25_000_000;
         boolean isAwaited;
 
         /** It is exempt from pacing: it reports a failure, or has moves that were paced already. */
-boolean isUrgent;
+        boolean isUrgent;
 
         Batch(long number) {
             this.number = number;
@@ -69,16 +69,16 @@ boolean isUrgent;
     private long lastConfirmedBatch;
     private boolean isOpenBatchEmpty = true;
     private long openedAtNs;
-private long submittedAtNs;
-private long negotiatingUntilNs;
+    private long submittedAtNs;
+    private long negotiatingUntilNs;
 
     UpdatePipeline(Environment environment, DataPlane dataPlane, NetworkState network) {
         this.log = environment.getLog();
         this.dataPlane = dataPlane;
         this.network = network;
         pacer = new Pacer(BUSY_INTERVAL_NS, BURST_COUNT, environment.getTimeNs());
-submittedAtNs = environment.getTimeNs();
-negotiatingUntilNs = submittedAtNs;
+        submittedAtNs = environment.getTimeNs();
+        negotiatingUntilNs = submittedAtNs;
     }
 
     void addWrite(Write write) {
@@ -116,20 +116,20 @@ negotiatingUntilNs = submittedAtNs;
     }
 
     /** Submits the open batch as soon as the log is free. */
-void markUrgent() {
-open.isUrgent = true;
-}
+    void markUrgent() {
+        open.isUrgent = true;
+    }
 
-/**
- * Notes requests for legs. While many arrive, more changes are sure to follow them, and the last flow of the storm
- * gains more from the CPU time of a batch than the first flows gain from the batch.
- */
-void recordRequests(int requestCount, long nowNs) {
-long remainingNs = Math.max(0, negotiatingUntilNs - nowNs) + requestCount * BUSY_REQUEST_INTERVAL_NS;
-negotiatingUntilNs = nowNs + Math.min(remainingNs, MAX_NEGOTIATION_GAP_NS);
-}
+    /**
+     * Notes requests for legs. While many arrive, more changes are sure to follow them, and the last flow of the storm
+     * gains more from the CPU time of a batch than the first flows gain from the batch.
+     */
+    void recordRequests(int requestCount, long nowNs) {
+        long remainingNs = Math.max(0, negotiatingUntilNs - nowNs) + requestCount * BUSY_REQUEST_INTERVAL_NS;
+        negotiatingUntilNs = nowNs + Math.min(remainingNs, MAX_NEGOTIATION_GAP_NS);
+    }
 
-/** Runs {@code action} once the switches have answered for the open batch and all earlier ones. */
+    /** Runs {@code action} once the switches have answered for the open batch and all earlier ones. */
     void onConfirmed(Runnable action) {
         open.confirmationActions.add(action);
     }
@@ -210,16 +210,16 @@ negotiatingUntilNs = nowNs + Math.min(remainingNs, MAX_NEGOTIATION_GAP_NS);
     }
 
     private boolean hasToken(long nowNs) {
-boolean isNegotiating = negotiatingUntilNs - nowNs > 4 * BUSY_REQUEST_INTERVAL_NS;
-return pacer.hasToken(nowNs) && (!isNegotiating || nowNs - submittedAtNs >= MAX_DELAY_NS);
-}
+        boolean isNegotiating = negotiatingUntilNs - nowNs > 4 * BUSY_REQUEST_INTERVAL_NS;
+        return pacer.hasToken(nowNs) && (!isNegotiating || nowNs - submittedAtNs >= MAX_DELAY_NS);
+    }
 
-private void takeToken(long nowNs) {
-pacer.takeToken(nowNs);
-submittedAtNs = nowNs;
-}
+    private void takeToken(long nowNs) {
+        pacer.takeToken(nowNs);
+        submittedAtNs = nowNs;
+    }
 
-private boolean isBatchDue(long nowNs) {
+    private boolean isBatchDue(long nowNs) {
         return !isOpenBatchEmpty && (open.isAwaited || hasOpenMoves() || nowNs - openedAtNs >= MAX_DELAY_NS);
     }
 
