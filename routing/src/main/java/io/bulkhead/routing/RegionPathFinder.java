@@ -65,6 +65,9 @@ final class RegionPathFinder {
         int latencyUs = 0;
         for (int index = 0; index < side.getTerminalsCount(); index += 2) {
             int target = getNode(side.getTerminals(index + 1));
+            if (target != destinationNode && !view.isUsable(target)) {
+                return null;
+            }
             int[] remainingUs = target == destinationNode
                     ? view.getRemainingUs(demand.destinationDomain(), demand.destinationEndpoint())
                     : view.getDistancesUs(target);

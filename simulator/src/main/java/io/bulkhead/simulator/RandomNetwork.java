@@ -1,10 +1,13 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A ring of 2 to 5 domains with chords, each a ring of 1 to 4 switches. Capacity is scarce, so that flows compete. */
 final class RandomNetwork {
@@ -22,11 +25,34 @@ final class RandomNetwork {
     }
 
     static Network generate(Scheduler scheduler) {
-        return new RandomNetwork(scheduler).build();
+        return generate(scheduler, 2);
     }
 
-    private Network build() {
-        int domainCount = scheduler.getRandom().nextInt(2, 6);
+    /** Each tier above the second adds two domains. */
+    static Network generate(Scheduler scheduler, int tierCount) {
+        return new RandomNetwork(scheduler).build(scheduler.getRandom().nextInt(2, 6) + 2 * (tierCount - 2));
+    }
+
+    /** Returns the region of each domain and region. Most have their predecessor's, so some regions are disconnected. */
+    static Map<String, String> drawRegions(Scheduler scheduler, Network network, int tierCount) {
+        Map<String, String> regionIds = new TreeMap<>();
+        List<String> childIds = network.domains().stream().map(Domain::id).toList();
+        for (int depth = tierCount - 2; depth > 0; depth--) {
+            List<String> tierIds = new ArrayList<>();
+            for (int index = 0; index < childIds.size(); index++) {
+                if (tierIds.isEmpty() || scheduler.drawChance(0.4)) {
+                    tierIds.add("region-" + depth + "-" + tierIds.size());
+                }
+                regionIds.put(
+                        childIds.get(index),
+                        scheduler.drawChance(0.85) ? tierIds.get(tierIds.size() - 1) : scheduler.drawElement(tierIds));
+            }
+            childIds = tierIds.stream().filter(regionIds::containsValue).toList();
+        }
+        return regionIds;
+    }
+
+    private Network build(int domainCount) {
         List<List<Switch>> domains = new ArrayList<>();
         for (int index = 0; index < domainCount; index++) {
             domains.add(addDomain(String.valueOf((char) ('a' + index))));

@@ -2,12 +2,14 @@ package io.bulkhead.simulator;
 
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
-import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.cluster.Cluster;
+import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -52,14 +54,16 @@ public final class RandomScenario {
     }
 
     /** Runs {@code seed}. The same seed and code always give the same run, with or without {@code traceSink}. */
-    public static Result run(long seed, ParentMode mode, @Nullable Consumer<String> traceSink) {
+    public static Result run(long seed, ParentMode mode, int tierCount, @Nullable Consumer<String> traceSink) {
         Scheduler scheduler = new Scheduler(seed, traceSink);
         Throwable failure = null;
         try {
-            Network network = RandomNetwork.generate(scheduler);
+            Network network = RandomNetwork.generate(scheduler, tierCount);
+            Map<String, String> regionIds = RandomNetwork.drawRegions(scheduler, network, tierCount);
+            regionIds.forEach((id, regionId) -> scheduler.trace(() -> id + " is in " + regionId));
             network.links().forEach(link -> scheduler.trace(link::toString));
             RandomLiar liar = new RandomLiar(scheduler);
-            new RandomScenario(Simulation.start(scheduler, network, liar, mode), liar).runRounds();
+            new RandomScenario(Simulation.start(scheduler, network, regionIds, liar, mode), liar).runRounds();
         } catch (AssertionError | RuntimeException e) {
             failure = e;
         }
@@ -96,15 +100,21 @@ public final class RandomScenario {
         scheduler.runFor(Math.max(0, faults.getLastEndNs() - scheduler.getNowNs()));
     }
 
-    /** One or two domains lie for a round, and then the operator releases every domain. */
+    /** One or two domains or regions lie for a round, and then the operator releases them all. */
     private void runRoundWithLiars() {
-        List<Domain> domains = simulation.fabric().getNetwork().domains();
+        Cluster cluster = simulation.cluster();
+        // The top group can release only its own children and domains.
+        List<String> groupIds = cluster.getGroups().stream()
+                .map(Group::getId).filter(id -> !id.equals(Network.PARENT_GROUP) && !cluster.isInnerRegion(id))
+                .toList();
         Set<String> liarIds = new TreeSet<>();
         do {
-            liarIds.add(scheduler.drawElement(domains).id());
+            liarIds.add(scheduler.drawElement(groupIds));
         } while (liarIds.size() < 2 && scheduler.drawChance(0.25));
         scheduler.trace(() -> "compromise " + liarIds);
-        liarIds.forEach(id -> simulation.fabric().getDomainSwitches(id).forEach(SwitchNode::markCompromised));
+        liarIds.stream()
+                .flatMap(id -> cluster.listDomainIds(id).stream())
+                .forEach(id -> simulation.fabric().getDomainSwitches(id).forEach(SwitchNode::markCompromised));
         liar.setLiars(liarIds, scheduler.drawElement(List.of(0.05, 0.3, 1.0)));
         runRound();
         simulation.quiescence().waitUntilContained();
@@ -113,6 +123,6 @@ public final class RandomScenario {
         simulation.quiescence().waitUntilParentAnswers();
         liarIds.forEach(id -> simulation.cluster().getGroup(id).closeConnections());
         scheduler.runFor(100 * MILLISECOND_NS);
-        domains.forEach(domain -> simulation.getOperator().releaseDomain(domain.id()));
+        groupIds.forEach(simulation.getOperator()::releaseDomain);
     }
 }

@@ -17,12 +17,12 @@ public final class SeedRunner {
 
     /** Runs {@code seedCount} seeds from {@code firstSeed}. {@code listener} is called by one thread at a time. */
     public static void runSeeds(
-            long firstSeed, long seedCount, ParentMode mode, int threadCount, Consumer<Result> listener)
+            long firstSeed, long seedCount, ParentMode mode, int tierCount, int threadCount, Consumer<Result> listener)
             throws InterruptedException, ExecutionException {
         AtomicLong nextIndex = new AtomicLong();
         Callable<Object> worker = Executors.callable(() -> {
             for (long index = nextIndex.getAndIncrement(); index < seedCount; index = nextIndex.getAndIncrement()) {
-                Result result = RandomScenario.run(firstSeed + index, mode, null);
+                Result result = RandomScenario.run(firstSeed + index, mode, tierCount, null);
                 synchronized (nextIndex) {
                     listener.accept(result);
                 }

@@ -14,35 +14,35 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RandomScenarioTest {
     @ParameterizedTest
-    @CsvSource({"MODEL, 300", "REPLICAS, 5", "LIAR, 15"})
-    void keepsInvariantsOnFixedSeeds(ParentMode mode, int seedCount) throws Exception {
+    @CsvSource({"MODEL, 2, 300", "REPLICAS, 2, 5", "LIAR, 2, 15", "MODEL, 3, 80", "LIAR, 3, 3", "MODEL, 4, 40"})
+    void keepsInvariantsOnFixedSeeds(ParentMode mode, int tierCount, int seedCount) throws Exception {
         List<Result> results = new ArrayList<>();
-        SeedRunner.runSeeds(1, seedCount, mode, 2, results::add);
+        SeedRunner.runSeeds(1, seedCount, mode, tierCount, 2, results::add);
 
         assertThat(results)
                 .hasSize(seedCount)
                 .filteredOn(result -> result.failure() != null)
-                .as("failures; replay one with: bulkhead lab simulate --parent %s --seeds SEED --trace", mode)
+                .as("failures; replay one with: bulkhead lab simulate --parent %s --tiers %d --seeds SEED --trace", mode, tierCount)
                 .isEmpty();
     }
 
     @Test
     void findsViolationWithoutAttestation() {
         assertThat(LongStream.rangeClosed(1, 20)
-                        .mapToObj(seed -> RandomScenario.run(seed, ParentMode.UNATTESTED_LIAR, null))
+                        .mapToObj(seed -> RandomScenario.run(seed, ParentMode.UNATTESTED_LIAR, 2, null))
                         .anyMatch(result -> result.failure() instanceof Violation))
                 .isTrue();
     }
 
     @ParameterizedTest
-    @CsvSource({"MODEL, 1", "MODEL, 2", "MODEL, 3", "MODEL, 4", "MODEL, 5", "LIAR, 1"})
-    void replaysSeedExactly(ParentMode mode, long seed) {
+    @CsvSource({"MODEL, 2, 1", "MODEL, 2, 2", "MODEL, 2, 3", "MODEL, 2, 4", "MODEL, 2, 5", "LIAR, 2, 1", "MODEL, 3, 1", "MODEL, 4, 1"})
+    void replaysSeedExactly(ParentMode mode, int tierCount, long seed) {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
-        Result traced = RandomScenario.run(seed, mode, firstTrace::add);
-        RandomScenario.run(seed, mode, secondTrace::add);
+        Result traced = RandomScenario.run(seed, mode, tierCount, firstTrace::add);
+        RandomScenario.run(seed, mode, tierCount, secondTrace::add);
 
         assertThat(firstTrace).isNotEmpty().isEqualTo(secondTrace);
-        assertThat(RandomScenario.run(seed, mode, null)).isEqualTo(traced);
+        assertThat(RandomScenario.run(seed, mode, tierCount, null)).isEqualTo(traced);
     }
 }

@@ -35,6 +35,12 @@ final class SimulateCommand implements Callable<Integer> {
             description = "One seed, or an inclusive range (default: ${DEFAULT-VALUE}).")
     private String seeds = "1-1000";
 
+    @Option(
+            names = "--tiers",
+            paramLabel = "COUNT",
+            description = "Tiers of controllers, 2 to 4 (default: ${DEFAULT-VALUE}).")
+    private int tierCount = 2;
+
     @Option(names = "--threads", paramLabel = "COUNT", description = "Seeds to run at once (default: one per core).")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -60,19 +66,20 @@ final class SimulateCommand implements Callable<Integer> {
         long seedCount = range.group(2) == null ? 1 : Long.parseLong(range.group(2)) - firstSeed + 1;
         checkOption(seedCount > 0, "--seeds=" + seeds + "; expected the first seed to be at most the last");
         checkOption(seedCount == 1 || !isTraced, "--seeds=" + seeds + "; --trace expects one seed");
+        checkOption(tierCount >= 2 && tierCount <= 4, "--tiers=" + tierCount + "; expected 2 to 4");
         checkOption(threadCount > 0, "--threads=" + threadCount + "; expected at least 1");
         // The controllers would log every injected fault. A replay keeps that, next to the trace.
         ((Logger) LoggerFactory.getLogger("io.bulkhead")).setLevel(isTraced ? Level.INFO : Level.ERROR);
 
         PrintWriter out = spec.commandLine().getOut();
         if (isTraced) {
-            Result result = RandomScenario.run(firstSeed, mode, out::println);
+            Result result = RandomScenario.run(firstSeed, mode, tierCount, out::println);
             reportResult(result, seedCount);
             if (result.failure() != null) {
                 result.failure().printStackTrace(out);
             }
         } else {
-            SeedRunner.runSeeds(firstSeed, seedCount, mode, threadCount, result -> reportResult(result, seedCount));
+            SeedRunner.runSeeds(firstSeed, seedCount, mode, tierCount, threadCount, result -> reportResult(result, seedCount));
         }
         out.printf("%d of %d seeds passed%n", seedCount - failedCount, seedCount);
         if (failedCount > 0 && !isTraced) {

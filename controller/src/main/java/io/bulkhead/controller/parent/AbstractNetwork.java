@@ -78,6 +78,11 @@ final class AbstractNetwork {
         return costs[domain] != null;
     }
 
+    @Nullable
+    DomainCosts findCosts(int domain) {
+        return costs[domain];
+    }
+
     TopologyView getView() {
         if (view == null) {
             view = createView(new BitSet(), Map.of());

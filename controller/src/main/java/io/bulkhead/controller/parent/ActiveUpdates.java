@@ -107,11 +107,18 @@ final class ActiveUpdates {
     /** Releases what the hops replace. The domain of a direction's ingress keeps that hold until the commit. */
     void releaseHopHolds(Update update, int domain) {
         Flow flow = update.flow;
-        if (domain != flow.source.getDomain()) {
-            releaseHold(flow, domain);
+        releaseHopHold(flow, domain);
+        if (flow.reverse != null) {
+            releaseHopHold(flow.reverse, domain);
         }
-        if (flow.reverse != null && domain != flow.destination.getDomain()) {
-            releaseHold(flow.reverse, domain);
+    }
+
+    private void releaseHopHold(Flow direction, int domain) {
+        Child child = children.getChild(domain);
+        if (domain != direction.source.getDomain()) {
+            releaseHold(direction, domain);
+        } else if (child.isRegion && child.session != null) {
+            child.session.getOutbox().addPreparedHolds(direction.key);
         }
     }
 

@@ -2,15 +2,17 @@ package io.bulkhead.controller.parent;
 
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.protocol.ChildAlarm;
+import io.bulkhead.protocol.MemberStatus;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One domain below this parent, across its sessions. */
+/** One domain or region below this parent, across its sessions. */
 final class Child {
     final int number;
     final String id;
+    final boolean isRegion;
 
     /** The flows that enter the network in this domain and are not deleted yet. */
     final Set<Flow> ingressFlows = new ObjectLinkedOpenHashSet<>();
@@ -24,9 +26,13 @@ final class Child {
     long sessionLostNs;
     List<ChildAlarm> alarms = List.of();
 
+    /** What a region says of the domains in it, unchecked. */
+    List<MemberStatus> members = List.of();
+
     Child(DomainEntry entry, long nowNs) {
         number = entry.getNumber();
         id = entry.getId();
+        isRegion = entry.getMemberDomainsCount() > 0;
         sessionLostNs = nowNs;
         welcomeLimit = new TokenBucket(8, 500 * Timing.MS, nowNs);
     }

@@ -19,6 +19,12 @@ final class Children {
             childrenByNumber[child.number] = child;
             children.add(child);
         }
+        int outside = topology.getOutsideDomain();
+        if (outside != BoundaryTopology.NO_DOMAIN) {
+            // Inherited routes visit it. It is not listed, and never has a session.
+            childrenByNumber[outside] = new Child(
+                    DomainEntry.newBuilder().setNumber(outside).setId("outside").build(), nowNs);
+        }
     }
 
     List<Child> getAll() {

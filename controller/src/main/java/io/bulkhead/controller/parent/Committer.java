@@ -74,7 +74,8 @@ final class Committer {
         offerPaths(reverse, reverseSurvivor, List.copyOf(update.newPaths.subList(pathCount, 2 * pathCount)));
     }
 
-    private void offerPaths(Flow flow, @Nullable Path survivor, List<Path> newPaths) {
+    /** Offers one direction its paths. */
+    void offerPaths(Flow flow, @Nullable Path survivor, List<Path> newPaths) {
         flow.offeredPaths = List.copyOf(newPaths);
         flow.replacedPaths = new ArrayList<>(flow.paths);
         flow.replacedPaths.remove(survivor);
@@ -122,7 +123,7 @@ final class Committer {
                 .setRevision(flow.revision)
                 .setSpec(flow.spec)
                 .setDestinationIp(flow.destination.getIp())
-                .setReverse(flow != flow.owner)
+                .setReverse(flow.isReverse())
                 .setDelegated(flow.isDelegated());
     }
 
@@ -255,7 +256,7 @@ final class Committer {
             if (path == null && answersOffer) {
                 path = Path.findVersion(flow.offeredPaths, live.getVersion());
             }
-            if (path == null && flow.isLocal() && Path.isChildVersion(live.getVersion())) {
+            if (path == null && flow.isLocal() && Path.isChildVersion(flow, live.getVersion())) {
                 PathRecord record = PathRecord.newBuilder()
                         .setVersion(live.getVersion())
                         .setBandwidthKbps(flow.spec.getBandwidthKbps())

@@ -119,7 +119,7 @@ final class CounterAnalysis {
         for (int index = 0; index < count; index++) {
             Watch watch = watchesByLabel.get(counters.getRouteLabels(index));
             int exit = topology.findExit(domain, counters.getPorts(index));
-            if (watch == null || exit < 0) {
+            if (watch == null || exit < 0 || watch.route.links.length == 0) {
                 continue;
             }
             int entryIndex = watch.route.findLinkIndex(exit ^ 1);

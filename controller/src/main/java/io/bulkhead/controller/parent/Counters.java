@@ -4,13 +4,21 @@ import com.google.protobuf.ByteString;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ParentCounters;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryTopology;
 
 /** Issues the parent's identifiers. A value must not leave the parent before the step that issued it is committed. */
 final class Counters {
     private final ParentCounters.Builder values;
     private ParentCounters logged;
+    private final long versionBits;
+    private final int minLabel;
+    private final int maxLabel;
 
-    Counters(StoreContents store) {
+    Counters(StoreContents store, BoundaryTopology topology) {
+        int depth = topology.getInventory().getDepth();
+        versionBits = Path.getVersionBits(depth);
+        minLabel = getMinLabel(depth);
+        maxLabel = topology.hasRegions() ? getMinLabel(depth + 1) - 1 : DataPlane.MAX_LABEL;
         ByteString stored = store.getTable(LogBatch.COUNTER_TABLE).get(0);
         logged = stored == null
                 ? ParentCounters.getDefaultInstance()
@@ -18,7 +26,23 @@ final class Counters {
         values = logged.toBuilder();
     }
 
-    /** Issues a flow key or a path version. */
+    /** A route keeps its label in every tier below. So each tier takes three quarters of the labels that are left. */
+    private static int getMinLabel(int depth) {
+        return DataPlane.MAX_LABEL + 1 - ((DataPlane.MAX_LABEL + 1 - DataPlane.MIN_LABEL) >> (2 * depth));
+    }
+
+    int getLabelCount() {
+        return maxLabel + 1 - minLabel;
+    }
+
+    boolean isLabelOfAncestor(int label) {
+        return label >= DataPlane.MIN_LABEL && label < minLabel;
+    }
+
+    long issueVersion() {
+        return versionBits | issueKey();
+    }
+
     long issueKey() {
         return values.setKey(values.getKey() + 1).getKey();
     }
@@ -37,8 +61,7 @@ final class Counters {
      */
     int issueRouteLabel() {
         int label = values.getRouteLabel() + 1;
-        return values.setRouteLabel(
-                        label < DataPlane.MIN_LABEL || label > DataPlane.MAX_LABEL ? DataPlane.MIN_LABEL : label)
+        return values.setRouteLabel(label < minLabel || label > maxLabel ? minLabel : label)
                 .getRouteLabel();
     }
 

@@ -27,7 +27,7 @@ final class DiversityGroups {
 
     /** Moves {@code flow} to the group that its request names, or to none. Returns whether it joined a group. */
     boolean updateMembership(Flow flow) {
-        String name = flow.isDeleteRequested ? "" : flow.spec.getDiversityGroup();
+        String name = flow.isDeleteRequested || flow.inherited != null ? "" : flow.spec.getDiversityGroup();
         DiversityGroup previous = flow.group;
         if (name.equals(previous == null ? "" : previous.name)) {
             return false;

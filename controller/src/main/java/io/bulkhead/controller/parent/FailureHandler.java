@@ -96,7 +96,7 @@ final class FailureHandler {
         if (!route.isInUse()) {
             return;
         }
-        route.isFailed = true;
+        routes.markFailed(route);
         failedRouteCount++;
         Session source = children.findSession(route.getSourceDomain());
         if (source != null) {

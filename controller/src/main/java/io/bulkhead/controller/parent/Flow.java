@@ -32,6 +32,10 @@ final class Flow {
     /** The revision that joined {@link #group}. */
     long groupRevision;
 
+    /** Set in a region. Each direction of a bidirectional flow is a flow of its own there. */
+    @Nullable
+    InheritedFlow inherited;
+
     /** Changed only by {@link #setSpec}. */
     FlowSpec spec;
 
@@ -165,7 +169,26 @@ final class Flow {
 
     /** A delegated flow is routed by its own domain, and by the parent only when that fails. */
     boolean isDelegated() {
-        return isLocal() && !isBidirectional && group == null;
+        return isLocal() && !isBidirectional && group == null && (inherited == null || inherited.isDelegated);
+    }
+
+    /** Returns whether this group may search for the flow's paths now. */
+    boolean isRoutedHere() {
+        return inherited == null || inherited.permitsRouting();
+    }
+
+    /** Returns whether clients see the flow's record. */
+    boolean isVisible() {
+        return !isSuperseded && inherited == null;
+    }
+
+    boolean isReverse() {
+        return inherited == null ? this != owner : inherited.isReverse;
+    }
+
+    /** Returns the number of groups above this one. */
+    int getDepth() {
+        return inherited == null ? 0 : inherited.depth;
     }
 
     boolean isLocal() {
@@ -251,6 +274,9 @@ final class Flow {
         }
         if (refusal != null) {
             record.setRefusal(refusal);
+        }
+        if (inherited != null) {
+            record.setInheritance(inherited.toRecord(destination));
         }
         paths.forEach(path -> record.addPaths(path.record));
         offeredPaths.forEach(path -> record.addOfferedPaths(path.record));

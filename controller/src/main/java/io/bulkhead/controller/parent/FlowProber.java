@@ -47,7 +47,7 @@ final class FlowProber {
         for (Path path : trace.paths()) {
             ProbedPath.Builder probed = ProbedPath.newBuilder().setPath(path.record);
             if (path.route != null && children.getSource(flow).session != null) {
-                long nonce = environment.getRandom().nextLong() | 1;
+                long nonce = path.route.createNonce(environment.getRandom());
                 probesByNonce.put(nonce, new SentProbe(trace, results.getPathsCount(), path.route));
                 sendProbe(nonce, path.route);
                 probed.setResult(ProbedPath.Result.LOST);

@@ -57,11 +57,18 @@ final class FlowTable {
     private final List<Flow> dirtyFlows = new ArrayList<>();
     private final int[] stateCounts = new int[FlowState.values().length];
 
+    private Consumer<Flow> changeListener = flow -> {};
+
     FlowTable(Environment environment, Counters counters, Children children) {
         this.environment = environment;
         timeline = new RerouteTimeline(environment);
         this.counters = counters;
         this.children = children;
+    }
+
+    /** {@code listener} hears of each flow that is scheduled or marked dirty. */
+    void setChangeListener(Consumer<Flow> listener) {
+        changeListener = listener;
     }
 
     @Nullable
@@ -87,7 +94,7 @@ final class FlowTable {
     void add(Flow flow) {
         flowsByKey.put(flow.key, flow);
         stateCounts[flow.state.getNumber()]++;
-        if (!flow.isSuperseded) {
+        if (flow.isVisible()) {
             flowsById.put(flow.spec.getId(), flow);
         }
         if (!flow.isDeleteRequested) {
@@ -140,7 +147,7 @@ final class FlowTable {
             flow.reverse = null;
         }
         publishState(flow, FlowState.DELETED, null);
-        if (flow.isSuperseded) {
+        if (!flow.isVisible()) {
             forget(flow);
         } else {
             tombstones.add(flow);
@@ -159,6 +166,7 @@ final class FlowTable {
         if (!flow.isScheduled) {
             flow.isScheduled = true;
             scheduledFlows.add(flow);
+            changeListener.accept(flow);
         }
     }
 
@@ -183,6 +191,7 @@ final class FlowTable {
             flow.isDirty = true;
             dirtyFlows.add(flow);
         }
+        changeListener.accept(flow);
     }
 
     /** Has the flow logged in this step, and then shown to clients. */
@@ -240,7 +249,7 @@ final class FlowTable {
                 batch.delete(LogBatch.FLOW_TABLE, flow.key);
                 return;
             }
-            boolean isPublished = flow.isUnpublished && !flow.isSuperseded;
+            boolean isPublished = flow.isUnpublished && flow.isVisible();
             if (isPublished) {
                 flow.isUnpublished = false;
                 flow.sequence = counters.issueSequence();

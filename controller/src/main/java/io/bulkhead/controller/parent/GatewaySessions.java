@@ -119,7 +119,8 @@ final class GatewaySessions implements PeerHandler<GatewayMessage, LeaderMessage
     }
 
     private Outcome setQuarantine(SetQuarantine request) {
-        if (topology.findDomain(request.getDomain()) == null) {
+        if (topology.findDomain(request.getDomain()) == null
+                && topology.findOwner(request.getDomain()) == BoundaryTopology.NO_DOMAIN) {
             return RequestHandler.buildError(
                     Outcome.Code.NOT_FOUND, "domain", request.getDomain(), "is not a known domain");
         }

@@ -88,7 +88,8 @@ final class Installer {
             update.newPaths.add(routes.createPath(reverse, agreed.reversePaths().get(index), version, nowNs));
         }
         for (Path path : update.newPaths) {
-            for (int index = 1; path.route != null && index < path.route.domains.length; index++) {
+            int firstIndex = path.route != null && path.route.hasPrefix() ? 0 : 1;
+            for (int index = firstIndex; path.route != null && index < path.route.domains.length; index++) {
                 if (!hopDomains.contains(path.route.domains[index])) {
                     hopDomains.add(path.route.domains[index]);
                 }
@@ -168,7 +169,7 @@ final class Installer {
 
     private Verification beginVerification(Route route, long nowNs) {
         Verification verification = new Verification(route, nowNs);
-        long nonce = environment.getRandom().nextLong() | 1;
+        long nonce = route.createNonce(environment.getRandom());
         verificationsByNonce.put(nonce, verification);
         sendProbe(nonce, verification, nowNs);
         return verification;

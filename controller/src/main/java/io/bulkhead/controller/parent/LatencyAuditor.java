@@ -111,7 +111,7 @@ final class LatencyAuditor {
         }
         while (audits.size() < MAX_AUDIT_COUNT && !unauditedRoutes.isEmpty()) {
             Route route = unauditedRoutes.remove();
-            if (route.isVerified && route.isInUse()) {
+            if (route.isVerified && route.isInUse() && !route.isInherited) {
                 audits.add(new Audit(route));
             }
         }
@@ -126,7 +126,7 @@ final class LatencyAuditor {
         if (source == null || destination == null) {
             return;
         }
-        long nonce = environment.getRandom().nextLong() | 1;
+        long nonce = audit.route.createNonce(environment.getRandom());
         auditsByNonce.put(nonce, audit);
         source.getOutbox().addProbes(audit.route.buildProbe(nonce));
         source.runWhenApplied(() -> audit.sourceRoundTrip.addSample(environment.getTimeNs() - nowNs));

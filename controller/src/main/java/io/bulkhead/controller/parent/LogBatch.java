@@ -16,6 +16,11 @@ final class LogBatch {
     static final int COUNTER_TABLE = 1;
     static final int TRUST_TABLE = 2;
     static final int DRAIN_TABLE = 7;
+    static final int QUARANTINE_TABLE = 11;
+    static final int INHERITED_ROUTE_TABLE = 12;
+
+    /** A region's highest parent term, under key 0. */
+    static final int PARENT_TERM_TABLE = 13;
 
     private final LeaderLog log;
     private List<Write> writes = new ArrayList<>();

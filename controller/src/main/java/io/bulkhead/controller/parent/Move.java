@@ -52,10 +52,10 @@ final class Move {
         oldPaths = List.copyOf(flow.paths);
     }
 
-    /** Keeps the path that avoids {@code drained}, unless the domain placed it: its shared SRLGs are unknown here. */
+    /** Keeps the path that avoids {@code drained}, unless another tier placed it: its shared SRLGs are unknown here. */
     static Move createEvacuation(Flow flow, Selection drained) {
         List<Path> avoiding = drained.listAvoidingPaths(flow);
-        boolean hasSurvivor = avoiding.size() == 1 && !avoiding.get(0).isPlacedByChild();
+        boolean hasSurvivor = avoiding.size() == 1 && avoiding.get(0).isPlacedHere();
         // With the drained domains excluded, a refusal explains the other paths instead of naming such a domain.
         FlowSpec spec = flow.spec.toBuilder()
                 .addAllExcludeDomains(drained.listTransitDomainIds(flow))

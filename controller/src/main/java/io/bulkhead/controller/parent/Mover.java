@@ -36,6 +36,7 @@ final class Mover {
     /** Returns whether the flow was placed for its revision, and nothing else is changing its paths. */
     static boolean isMovable(Flow flow) {
         return flow.wasPlaced()
+                && flow.isRoutedHere()
                 && flow.move == null
                 && !flow.isDeleteRequested
                 && !flow.isScheduled

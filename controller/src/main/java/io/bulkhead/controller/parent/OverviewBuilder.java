@@ -9,12 +9,14 @@ import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Describes the domains, boundary links and present alarms for operators. */
 final class OverviewBuilder {
     private static final int MAX_CHILD_TEXT_LENGTH = 300;
+    private static final int MAX_MEMBER_EVIDENCE_COUNT = 16;
 
     private final Environment environment;
     private final BoundaryTopology topology;
@@ -46,8 +48,12 @@ final class OverviewBuilder {
             DomainStatus status = trust.getStatus(child);
             overview.addDomains(status);
             addDomainAlarms(alarms, child, status);
+            addMembers(overview, child);
         }
         for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
+            if (topology.isOuterLink(link.getNumber())) {
+                continue;
+            }
             LinkStatus.State state = network.getLinkState(link.getNumber());
             overview.addLinks(LinkStatus.newBuilder()
                     .setNumber(link.getNumber())
@@ -67,6 +73,29 @@ final class OverviewBuilder {
                 .forEach(alarm -> addAlarm(alarms, alarm.getKind(), alarm.getSubject(), alarm.getDetail()));
         alarmsByKey = alarms;
         return overview.addAllAlarms(alarms.values());
+    }
+
+    /** Lists each domain of a region once, with the region's word for its state. */
+    private void addMembers(Overview.Builder overview, Child child) {
+        Map<String, DomainStatus> reported = new HashMap<>();
+        child.members.forEach(member -> reported.put(member.getId(), member.getStatus()));
+        for (String id : topology.getDomain(child.number).getMemberDomainsList()) {
+            DomainStatus status = child.session == null ? null : reported.get(id);
+            DomainStatus.Builder checked = overview.addMembersBuilder()
+                    .setId(id)
+                    .setRegion(child.id)
+                    .getStatusBuilder()
+                    .setState(TrustState.UNREACHABLE);
+            if (status != null && status.getState() != TrustState.UNRECOGNIZED) {
+                checked.setState(status.getState());
+                status.getEvidenceList().stream()
+                        .limit(MAX_MEMBER_EVIDENCE_COUNT)
+                        .forEach(evidence -> checked.addEvidenceBuilder()
+                                .setKind(truncate(evidence.getKind()))
+                                .setDetail(truncate(evidence.getDetail()))
+                                .setObservedAtMs(evidence.getObservedAtMs()));
+            }
+        }
     }
 
     int countDownLinks() {

@@ -15,7 +15,6 @@ import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
@@ -25,9 +24,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The parent's leader: it stores every request, and routes flows over the virtual big switches of its children.
+ * The leader of the top group or of a region: it routes flows over the virtual big switches of its children. The top
+ * group stores every request; a region gets its flows from the group above, through {@link Region}.
  *
  * <p>Inputs change memory and fill work lists. {@link #step} works through the lists, and then appends one batch to the
  * log and sends one message to each peer. A flow passes through {@link Reconciler}, {@link Planner} (reserve),
@@ -69,8 +70,13 @@ public final class ParentController implements Controller {
     private final Operations operations;
     private final ReportHandler reports;
     private final ChildSessions childSessions;
+    private final Quarantines quarantines;
     private final OverviewBuilder overviews;
     private final GatewaySessions gatewaySessions;
+
+    /** Null in the top group. */
+    private final @Nullable Region region;
+
     private long timeoutsCheckedNs;
     private long steppedNs;
 
@@ -80,7 +86,7 @@ public final class ParentController implements Controller {
         timeoutsCheckedNs = nowNs;
         topology = new BoundaryTopology(inventory);
         batch = new LogBatch(environment.getLog());
-        counters = new Counters(store);
+        counters = new Counters(store, topology);
         children = new Children(topology, nowNs);
         deadlines = new Deadlines(children, nowNs);
         ledger = new BoundaryLedger(topology);
@@ -135,6 +141,7 @@ public final class ParentController implements Controller {
         Synchronizer synchronizer = new Synchronizer(topology, batch, flows, routes, committer, failures);
         childSessions = new ChildSessions(
                 environment, topology, children, network, trust, updates, synchronizer, reports, nowNs);
+        quarantines = new Quarantines(topology, store, batch, counters, children, trust, childSessions);
         overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger);
 
         gatewaySessions = new GatewaySessions(
@@ -146,7 +153,29 @@ public final class ParentController implements Controller {
                 requests,
                 operations,
                 this::buildOverview,
-                this::setQuarantine);
+                quarantines::applyRequest);
+        region = inventory.hasOutsideDomain()
+                ? new Region(
+                        new RegionContext(
+                                environment,
+                                topology,
+                                batch,
+                                counters,
+                                children,
+                                ledger,
+                                routes,
+                                flows,
+                                network,
+                                trust,
+                                deadlines,
+                                failures),
+                        store,
+                        committer,
+                        monitor,
+                        overviews,
+                        quarantines,
+                        reports)
+                : null;
         restoreFlows(store, nowNs);
     }
 
@@ -158,11 +187,13 @@ public final class ParentController implements Controller {
         records.sort(Comparator.comparingLong(FlowRecord::getSequence).thenComparingLong(FlowRecord::getKey));
         for (FlowRecord record : records) {
             FlowSpec spec = record.getSpec();
-            Flow flow = new Flow(
-                    record.getKey(),
-                    spec,
-                    getEndpoint(record, spec.getSource()),
-                    getEndpoint(record, spec.getDestination()));
+            Flow flow = record.hasInheritance()
+                    ? InheritedFlow.createFlow(topology, record.getKey(), spec, record.getInheritance())
+                    : new Flow(
+                            record.getKey(),
+                            spec,
+                            getEndpoint(record, spec.getSource()),
+                            getEndpoint(record, spec.getDestination()));
             flow.restoreFields(record);
             flow.paths = restorePaths(flow, record.getPathsList(), nowNs);
             flow.offeredPaths = restorePaths(flow, record.getOfferedPathsList(), nowNs);
@@ -178,7 +209,7 @@ public final class ParentController implements Controller {
                 flows.schedule(flow);
             }
         }
-        records.removeIf(FlowRecord::getSuperseded);
+        records.removeIf(record -> record.getSuperseded() || record.hasInheritance());
         feed.append(records, counters.getPurgedSequence());
     }
 
@@ -191,12 +222,23 @@ public final class ParentController implements Controller {
 
     private List<Path> restorePaths(Flow flow, List<PathRecord> records, long nowNs) {
         List<Path> paths = new ArrayList<>(records.size());
-        records.forEach(record -> paths.add(routes.restorePath(flow, record, nowNs)));
+        for (PathRecord record : records) {
+            // The removal of an inherited route is logged before the records of the flows that lose it.
+            int label = record.getRoute().getLabel();
+            if (!counters.isLabelOfAncestor(label) || routes.findRoute(label) != null) {
+                paths.add(routes.restorePath(flow, record, nowNs));
+            }
+        }
         return paths;
     }
 
     public PeerHandler<ChildMessage, ParentMessage> getChildHandler() {
         return childSessions;
+    }
+
+    /** Only for a region: the handler of its connections to the group above. */
+    public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
+        return Objects.requireNonNull(region, "the top group has no parent").getParentHandler();
     }
 
     public PeerHandler<GatewayMessage, LeaderMessage> getGatewayHandler() {
@@ -216,6 +258,9 @@ public final class ParentController implements Controller {
             checkTimeouts(isBusy, nowNs);
         }
         network.applyClaims(nowNs);
+        if (region != null) {
+            region.applyCommands(nowNs);
+        }
         monitor.advanceRound(isBusy, nowNs);
         auditor.advanceAudits(isBusy, nowNs);
         committer.releaseDrainedPaths(nowNs);
@@ -226,6 +271,9 @@ public final class ParentController implements Controller {
                 !failures.isCoalescing(nowNs) && !childSessions.isWarmingUp(nowNs) && planner.startUpdates(nowNs);
         planner.advanceUpdates(nowNs);
         planner.dispatchSearches();
+        if (region != null) {
+            region.serveParent(childSessions.isWarmingUp(nowNs), nowNs);
+        }
 
         routes.sendChanges(nowNs);
         childSessions.sendMessages(nowNs);
@@ -247,6 +295,7 @@ public final class ParentController implements Controller {
         damper.applyDeferredStatuses(nowNs);
         trust.refresh(nowNs);
         operations.runTick(nowNs);
+        quarantines.sendRequests();
     }
 
     private Overview buildOverview() {
@@ -257,21 +306,12 @@ public final class ParentController implements Controller {
                 .build();
     }
 
-    private void setQuarantine(SetQuarantine request) {
-        Child child = children.getChild(
-                Objects.requireNonNull(topology.findDomain(request.getDomain())).getNumber());
-        if (request.getQuarantined()) {
-            trust.quarantine(child.number, "operator", request.getReason());
-        } else {
-            trust.release(child.number);
-            // What the domain claimed meanwhile may be false or damped; a new session replaces all of it.
-            childSessions.endSession(child, "an operator released it");
-        }
-    }
-
     @Override
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
         flows.timeline.collectMetrics(collector);
+        if (region != null) {
+            region.collectMetrics(collector);
+        }
         collector.accept("bulkhead_flows_pending", flows.countFlows(FlowState.PENDING));
         collector.accept("bulkhead_flows_installed", flows.countFlows(FlowState.INSTALLED));
         collector.accept("bulkhead_flows_refused", flows.countFlows(FlowState.REFUSED));

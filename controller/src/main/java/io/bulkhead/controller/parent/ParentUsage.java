@@ -6,7 +6,9 @@ import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.InheritedRouteRecord;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.List;
@@ -22,12 +24,22 @@ public final class ParentUsage {
             FlowRecord record = LogBatch.parseValue(FlowRecord.parser(), value);
             if (record.getState() != FlowState.DELETED) {
                 addEndpoint(usage, topology.getEndpoint(record.getSpec().getSource()));
-                addEndpoint(usage, topology.getEndpoint(record.getSpec().getDestination()));
+                EndpointEntry destination =
+                        topology.findEndpoint(record.getSpec().getDestination());
+                if (destination != null) {
+                    addEndpoint(usage, destination);
+                }
                 addPaths(usage, topology, record.getPathsList());
                 addPaths(usage, topology, record.getOfferedPathsList());
                 addPaths(usage, topology, record.getReverse().getPathsList());
                 addPaths(usage, topology, record.getReverse().getOfferedPathsList());
             }
+        }
+        for (ByteString value : store.getTable(LogBatch.INHERITED_ROUTE_TABLE).values()) {
+            addRoute(
+                    usage,
+                    topology,
+                    LogBatch.parseValue(InheritedRouteRecord.parser(), value).getRoute());
         }
         return usage;
     }
@@ -38,11 +50,13 @@ public final class ParentUsage {
     }
 
     private static void addPaths(InventoryUsage usage, BoundaryTopology topology, List<PathRecord> paths) {
-        for (PathRecord path : paths) {
-            for (int directedLink : path.getRoute().getLinksList()) {
-                usage.boundaryLinks().set(directedLink >> 1);
-                usage.domains().set(topology.getToDomain(directedLink));
-            }
+        paths.forEach(path -> addRoute(usage, topology, path.getRoute()));
+    }
+
+    private static void addRoute(InventoryUsage usage, BoundaryTopology topology, RouteRecord route) {
+        for (int directedLink : route.getLinksList()) {
+            usage.boundaryLinks().set(directedLink >> 1);
+            usage.domains().set(topology.getToDomain(directedLink));
         }
     }
 }

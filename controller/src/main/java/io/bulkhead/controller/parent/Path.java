@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of a flow's path. It reserves its bandwidth on its route until {@link RouteTable} releases it. */
 final class Path {
-    private static final long CHILD_VERSION_BIT = 1L << 62;
+    /** The bits of a version from here up have the depth of whoever placed the path; at least 16 for a domain. */
+    private static final int DEPTH_SHIFT = 58;
 
     final Flow flow;
 
@@ -35,12 +36,21 @@ final class Path {
         this.route = route;
     }
 
-    static boolean isChildVersion(long version) {
-        return (version & CHILD_VERSION_BIT) != 0;
+    static long getVersionBits(int depth) {
+        return (long) depth << DEPTH_SHIFT;
+    }
+
+    static boolean isChildVersion(Flow flow, long version) {
+        return version >>> DEPTH_SHIFT > flow.getDepth();
     }
 
     boolean isPlacedByChild() {
-        return isChildVersion(version);
+        return isChildVersion(flow, version);
+    }
+
+    /** Returns whether this group placed the path, and so knows its latency and its shared SRLGs. */
+    boolean isPlacedHere() {
+        return version >>> DEPTH_SHIFT == flow.getDepth();
     }
 
     boolean isBroken() {

@@ -189,8 +189,8 @@ final class Planner {
                 }
             }
         }
-        // The parent does not know the shared SRLGs of a path that the domain placed.
-        return path.isPlacedByChild() ? null : path;
+
+        return path.isPlacedHere() ? path : null;
     }
 
     private void queueSearch(Update update) {

@@ -67,6 +67,8 @@ final class Reconciler {
             flow.compliantSinceNs = nowNs;
             flows.timeline.recordPhase(flow, RerouteTimeline.Phase.COMMITTED, nowNs);
             flows.publishState(flow, FlowState.INSTALLED, null);
+        } else if (!flow.isRoutedHere()) {
+            queue.remove(flow);
         } else if (flow.findAwaitedDirection() != null || (flow.isDelegated() && !isRefusedByDomain(flow))) {
             queue.remove(flow);
             awaitSource(flow, nowNs);

@@ -6,6 +6,7 @@ import io.bulkhead.protocol.Report;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Acts on a child's reports. Each part is checked against what that child may speak of: its own ports, the routes that
@@ -29,6 +30,7 @@ final class ReportHandler {
     private final FlowDamper damper;
     private final LatencyAuditor auditor;
     private long ignoredClaimCount;
+    private BiConsumer<Child, Report> listener = (child, report) -> {};
 
     ReportHandler(
             FlowTable flows,
@@ -61,11 +63,17 @@ final class ReportHandler {
         this.auditor = auditor;
     }
 
+    /** {@code reportListener} sees each report first, unchecked. */
+    void setListener(BiConsumer<Child, Report> reportListener) {
+        listener = reportListener;
+    }
+
     long getIgnoredClaimCount() {
         return ignoredClaimCount;
     }
 
     void handleReport(Child child, Session session, Report report, long nowNs) {
+        listener.accept(child, report);
         report.getPortsList().forEach(status -> handlePortStatus(child, status, nowNs));
         if (report.hasCosts()) {
             network.onAdvertisement(child, report.getCosts(), nowNs);
@@ -90,9 +98,13 @@ final class ReportHandler {
             installer.onProbeReceived(child, report.getReceivedProbes(index));
             auditor.onProbeReceived(child, report.getReceivedProbes(index), nowNs);
         }
+        report.getLostHoldsList().forEach(flowKey -> handleLostHold(child, flowKey, nowNs));
         report.getCountersList().forEach(counters -> monitor.onCounters(child, counters));
         operations.handleReport(child, report);
         retries.onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
+        if (report.hasMembers() && child.isRegion) {
+            child.members = report.getMembers().getMembersList();
+        }
         if (report.hasAlarms()) {
             child.alarms = report.getAlarms().getAlarmsList().stream()
                     .limit(MAX_ALARM_COUNT)
@@ -122,6 +134,17 @@ final class ReportHandler {
             damper.handleStatus(flow, status, nowNs);
         } else if (flow != null) {
             ignoredClaimCount++;
+        }
+    }
+
+    private void handleLostHold(Child child, long flowKey, long nowNs) {
+        Flow flow = flows.findByKey(flowKey);
+        Update update = flow == null ? null : flow.owner.update;
+        if (update != null && update.domains.get(child.number)) {
+            if (update.flow.failedUpdateCount > 0 && !update.flow.hasEndpointIn(child.number)) {
+                update.flow.getOrCreateStrikes().strikeDomain(child.number, nowNs);
+            }
+            updates.restart(update, nowNs);
         }
     }
 

@@ -142,7 +142,7 @@ final class RequestHandler {
             errors.addError("destination", spec.getDestination(), "is not a known endpoint");
         }
         for (String domain : spec.getExcludeDomainsList()) {
-            if (topology.findDomain(domain) == null) {
+            if (topology.findOwner(domain) == BoundaryTopology.NO_DOMAIN) {
                 errors.addError("exclude_domains", domain, "is not a known domain");
             }
         }

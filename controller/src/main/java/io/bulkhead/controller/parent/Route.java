@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.RouteRecord;
@@ -7,15 +8,25 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A sequence of boundary links and legs to one endpoint, and the paths that share it. */
 final class Route {
+    /** The entry port of the hop for a route's prefix. */
+    static final int NO_PORT = -1;
+
+    /** The hop index of a route's prefix. */
+    static final int PREFIX_INDEX = -1;
+
+    private static final int LABEL_BIT_COUNT = Integer.bitCount(DataPlane.MAX_LABEL);
+
     /** What makes two routes the same. */
     static final class Key {
         private final int[] links;
         private final long[] legIds;
         private final int endpoint;
+        private final long prefixId;
 
         Key(RouteRecord record) {
             links = new int[record.getLinksCount()];
@@ -25,19 +36,21 @@ final class Route {
                 legIds[index] = record.getLegIds(index);
             }
             endpoint = record.getEndpoint();
+            prefixId = record.getPrefixId();
         }
 
         @Override
         public boolean equals(@Nullable Object other) {
             return other instanceof Key key
                     && endpoint == key.endpoint
+                    && prefixId == key.prefixId
                     && Arrays.equals(legIds, key.legIds)
                     && Arrays.equals(links, key.links);
         }
 
         @Override
         public int hashCode() {
-            return 31 * (31 * Arrays.hashCode(legIds) + Arrays.hashCode(links)) + endpoint;
+            return 31 * (31 * Arrays.hashCode(legIds) + Arrays.hashCode(links)) + endpoint + Long.hashCode(prefixId);
         }
     }
 
@@ -50,6 +63,9 @@ final class Route {
 
     /** The source domain, and then the domain of each hop. */
     final int[] domains;
+
+    /** The route is the parent's, which sets its rate. In {@link #domains}, the outside domain stands for its other parts. */
+    final boolean isInherited;
 
     final long createdNs;
     /** In no particular order. {@link Path#routeIndex} is each one's index. */
@@ -73,21 +89,32 @@ final class Route {
     /** The index in {@link #domains} of the first that has counted no packet, as of the last round; or -1. */
     int silentObserverIndex = -1;
 
-    Route(Key key, RouteRecord record, BoundaryTopology topology, long createdNs) {
+    Route(Key key, RouteRecord record, BoundaryTopology topology, boolean isInherited, long createdNs) {
+        this.isInherited = isInherited;
         this.key = key;
         this.record = record;
         this.createdNs = createdNs;
         label = record.getLabel();
         links = key.links;
         domains = new int[links.length + 1];
-        domains[0] = topology.getFromDomain(links[0]);
+        domains[0] =
+                links.length == 0 ? topology.getEndpoint(key.endpoint).getDomain() : topology.getFromDomain(links[0]);
         for (int index = 0; index < links.length; index++) {
             domains[index + 1] = topology.getToDomain(links[index]);
         }
     }
 
     boolean isInUse() {
-        return !paths.isEmpty();
+        return isInherited ? rateKbps > 0 && !isFailed : !paths.isEmpty();
+    }
+
+    boolean hasPrefix() {
+        return key.prefixId != 0;
+    }
+
+    /** Hop {@code i} is in {@code domains[i + 1]}, which also holds for the prefix. */
+    int getFirstHopIndex() {
+        return hasPrefix() ? PREFIX_INDEX : 0;
     }
 
     int getSourceDomain() {
@@ -123,8 +150,8 @@ final class Route {
     Hop buildHop(int index) {
         Hop.Builder hop = Hop.newBuilder()
                 .setRouteLabel(label)
-                .setEntryPort(getPort(index))
-                .setLegId(key.legIds[index])
+                .setEntryPort(index == PREFIX_INDEX ? NO_PORT : getPort(index))
+                .setLegId(index == PREFIX_INDEX ? key.prefixId : key.legIds[index])
                 .setRateKbps(rateKbps);
         if (index == links.length - 1) {
             hop.setEndpoint(key.endpoint);
@@ -132,10 +159,18 @@ final class Route {
         return hop.build();
     }
 
+    long createNonce(RandomGenerator random) {
+        return random.nextLong() << LABEL_BIT_COUNT | label;
+    }
+
+    static int getLabel(long nonce) {
+        return (int) (nonce & DataPlane.MAX_LABEL);
+    }
+
     Probe buildProbe(long nonce) {
         return Probe.newBuilder()
                 .setRouteLabel(label)
-                .setExitPort(getPort(0))
+                .setExitPort(links.length == 0 ? NO_PORT : getPort(0))
                 .setNonce(nonce)
                 .build();
     }

@@ -55,6 +55,7 @@ final class RouteMonitor implements RouteTable.Listener {
     private boolean hasDoubts;
 
     private boolean hasDistrustedLoss;
+    private long expeditedRoundNumber;
     private long lossyRouteCount;
 
     RouteMonitor(
@@ -108,11 +109,19 @@ final class RouteMonitor implements RouteTable.Listener {
         }
     }
 
+    /** Starts the next round as soon as the packets of the last have landed, and returns its number. */
+    long expediteRound() {
+        expeditedRoundNumber = roundNumber + 1;
+        return expeditedRoundNumber;
+    }
+
     void advanceRound(boolean isStorm, long nowNs) {
         if (state == State.COLLECTING && nowNs - stateStartNs >= COLLECTION_NS + deadlines.getMedianLagNs()) {
             collection.expectPresentCounts();
             closeRound(nowNs);
-        } else if (state == State.COLLECTING && hasDoubts && collection.isComplete()) {
+        } else if (state == State.COLLECTING
+                && (hasDoubts || expeditedRoundNumber > roundNumber)
+                && collection.isComplete()) {
             closeRound(nowNs);
         } else if (state == State.PAUSING
                 && nowNs - stateStartNs >= getPauseNs(isStorm)
@@ -140,6 +149,9 @@ final class RouteMonitor implements RouteTable.Listener {
 
     /** Congestion delays packets too, so it lengthens the pause. */
     private long getPauseNs(boolean isStorm) {
+        if (expeditedRoundNumber > roundNumber) {
+            return SHORT_PAUSE_NS + deadlines.getMedianLagNs();
+        }
         if (isStorm && !hasDistrustedLoss) {
             return STORM_PAUSE_NS;
         }

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent;
 
-import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
@@ -21,16 +20,15 @@ import org.jspecify.annotations.Nullable;
  * for the domains at both its ends to acknowledge a later command, and they acknowledge in order.
  */
 final class RouteTable {
-    /** Half of the label space stays free, so that labels rest before their reuse. */
-    private static final int MAX_ROUTE_COUNT = DataPlane.MAX_LABEL / 2;
-
     /** Hears of each route when it comes into use, changes its rate, and goes out of use. */
     interface Listener {
-        void onRouteAdded(Route route);
+        default void onRouteAdded(Route route) {}
 
-        void onRouteRemoved(Route route);
+        default void onRouteRemoved(Route route) {}
 
-        void onRateChanged(Route route);
+        default void onRateChanged(Route route) {}
+
+        default void onRouteFailed(Route route) {}
     }
 
     private final List<Listener> listeners = new ArrayList<>();
@@ -70,13 +68,37 @@ final class RouteTable {
         return routesByLink.copyRoutes(directedLink);
     }
 
+    /** Half of the label space stays free, so that labels rest before their reuse. */
     boolean isFull() {
-        return routesByLabel.size() >= MAX_ROUTE_COUNT;
+        return routesByKey.size() >= counters.getLabelCount() / 2;
+    }
+
+    void markFailed(Route route) {
+        route.isFailed = true;
+        listeners.forEach(listener -> listener.onRouteFailed(route));
+    }
+
+    /** Adds a route of this region's parent, which verifies it. */
+    Route addInheritedRoute(RouteRecord record, long rateKbps, long nowNs) {
+        Route route = addRoute(new Route.Key(record), record, true, nowNs);
+        route.isVerified = true;
+        setInheritedRate(route, rateKbps);
+        return route;
+    }
+
+    /** A rate of 0 removes the route, which must have no paths. */
+    void setInheritedRate(Route route, long rateKbps) {
+        ledger.reserve(route.links, rateKbps - route.rateKbps);
+        route.rateKbps = rateKbps;
+        markDirty(route);
+        if (rateKbps == 0) {
+            removeRoute(route);
+        }
     }
 
     /** Reserves a path that a negotiation agreed, and gives it a version and a route. */
     Path createPath(Flow flow, PathRecord agreed, long nowNs) {
-        return createPath(flow, agreed, counters.issueKey(), nowNs);
+        return createPath(flow, agreed, counters.issueVersion(), nowNs);
     }
 
     Path createPath(Flow flow, PathRecord agreed, long version, long nowNs) {
@@ -88,20 +110,20 @@ final class RouteTable {
         Route route = routesByKey.get(key);
         if (route == null) {
             route = addRoute(
-                    key, agreed.getRoute().toBuilder().setLabel(findFreeLabel()).build(), nowNs);
+                    key, agreed.getRoute().toBuilder().setLabel(findFreeLabel()).build(), false, nowNs);
         }
         markDirty(route);
         return attachPath(flow, record.setRoute(route.record).build(), route);
     }
 
-    /** Reserves a logged path. Its route was verified before it was logged. */
+    /** Reserves a logged path, or adds one to an inherited route. Either route has been verified. */
     Path restorePath(Flow flow, PathRecord record, long nowNs) {
         if (!record.hasRoute()) {
             return new Path(flow, record, null);
         }
         Route route = routesByLabel.get(record.getRoute().getLabel());
         if (route == null) {
-            route = addRoute(new Route.Key(record.getRoute()), record.getRoute(), nowNs);
+            route = addRoute(new Route.Key(record.getRoute()), record.getRoute(), false, nowNs);
             route.isVerified = true;
         }
         return attachPath(flow, record, route);
@@ -119,6 +141,9 @@ final class RouteTable {
             route.paths.set(last.routeIndex, last);
         }
         path.routeIndex = -1;
+        if (route.isInherited) {
+            return;
+        }
         route.rateKbps -= path.bandwidthKbps;
         ledger.release(route.links, path.bandwidthKbps);
         markDirty(route);
@@ -133,9 +158,9 @@ final class RouteTable {
         for (Route route : dirtyRoutes) {
             route.isDirty = false;
             listeners.forEach(listener -> listener.onRateChanged(route));
-            for (int index = 0; index < route.links.length; index++) {
+            for (int index = route.getFirstHopIndex(); index < route.links.length; index++) {
                 Session session = children.findSession(route.domains[index + 1]);
-                if (session != null && !route.isInUse() && route.isVerified && !route.isFailed) {
+                if (session != null && !route.isInUse() && route.isVerified && !route.isFailed && !route.isInherited) {
                     lingeringHops.add(route.domains[index + 1], session, route.buildHop(index), nowNs);
                 } else if (session != null) {
                     session.getOutbox().addHops(route.buildHop(index));
@@ -159,8 +184,10 @@ final class RouteTable {
         Path path = new Path(flow, record, route);
         path.routeIndex = route.paths.size();
         route.paths.add(path);
-        route.rateKbps += record.getBandwidthKbps();
-        ledger.reserve(route.links, record.getBandwidthKbps());
+        if (!route.isInherited) {
+            route.rateKbps += record.getBandwidthKbps();
+            ledger.reserve(route.links, record.getBandwidthKbps());
+        }
         return path;
     }
 
@@ -172,10 +199,12 @@ final class RouteTable {
         return label;
     }
 
-    private Route addRoute(Route.Key key, RouteRecord record, long nowNs) {
-        Route route = new Route(key, record, topology, nowNs);
+    private Route addRoute(Route.Key key, RouteRecord record, boolean isInherited, long nowNs) {
+        Route route = new Route(key, record, topology, isInherited, nowNs);
         listeners.forEach(listener -> listener.onRouteAdded(route));
-        routesByKey.put(key, route);
+        if (!isInherited) {
+            routesByKey.put(key, route);
+        }
         routesByLabel.put(route.label, route);
         routesByLink.add(route);
         return route;

@@ -10,6 +10,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 
 /** Compares a child's Hello with the parent's state, and sends the difference. */
 final class Synchronizer {
@@ -58,18 +59,28 @@ final class Synchronizer {
             }
             for (Route route : routes.copyRoutesOnLink(exit ^ 1)) {
                 hopCount++;
-                Hop expected = route.buildHop(route.findLinkIndex(exit ^ 1));
-                Hop actual = actualHops.remove(getHopKey(expected));
-                if (actual == null || actual.getLegId() != expected.getLegId()) {
-                    // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
-                    failures.failRoute(route, nowNs);
-                } else if (actual.getRateKbps() != expected.getRateKbps()) {
-                    session.getOutbox().addHops(expected);
-                }
+                synchronizeHop(route, route.findLinkIndex(exit ^ 1), actualHops, session, nowNs);
+            }
+        }
+        for (Route route : child.isRegion ? List.copyOf(routes.getRoutes()) : List.<Route>of()) {
+            if (route.getSourceDomain() == child.number && route.hasPrefix() && route.isInUse()) {
+                hopCount++;
+                synchronizeHop(route, Route.PREFIX_INDEX, actualHops, session, nowNs);
             }
         }
         actualHops.values().forEach(hop -> routes.removeUnknownHop(child, session, hop, nowNs));
         return hopCount;
+    }
+
+    private void synchronizeHop(Route route, int index, Long2ObjectMap<Hop> actualHops, Session session, long nowNs) {
+        Hop expected = route.buildHop(index);
+        Hop actual = actualHops.remove(getHopKey(expected));
+        if (actual == null || actual.getLegId() != expected.getLegId()) {
+            // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
+            failures.failRoute(route, nowNs);
+        } else if (actual.getRateKbps() != expected.getRateKbps()) {
+            session.getOutbox().addHops(expected);
+        }
     }
 
     private static long getHopKey(Hop hop) {

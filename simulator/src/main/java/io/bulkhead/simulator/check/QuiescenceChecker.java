@@ -10,10 +10,11 @@ import static io.bulkhead.simulator.check.Violation.Invariant.QUIESCENCE;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
+import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
-import io.bulkhead.protocol.DomainStatus;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.Overview;
@@ -29,6 +30,7 @@ import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +43,16 @@ public final class QuiescenceChecker {
     private static final long QUIET_PERIOD_NS = 250 * MILLISECOND_NS;
     private static final List<String> DOMAIN_GAUGES =
             List.of("flows", "legs", "segments", "labels", "meters", "routes", "hops", "holds", "reserved_kbps");
+
+    private static final List<String> REGION_GAUGES = List.of(
+            "routes",
+            "flows_pending",
+            "flows_installed",
+            "flows_refused",
+            "boundary_reserved_kbps",
+            "region_legs",
+            "region_holds",
+            "region_requests_active");
 
     private final Scheduler scheduler;
     private final Fabric fabric;
@@ -63,6 +75,10 @@ public final class QuiescenceChecker {
             Overview overview = checkControllers();
             if (overview.getLinksList().stream().anyMatch(link -> link.getState() != LinkStatus.State.UP)) {
                 throw new Violation(QUIESCENCE, "a boundary link is not up: " + overview.getLinksList());
+            }
+            if (overview.getAlarmsList().stream()
+                    .anyMatch(alarm -> alarm.getKind().equals("link_unconfirmed"))) {
+                throw new Violation(QUIESCENCE, "a link in a region is not up: " + overview.getAlarmsList());
             }
         });
         idleRuleCounts =
@@ -96,11 +112,13 @@ public final class QuiescenceChecker {
             }
         }
         Overview overview = operator.findOverview();
-        for (DomainStatus domain : overview == null ? List.<DomainStatus>of() : overview.getDomainsList()) {
-            if (domain.getState() == TrustState.QUARANTINED
-                    && listSwitches(domain).stream().noneMatch(SwitchNode::wasCompromised)) {
-                throw new Violation(CONTAINMENT, "an honest domain is quarantined: " + domain);
-            }
+        if (overview != null) {
+            listStates(overview).forEach((id, state) -> {
+                if (state == TrustState.QUARANTINED
+                        && !listSwitches(id).stream().allMatch(SwitchNode::wasCompromised)) {
+                    throw new Violation(CONTAINMENT, "the honest " + id + " is quarantined: " + overview);
+                }
+            });
         }
     }
 
@@ -114,9 +132,24 @@ public final class QuiescenceChecker {
         return fabric.getEndpointSwitch(endpointId).wasCompromised();
     }
 
-    private List<SwitchNode> listSwitches(DomainStatus domain) {
-        return fabric.getDomainSwitches(
-                fabric.getNetwork().domains().get(domain.getNumber()).id());
+    private List<SwitchNode> listSwitches(String groupId) {
+        return cluster.listDomainIds(groupId).stream()
+                .flatMap(id -> fabric.getDomainSwitches(id).stream())
+                .toList();
+    }
+
+    /** Returns the state of each of the top group's children, and of each domain in a region, by ID. */
+    private Map<String, TrustState> listStates(Overview overview) {
+        Map<String, TrustState> states = new LinkedHashMap<>();
+        List<DomainEntry> children = Objects.requireNonNull(
+                        cluster.getParentInventories().get(Network.PARENT_GROUP))
+                .getDomainsList();
+        for (int index = 0; index < children.size(); index++) {
+            states.put(children.get(index).getId(), overview.getDomains(index).getState());
+        }
+        overview.getMembersList()
+                .forEach(member -> states.put(member.getId(), member.getStatus().getState()));
+        return states;
     }
 
     /** Waits until nothing is left of the flows, which must all have been deleted. */
@@ -154,16 +187,12 @@ public final class QuiescenceChecker {
         if (overview == null || overview.getActiveUpdateCount() > 0 || !isQuiet()) {
             throw new Violation(QUIESCENCE, "updates are still in progress, or the parent does not answer");
         }
-        for (DomainStatus domain : overview.getDomainsList()) {
-            String id = fabric.getNetwork().domains().get(domain.getNumber()).id();
-            boolean hasSwitch = listSwitches(domain).stream().anyMatch(node -> !node.isDown());
-            boolean isAcceptable = domain.getState() == TrustState.UNREACHABLE
-                    ? !hasSwitch
-                    : domain.getState() != TrustState.QUARANTINED;
-            if (!isAcceptable) {
-                throw new Violation(QUIESCENCE, "the honest domain " + id + " is " + domain.getState());
+        listStates(overview).forEach((id, state) -> {
+            boolean hasSwitch = listSwitches(id).stream().anyMatch(node -> !node.isDown());
+            if (state == TrustState.UNREACHABLE ? hasSwitch : state == TrustState.QUARANTINED) {
+                throw new Violation(QUIESCENCE, "the honest domain " + id + " is " + state);
             }
-        }
+        });
         return overview;
     }
 
@@ -318,10 +347,12 @@ public final class QuiescenceChecker {
                 .map(domain -> cluster.getGroup(domain.id()))
                 .toList()) {
             Map<String, Double> metrics = group.collectMetrics();
-            for (String gauge : DOMAIN_GAUGES) {
-                double value = Objects.requireNonNull(metrics.get("bulkhead_domain_" + gauge));
+            boolean isRegion = cluster.getParentInventories().containsKey(group.getId());
+            for (String gauge : isRegion ? REGION_GAUGES : DOMAIN_GAUGES) {
+                double value =
+                        Objects.requireNonNull(metrics.get((isRegion ? "bulkhead_" : "bulkhead_domain_") + gauge));
                 if (value != 0) {
-                    throw new Violation(NO_LEAK, "domain " + group.getId() + " has " + gauge + "=" + (long) value);
+                    throw new Violation(NO_LEAK, group.getId() + " has " + gauge + "=" + (long) value);
                 }
             }
         }

@@ -11,6 +11,7 @@ import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.RegionSplitter;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.protocol.ChildMessage;
@@ -40,31 +41,38 @@ public final class Cluster {
     private final Scheduler scheduler;
     private final Fabric fabric;
     private final DomainWrapper wrapper;
-    private final ParentInventory parentInventory;
+    private final Map<String, String> regionIds;
+    private final Map<String, ParentInventory> parentInventories;
     private final Operator operator;
     private final List<Group> groups = new ArrayList<>();
     private final List<Peer<ChildMessage, ParentMessage>> parentLeaders = new ArrayList<>();
-    private final List<Peer<ParentMessage, ChildMessage>> domainLeaders = new ArrayList<>();
+    private final List<Peer<ParentMessage, ChildMessage>> childLeaders = new ArrayList<>();
     private final Map<String, Peer<InteriorRequest, InteriorReply>> gatewayHandlers = new HashMap<>();
     private final @Nullable ReplicatedParent replicatedParent;
     private Consumer<Message> parentInputListener = message -> {};
 
-    public Cluster(Scheduler scheduler, Fabric fabric, DomainWrapper wrapper, ParentMode mode) {
+    public Cluster(Scheduler scheduler, Fabric fabric, Map<String, String> regionIds, DomainWrapper wrapper, ParentMode mode) {
+        this.regionIds = regionIds;
         this.scheduler = scheduler;
         this.fabric = fabric;
         this.wrapper = wrapper;
         Inventories inventories = Inventories.split(fabric.getNetwork(), scheduler.getRandom());
-        parentInventory = inventories.parent();
+        parentInventories = RegionSplitter.split(inventories.parent(), regionIds);
         operator = new Operator(scheduler);
         if (mode == ParentMode.MODEL) {
             replicatedParent = null;
-            groups.add(new Group(scheduler, Network.PARENT_GROUP, host -> this::createParent));
+            
         } else {
             replicatedParent = new ReplicatedParent(
-                    scheduler, mode, parentInventory, message -> parentInputListener.accept(message));
+                    scheduler, mode, Objects.requireNonNull(parentInventories.get(Network.PARENT_GROUP)), message -> parentInputListener.accept(message));
             replicatedParent.addClient(
                     new Peer<>(operator.getHost(), "gateway", operator), Role.GATEWAY, LeaderMessage.parser());
         }
+parentInventories.forEach((id, inventory) -> {
+if (inventory.hasOutsideDomain() || mode == ParentMode.MODEL) {
+groups.add(new Group(scheduler, id, host -> (leader, store) -> createParent(id, inventory, leader, store)));
+}
+});
         for (DomainInventory inventory : inventories.domains()) {
             groups.add(new Group(scheduler, inventory.getId(), host -> startDomainReplica(inventory, host)));
         }
@@ -83,7 +91,27 @@ public final class Cluster {
         return groups.stream().allMatch(Group::isHealthy) && (replicatedParent == null || replicatedParent.isHealthy());
     }
 
-    /** Returns the parent if it is a model, then the domains. */
+        /** Returns the inventory of the top group, and then those of the regions, by group ID. */
+    public Map<String, ParentInventory> getParentInventories() {
+        return parentInventories;
+    }
+
+    /** Returns whether {@code groupId} names a region whose parent is a region. */
+    public boolean isInnerRegion(String groupId) {
+        return parentInventories.containsKey(groupId) && regionIds.containsKey(groupId);
+    }
+
+    /** Returns the IDs of the domains in a region, or the ID of a domain itself. */
+    public List<String> listDomainIds(String groupId) {
+        ParentInventory inventory = parentInventories.get(groupId);
+        return inventory == null
+                ? List.of(groupId)
+                : inventory.getDomainsList().stream()
+                        .flatMap(child -> listDomainIds(child.getId()).stream())
+                        .toList();
+    }
+
+    /** Returns the top group if it is a model, the regions, and then the domains. */
     public List<Group> getGroups() {
         return groups;
     }
@@ -95,10 +123,10 @@ public final class Cluster {
                 .orElseThrow(() -> new IllegalArgumentException("the cluster has no group with id " + id));
     }
 
-    /** {@code listener} gets the parent's inventory now, and then each message that reaches it. */
+    /** {@code listener} gets the inventories of the top group and the regions now, and then each message that reaches one. */
     public void setParentInputListener(Consumer<Message> listener) {
         parentInputListener = listener;
-        listener.accept(parentInventory);
+        parentInventories.values().forEach(listener);
     }
 
     /** Sends a gateway's request to a domain's latest leader, on a connection of its own. It is not retried. */
@@ -111,16 +139,34 @@ public final class Cluster {
         ends.client().send(request);
     }
 
-    private Controller createParent(Leader leader, StoreContents store) {
-        ParentController controller = new ParentController(parentInventory, store, leader);
-        Peer<ChildMessage, ParentMessage> parent =
-                new Peer<>(leader.host, Network.PARENT_GROUP, controller.getChildHandler());
+    private Controller createParent(String id, ParentInventory inventory, Leader leader, StoreContents store) {
+        ParentController controller = new ParentController(inventory, store, leader);
+        Peer<ChildMessage, ParentMessage> parent = new Peer<>(leader.host, id, controller.getChildHandler());
         parentLeaders.add(parent);
-        domainLeaders.forEach(domain -> scheduleConnect(domain, parent));
-        scheduleConnect(
-                new Peer<>(operator.getHost(), "gateway", operator),
-                new Peer<>(leader.host, Network.PARENT_GROUP, controller.getGatewayHandler()));
+        childLeaders.forEach(child -> connectIfRelated(child, parent));
+        if (inventory.hasOutsideDomain()) {
+            addChildLeader(leader.host, id, controller.getParentHandler());
+        } else {
+            scheduleConnect(
+                    new Peer<>(operator.getHost(), "gateway", operator),
+                    new Peer<>(leader.host, id, controller.getGatewayHandler()));
+        }
         return controller;
+    }
+
+    private void addChildLeader(Host host, String id, PeerHandler<ParentMessage, ChildMessage> handler) {
+        Peer<ParentMessage, ChildMessage> child = new Peer<>(host, id, wrapper.wrapParentHandler(id, handler));
+        childLeaders.add(child);
+        parentLeaders.forEach(parent -> connectIfRelated(child, parent));
+if (replicatedParent != null && !regionIds.containsKey(id)) {
+replicatedParent.addClient(child, Role.CONTROLLER, ParentMessage.parser());
+}
+    }
+
+    private void connectIfRelated(Peer<ParentMessage, ChildMessage> child, Peer<ChildMessage, ParentMessage> parent) {
+        if (regionIds.getOrDefault(child.name, Network.PARENT_GROUP).equals(parent.name)) {
+            scheduleConnect(child, parent);
+        }
     }
 
     private BiFunction<Leader, StoreContents, Controller> startDomainReplica(DomainInventory inventory, Host host) {
@@ -133,14 +179,9 @@ public final class Cluster {
         return (leader, store) -> {
             DataPlane dataPlane = wrapper.wrapDataPlane(id, driver.openDataPlane());
             DomainController controller = new DomainController(inventory, store, leader, dataPlane);
-            Peer<ParentMessage, ChildMessage> domain =
-                    new Peer<>(host, id, wrapper.wrapParentHandler(id, controller.getParentHandler()));
-            domainLeaders.add(domain);
+
             gatewayHandlers.put(id, new Peer<>(host, id, controller.getGatewayHandler()));
-            parentLeaders.forEach(parent -> scheduleConnect(domain, parent));
-            if (replicatedParent != null) {
-                replicatedParent.addClient(domain, Role.CONTROLLER, ParentMessage.parser());
-            }
+            addChildLeader(host, id, controller.getParentHandler());
             return controller;
         };
     }

@@ -1,0 +1,102 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.protocol.SetQuarantine;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Applies operators' quarantines and releases. One for a domain in a region is logged until the region has it. */
+final class Quarantines {
+    private static final class Delivery {
+        final SetQuarantine request;
+
+        @Nullable
+        Session session;
+
+        Delivery(SetQuarantine request) {
+            this.request = request;
+        }
+    }
+
+    private final BoundaryTopology topology;
+    private final LogBatch batch;
+    private final Counters counters;
+    private final Children children;
+    private final TrustRegistry trust;
+    private final ChildSessions sessions;
+
+    /** By key, which is in the order of the requests. */
+    private final Map<Long, Delivery> deliveries = new TreeMap<>();
+
+    Quarantines(
+            BoundaryTopology topology,
+            StoreContents store,
+            LogBatch batch,
+            Counters counters,
+            Children children,
+            TrustRegistry trust,
+            ChildSessions sessions) {
+        this.topology = topology;
+        this.batch = batch;
+        this.counters = counters;
+        this.children = children;
+        this.trust = trust;
+        this.sessions = sessions;
+        store.getTable(LogBatch.QUARANTINE_TABLE)
+                .forEach((key, value) ->
+                        deliveries.put(key, new Delivery(LogBatch.parseValue(SetQuarantine.parser(), value))));
+    }
+
+    /** Ignores a request that names no child and no domain in one. */
+    void applyRequest(SetQuarantine request) {
+        DomainEntry child = topology.findDomain(request.getDomain());
+        if (child == null) {
+            addDelivery(request);
+        } else if (request.getQuarantined()) {
+            trust.quarantine(child.getNumber(), "operator", request.getReason());
+        } else {
+            trust.release(child.getNumber());
+            // What the domain claimed meanwhile may be false or damped; a new session replaces all of it.
+            sessions.endSession(children.getChild(child.getNumber()), "an operator released it");
+        }
+    }
+
+    private void addDelivery(SetQuarantine request) {
+        deliveries.entrySet().stream()
+                .filter(entry -> entry.getValue().request.getDomain().equals(request.getDomain()))
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::removeDelivery);
+        long key = counters.issueKey();
+        batch.put(LogBatch.QUARANTINE_TABLE, key, request);
+        deliveries.put(key, new Delivery(request));
+    }
+
+    private void removeDelivery(long key) {
+        deliveries.remove(key);
+        batch.delete(LogBatch.QUARANTINE_TABLE, key);
+    }
+
+    /** Sends each undelivered request once in each session of its region. */
+    void sendRequests() {
+        for (long key : List.copyOf(deliveries.keySet())) {
+            Delivery delivery = Objects.requireNonNull(deliveries.get(key));
+            int owner = topology.findOwner(delivery.request.getDomain());
+            if (owner == BoundaryTopology.NO_DOMAIN) {
+                removeDelivery(key);
+                continue;
+            }
+            Session session = children.findSession(owner);
+            if (session != null && session != delivery.session) {
+                delivery.session = session;
+                session.getOutbox().addQuarantines(delivery.request);
+                session.runWhenApplied(() -> removeDelivery(key));
+            }
+        }
+    }
+}

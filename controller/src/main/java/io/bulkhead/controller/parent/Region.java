@@ -1,0 +1,117 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.replication.StoreContents;
+import java.util.function.ObjDoubleConsumer;
+
+/**
+ * What makes a parent a region: the child side of the protocol, over its own children.
+ *
+ * <p>The group above gets legs from {@link RegionPlanner}. Its hops become {@link InheritedRoutes}, which keep their
+ * labels, and its ingresses {@link InheritedFlows}. Those live in the parent's own tables, so failures, failovers and
+ * monitoring treat them like any other route or flow, and the parent's own planner routes the delegated flows.
+ */
+final class Region {
+    private final RegionContext context;
+    private final Quarantines quarantines;
+    private final UpwardReport report = new UpwardReport();
+    private final RegionLegs legs = new RegionLegs();
+    private final RegionHolds holds;
+    private final RegionPlanner planner;
+    private final InheritedRoutes routes;
+    private final InheritedFlows flows;
+    private final ObservationRelay relay;
+    private final RegionAdvertiser advertiser;
+    private final UpwardClient client;
+
+    Region(
+            RegionContext context,
+            StoreContents store,
+            Committer committer,
+            RouteMonitor monitor,
+            OverviewBuilder overviews,
+            Quarantines quarantines,
+            ReportHandler childReports) {
+        this.quarantines = quarantines;
+        this.context = context;
+        holds = new RegionHolds(context, legs);
+        planner = new RegionPlanner(context, legs, holds, report);
+        routes = new InheritedRoutes(context, store, legs, report);
+        flows = new InheritedFlows(context, committer, routes, holds, report);
+        relay = new ObservationRelay(context, routes, monitor, report);
+        advertiser = new RegionAdvertiser(context, overviews, report);
+        client = new UpwardClient(context, store, report, this::endSession, this::describeState);
+        childReports.setListener(this::onChildReport);
+    }
+
+    PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
+        return client;
+    }
+
+    private void onChildReport(Child child, Report childReport) {
+        relay.onChildReport(child, childReport);
+        childReport.getRepliesList().forEach(reply -> planner.onReply(child, reply));
+    }
+
+    /** Runs before the flows are reconciled. */
+    void applyCommands(long nowNs) {
+        planner.checkSessions();
+        UpwardSession session = client.findOpenSession();
+        while (session != null && !session.queuedCommands.isEmpty()) {
+            applyCommands(session, session.queuedCommands.remove(), nowNs);
+        }
+    }
+
+    private void applyCommands(UpwardSession session, Commands commands, long nowNs) {
+        commands.getRemovedFlowsList().forEach(flows::removeFlow);
+        commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
+        session.acknowledgements.add(commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);
+        commands.getIngressesList().forEach(flows::receiveIngress);
+        commands.getReleasedHoldsList().forEach(planner::cancelRequest);
+        commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
+        commands.getReservesList().forEach(reserve -> planner.addRequest(reserve, nowNs));
+        commands.getProbesList().forEach(relay::sendProbe);
+        commands.getQuarantinesList().forEach(quarantines::applyRequest);
+        if (commands.getCounterRound() != 0) {
+            relay.requestCounters(commands.getCounterRound());
+        }
+    }
+
+    /** Runs after the parent's own planner, and before the step's messages to the children are sent. */
+    void serveParent(boolean isWarmingUp, long nowNs) {
+        flows.reviewFlows(nowNs);
+        planner.advanceRequests(nowNs);
+        UpwardSession session = client.findOpenSession();
+        if (session != null) {
+            session.acknowledgements.advance(nowNs);
+            advertiser.addChanges(nowNs);
+        }
+        client.sendReport(isWarmingUp, nowNs);
+    }
+
+    private void endSession() {
+        planner.cancelAllRequests();
+        flows.dropPendingOffers();
+    }
+
+    private void describeState(Hello.Builder hello) {
+        routes.addHops(hello);
+        flows.addStatuses();
+        relay.addPorts();
+        advertiser.addAll(context.environment().getTimeNs());
+    }
+
+    void collectMetrics(ObjDoubleConsumer<String> collector) {
+        collector.accept("bulkhead_region_parent_session_open", client.findOpenSession() == null ? 0 : 1);
+        collector.accept("bulkhead_region_inherited_routes", routes.getCount());
+        collector.accept("bulkhead_region_legs", legs.getCount());
+        collector.accept("bulkhead_region_holds", holds.getCount());
+        collector.accept("bulkhead_region_requests_active", planner.getActiveCount());
+        collector.accept("bulkhead_region_reserve_rounds_total", (double) planner.getRoundCount());
+    }
+}
