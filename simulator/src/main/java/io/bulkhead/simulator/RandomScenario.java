@@ -3,9 +3,9 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.model.network.Network;
-import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
@@ -105,7 +105,8 @@ public final class RandomScenario {
         Cluster cluster = simulation.cluster();
         // The top group can release only its own children and domains.
         List<String> groupIds = cluster.getGroups().stream()
-                .map(Group::getId).filter(id -> !id.equals(Network.PARENT_GROUP) && !cluster.isInnerRegion(id))
+                .map(Group::getId)
+                .filter(id -> !id.equals(Network.PARENT_GROUP) && !cluster.isInnerRegion(id))
                 .toList();
         Set<String> liarIds = new TreeSet<>();
         do {

@@ -20,7 +20,12 @@ public record Simulation(
     }
 
     /** {@code regionIds} has the region of each domain or region that is not a child of the top group. */
-public static Simulation start(Scheduler scheduler, Network network, Map<String, String> regionIds, DomainWrapper wrapper, ParentMode mode) {
+    public static Simulation start(
+            Scheduler scheduler,
+            Network network,
+            Map<String, String> regionIds,
+            DomainWrapper wrapper,
+            ParentMode mode) {
         Fabric fabric = new Fabric(scheduler, network);
         Cluster cluster = new Cluster(scheduler, fabric, regionIds, wrapper, mode);
         Checker checker = new Checker(scheduler, fabric, cluster);

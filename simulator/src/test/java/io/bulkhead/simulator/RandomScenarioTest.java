@@ -22,7 +22,9 @@ class RandomScenarioTest {
         assertThat(results)
                 .hasSize(seedCount)
                 .filteredOn(result -> result.failure() != null)
-                .as("failures; replay one with: bulkhead lab simulate --parent %s --tiers %d --seeds SEED --trace", mode, tierCount)
+                .as(
+                        "failures; replay one with: bulkhead lab simulate --parent %s --tiers %d --seeds SEED --trace",
+                        mode, tierCount)
                 .isEmpty();
     }
 
@@ -35,7 +37,16 @@ class RandomScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"MODEL, 2, 1", "MODEL, 2, 2", "MODEL, 2, 3", "MODEL, 2, 4", "MODEL, 2, 5", "LIAR, 2, 1", "MODEL, 3, 1", "MODEL, 4, 1"})
+    @CsvSource({
+        "MODEL, 2, 1",
+        "MODEL, 2, 2",
+        "MODEL, 2, 3",
+        "MODEL, 2, 4",
+        "MODEL, 2, 5",
+        "LIAR, 2, 1",
+        "MODEL, 3, 1",
+        "MODEL, 4, 1"
+    })
     void replaysSeedExactly(ParentMode mode, int tierCount, long seed) {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();

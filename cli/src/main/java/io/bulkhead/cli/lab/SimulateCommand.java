@@ -79,7 +79,8 @@ final class SimulateCommand implements Callable<Integer> {
                 result.failure().printStackTrace(out);
             }
         } else {
-            SeedRunner.runSeeds(firstSeed, seedCount, mode, tierCount, threadCount, result -> reportResult(result, seedCount));
+            SeedRunner.runSeeds(
+                    firstSeed, seedCount, mode, tierCount, threadCount, result -> reportResult(result, seedCount));
         }
         out.printf("%d of %d seeds passed%n", seedCount - failedCount, seedCount);
         if (failedCount > 0 && !isTraced) {

@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.domain.DomainController;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.model.DomainInventory;
@@ -51,7 +52,8 @@ public final class Cluster {
     private final @Nullable ReplicatedParent replicatedParent;
     private Consumer<Message> parentInputListener = message -> {};
 
-    public Cluster(Scheduler scheduler, Fabric fabric, Map<String, String> regionIds, DomainWrapper wrapper, ParentMode mode) {
+    public Cluster(
+            Scheduler scheduler, Fabric fabric, Map<String, String> regionIds, DomainWrapper wrapper, ParentMode mode) {
         this.regionIds = regionIds;
         this.scheduler = scheduler;
         this.fabric = fabric;
@@ -61,18 +63,22 @@ public final class Cluster {
         operator = new Operator(scheduler);
         if (mode == ParentMode.MODEL) {
             replicatedParent = null;
-            
+
         } else {
             replicatedParent = new ReplicatedParent(
-                    scheduler, mode, Objects.requireNonNull(parentInventories.get(Network.PARENT_GROUP)), message -> parentInputListener.accept(message));
+                    scheduler,
+                    mode,
+                    Objects.requireNonNull(parentInventories.get(Network.PARENT_GROUP)),
+                    message -> parentInputListener.accept(message));
             replicatedParent.addClient(
                     new Peer<>(operator.getHost(), "gateway", operator), Role.GATEWAY, LeaderMessage.parser());
         }
-parentInventories.forEach((id, inventory) -> {
-if (inventory.hasOutsideDomain() || mode == ParentMode.MODEL) {
-groups.add(new Group(scheduler, id, host -> (leader, store) -> createParent(id, inventory, leader, store)));
-}
-});
+        parentInventories.forEach((id, inventory) -> {
+            if (inventory.hasOutsideDomain() || mode == ParentMode.MODEL) {
+                groups.add(new Group(
+                        scheduler, id, host -> (leader, store) -> createParent(id, inventory, leader, store)));
+            }
+        });
         for (DomainInventory inventory : inventories.domains()) {
             groups.add(new Group(scheduler, inventory.getId(), host -> startDomainReplica(inventory, host)));
         }
@@ -91,7 +97,7 @@ groups.add(new Group(scheduler, id, host -> (leader, store) -> createParent(id, 
         return groups.stream().allMatch(Group::isHealthy) && (replicatedParent == null || replicatedParent.isHealthy());
     }
 
-        /** Returns the inventory of the top group, and then those of the regions, by group ID. */
+    /** Returns the inventory of the top group, and then those of the regions, by group ID. */
     public Map<String, ParentInventory> getParentInventories() {
         return parentInventories;
     }
@@ -158,9 +164,9 @@ groups.add(new Group(scheduler, id, host -> (leader, store) -> createParent(id, 
         Peer<ParentMessage, ChildMessage> child = new Peer<>(host, id, wrapper.wrapParentHandler(id, handler));
         childLeaders.add(child);
         parentLeaders.forEach(parent -> connectIfRelated(child, parent));
-if (replicatedParent != null && !regionIds.containsKey(id)) {
-replicatedParent.addClient(child, Role.CONTROLLER, ParentMessage.parser());
-}
+        if (replicatedParent != null && !regionIds.containsKey(id)) {
+            replicatedParent.addClient(child, Role.CONTROLLER, ParentMessage.parser());
+        }
     }
 
     private void connectIfRelated(Peer<ParentMessage, ChildMessage> child, Peer<ChildMessage, ParentMessage> parent) {
