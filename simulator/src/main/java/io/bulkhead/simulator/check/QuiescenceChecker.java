@@ -343,9 +343,10 @@ public final class QuiescenceChecker {
             throw new Violation(
                     NO_LEAK, "the parent has " + overview.getRouteCount() + " routes; reservations: " + hasReservation);
         }
-        for (Group group : fabric.getNetwork().domains().stream()
-                .map(domain -> cluster.getGroup(domain.id()))
-                .toList()) {
+        for (Group group : cluster.getGroups()) {
+            if (group.getId().equals(Network.PARENT_GROUP)) {
+                continue;
+            }
             Map<String, Double> metrics = group.collectMetrics();
             boolean isRegion = cluster.getParentInventories().containsKey(group.getId());
             for (String gauge : isRegion ? REGION_GAUGES : DOMAIN_GAUGES) {

@@ -170,7 +170,7 @@ public final class Cluster {
     }
 
     private void connectIfRelated(Peer<ParentMessage, ChildMessage> child, Peer<ChildMessage, ParentMessage> parent) {
-        if (regionIds.getOrDefault(child.name, Network.PARENT_GROUP).equals(parent.name)) {
+        if (regionIds.getOrDefault(child.name(), Network.PARENT_GROUP).equals(parent.name())) {
             scheduleConnect(child, parent);
         }
     }
