@@ -18,6 +18,9 @@ final class Prefetcher {
     /** The objects of this many items fit in the second-level cache. */
     private static final int CHUNK_SIZE = 64;
 
+    @SuppressWarnings("UnusedVariable") // Only written: see keepValue.
+    private static long sink;
+
     private Prefetcher() {}
 
     /** Runs {@code action} on each item, after {@code loader} has seen its chunk. Neither may change {@code items}. */
@@ -153,8 +156,6 @@ final class Prefetcher {
 
     /** Keeps the compiler from removing the loads that produced {@code value}. */
     private static void keepValue(long value) {
-        if (value == Long.MIN_VALUE) {
-            Thread.onSpinWait();
-        }
+        sink = value;
     }
 }
