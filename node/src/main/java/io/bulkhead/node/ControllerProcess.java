@@ -42,18 +42,24 @@ public final class ControllerProcess extends ReplicaProcess {
     private final Replica replica;
 
     /** Starts the replica in {@code directory}, without waiting for its peers. */
-    public ControllerProcess(ProcessDirectory directory, DomainFactory domainFactory) throws IOException {
+    public ControllerProcess(ProcessDirectory directory, DomainFactory domainFactory, RegionFactory regionFactory)
+            throws IOException {
         try {
             ControllerConfig config = directory.readConfig(ControllerConfig.class);
             Credentials credentials = loadCredentials(directory, config);
             Executor workers = createWorkers();
             addResource(loop::stop);
             Transport transport = addResource(
-                    new Transport(credentials, config.isParent() ? limitToCoreCount(MAX_PARENT_IO_THREAD_COUNT) : 1));
-            Tier tier = config.isParent()
-                    ? new ParentTier(config, transport, loop)
-                    : new DomainTier(
-                            config, directory.readDomainInventory(), credentials, transport, loop, domainFactory);
+                    new Transport(credentials, config.isDomain() ? 1 : limitToCoreCount(MAX_PARENT_IO_THREAD_COUNT)));
+            Tier tier;
+            if (config.isDomain()) {
+                tier = new DomainTier(
+                        config, directory.readDomainInventory(), credentials, transport, loop, domainFactory);
+            } else if (config.isParent()) {
+                tier = new ParentTier(config, transport, loop);
+            } else {
+                tier = new RegionTier(config, credentials, transport, loop, regionFactory);
+            }
             leadership = new Leadership(
                     tier,
                     ByteString.copyFrom(Files.readAllBytes(directory.getInventoryFile())),
@@ -69,8 +75,8 @@ public final class ControllerProcess extends ReplicaProcess {
                             PeerLimits.TRUSTED,
                             loop,
                             new AdminHandler(tier, leadership, replica)));
-            loop.start(config.isParent() ? Controller.MAX_STEP_INTERVAL_NS : MAX_DOMAIN_IDLE_WAIT_NS);
-            if (config.isParent()) {
+            loop.start(config.isDomain() ? MAX_DOMAIN_IDLE_WAIT_NS : Controller.MAX_STEP_INTERVAL_NS);
+            if (!config.isDomain()) {
                 warmUpRouting(directory.readParentInventory(), workers);
             } else {
                 warmUpDomain(directory.readDomainInventory(), workers);
@@ -88,11 +94,15 @@ public final class ControllerProcess extends ReplicaProcess {
 
     /** Runs the replica in {@code path} until the JVM is told to stop. Throws if the replica fails. */
     public static void run(Path path, DomainFactory domainFactory) throws IOException {
+        run(path, domainFactory, RegionFactory.STANDARD);
+    }
+
+    public static void run(Path path, DomainFactory domainFactory, RegionFactory regionFactory) throws IOException {
         ProcessDirectory directory = new ProcessDirectory(path);
         ControllerConfig config = directory.readConfig(ControllerConfig.class);
         (config.replicas().size() == QuorumClient.REPLICA_COUNT
                         ? new ParentProcess(directory, ParentDecorator.NONE)
-                        : new ControllerProcess(directory, domainFactory))
+                        : new ControllerProcess(directory, domainFactory, regionFactory))
                 .run();
     }
 

@@ -25,7 +25,7 @@ public abstract class ReplicaProcess implements AutoCloseable {
     private static final int MAX_WORKER_COUNT = 16;
 
     /** Compiling the path search takes about 17 s of CPU time, which only the storms of a large network repay. */
-    private static final int MIN_WARM_UP_DOMAIN_COUNT = 16;
+    private static final int MIN_WARM_UP_ENDPOINT_COUNT = 5_000;
 
     /** In the order of closing. */
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
@@ -91,7 +91,7 @@ public abstract class ReplicaProcess implements AutoCloseable {
     }
 
     static void warmUpRouting(ParentInventory inventory, Executor workers) {
-        if (inventory.getDomainsCount() >= MIN_WARM_UP_DOMAIN_COUNT) {
+        if (inventory.getEndpointsCount() >= MIN_WARM_UP_ENDPOINT_COUNT) {
             workers.execute(() -> RoutingWarmUp.run(RoutingWarmUp.PARENT_NETWORK_COUNT));
         }
     }

@@ -77,7 +77,7 @@ final class ControllerProcessTest {
         };
 
         for (String name : ProcessNames.getReplicaNames("west")) {
-            processes.add(new ControllerProcess(deployment.getProcess(name), failingTwice));
+            processes.add(new ControllerProcess(deployment.getProcess(name), failingTwice, RegionFactory.STANDARD));
         }
 
         await().atMost(Duration.ofMinutes(1)).until(() -> terms.size() >= 3);
@@ -112,7 +112,7 @@ final class ControllerProcessTest {
                 ControllerConfig config = directory.readConfig(ControllerConfig.class);
                 directory.writeConfig(new ControllerConfig(
                         name, config.group(), config.listen(), config.replicas(), "parent", config.parents(), false));
-                processes.add(new ControllerProcess(directory, DomainFactory.STANDARD));
+                processes.add(new ControllerProcess(directory, DomainFactory.STANDARD, RegionFactory.STANDARD));
                 transport.connect(
                         config.getListenAddress(Service.GATEWAYS),
                         new MessageProtocol<>(
@@ -135,7 +135,7 @@ final class ControllerProcessTest {
 
         try (ServerSocket occupant = new ServerSocket()) {
             occupant.bind(address.toSocketAddress());
-            assertThatThrownBy(() -> new ControllerProcess(directory, DomainFactory.STANDARD))
+            assertThatThrownBy(() -> new ControllerProcess(directory, DomainFactory.STANDARD, RegionFactory.STANDARD))
                     .hasMessageStartingWith("cannot listen on " + address);
         }
     }

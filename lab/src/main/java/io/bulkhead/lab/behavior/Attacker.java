@@ -5,6 +5,7 @@ import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
 import io.bulkhead.lab.dataplane.EmulatedNetwork.TransitPolicy;
 import io.bulkhead.lab.workload.Action.Behavior;
+import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Controls all replicas and switches of compromised domains. The replicas must run {@link CompromisableMain}. */
+/** Controls all replicas and switches of compromised domains and regions. The replicas must run {@link CompromisableMain}. */
 public final class Attacker {
     /** Sends every forged frame on every boundary link once a second. */
     private static final int FORGED_FRAMES_PER_SECOND = 3_000;
@@ -27,10 +28,18 @@ public final class Attacker {
         this.network = network;
     }
 
-    /** Makes {@code domain} tell {@code lie}, or makes it honest. Its replicas follow within their poll interval. */
-    public synchronized void setLie(String domain, Optional<Lie> lie, EmulatedNetwork dataPlane) throws IOException {
-        setReplicaLie(ProcessNames.getReplicaNames(domain), lie);
-        Optional<Behavior> behavior = lie.map(Lie::behavior);
+    /** Makes a domain or a region tell {@code lie}, or makes it honest. Its replicas follow within their poll interval. */
+    public synchronized void setLie(String group, Optional<Lie> lie, EmulatedNetwork dataPlane) throws IOException {
+        setReplicaLie(ProcessNames.getReplicaNames(group), lie);
+        for (Domain domain : network.domains()) {
+            if (group.equals(domain.id()) || group.equals(domain.region())) {
+                controlSwitches(domain.id(), lie.map(Lie::behavior), dataPlane);
+            }
+        }
+    }
+
+    private void controlSwitches(String domain, Optional<Behavior> behavior, EmulatedNetwork dataPlane)
+            throws IOException {
         dataPlane.setTransitPolicy(
                 domain, behavior.map(Attacker::getTransitPolicy).orElse(TransitPolicy.FORWARD));
         if (behavior.equals(Optional.of(Behavior.LABEL_FLOOD))) {

@@ -4,7 +4,6 @@ import io.bulkhead.attestation.CertificateSigner;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.node.ControllerProcess;
-import io.bulkhead.node.DomainFactory.DomainLeader;
 import io.bulkhead.node.ParentProcess;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
@@ -35,10 +34,11 @@ public final class CompromisableMain {
             }
             return;
         }
-        ControllerProcess.run(directory, (inventory, store, environment, dataPlane) -> {
-            LyingDomain domain = new LyingDomain(inventory, store, environment, dataPlane, lie::get);
-            return new DomainLeader(domain, domain, domain.getGatewayHandler());
-        });
+        ControllerProcess.run(
+                directory,
+                (inventory, store, environment, dataPlane) ->
+                        LyingDomain.createLeader(inventory, store, environment, dataPlane, lie::get),
+                (inventory, store, environment) -> LyingRegion.createLeader(inventory, store, environment, lie::get));
     }
 
     private static void pollFile(LieFile file, AtomicReference<Optional<Lie>> lie) {

@@ -79,9 +79,11 @@ public final class FaultInjector {
         }
     }
 
-    private static void checkBehavior(Action.Compromise compromise) {
+    private void checkBehavior(Action.Compromise compromise) {
         boolean isParent = compromise.controller().equals(Network.PARENT_GROUP);
-        if (isParent != PARENT_BEHAVIORS.contains(compromise.behavior())) {
+        boolean isRegion = cluster.getNetwork().domains().stream()
+                .anyMatch(domain -> compromise.controller().equals(domain.region()));
+        if (!isRegion && isParent != PARENT_BEHAVIORS.contains(compromise.behavior())) {
             throw new IllegalArgumentException("behavior=\"" + EnumNames.formatName(compromise.behavior())
                     + "\" does not apply to controller=\"" + compromise.controller() + "\"");
         }
