@@ -41,8 +41,8 @@ final class LyingRegion {
                 lies);
         return new RegionLeader(
                 child,
-                new RewritingHandler<>(controller.getChildHandler(), region::hearChild, region::tellChild),
-                child);
+                child,
+                new RewritingHandler<>(controller.getChildHandler(), region::hearChild, region::tellChild));
     }
 
     private boolean isBehaving(Behavior behavior) {
