@@ -66,6 +66,16 @@ final class InventoryUpdateTest {
     }
 
     @Test
+    void auditLogLimitReachesTheParentWithoutDisruption() throws IOException {
+        Update update = renumber(TWO_DOMAINS.replace("\"domains\": [", "\"audit_log_mib\": 64, \"domains\": ["));
+
+        assertThat(InventoryDiff.compare(parent, update.parent))
+                .singleElement()
+                .hasToString("modify setting audit_log_mib (default -> 64)")
+                .matches(change -> !change.isDisruptive());
+    }
+
+    @Test
     void lessCapacityIsDisruptiveAndMoreIsNot() throws IOException {
         Update more = renumber(TWO_DOMAINS.replace("\"capacity_mbps\": 100", "\"capacity_mbps\": 200"));
 

@@ -65,7 +65,7 @@ final class FakeParent implements Environment {
     FakeParent(ParentInventory inventory) {
         this.inventory = inventory;
         access = new AccessServices(
-                table -> Long2ObjectMaps.emptyMap(), this, write -> {}, this::broadcast, overview::getAlarmsList);
+                table -> Long2ObjectMaps.emptyMap(), 0, this, write -> {}, this::broadcast, overview::getAlarmsList);
         inventory
                 .getDomainsList()
                 .forEach(domain -> overview.addDomainsBuilder().setNumber(domain.getNumber()));

@@ -84,6 +84,7 @@ enum InventoryRules {
             case ENDPOINT -> usage.endpoints();
             case SWITCH -> usage.switches();
             case LINK -> usage.links();
+            case SETTING -> new BitSet();
         };
     }
 }

@@ -10,7 +10,7 @@ final class SnapshotPolicy {
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
     /** Many small entries are steady load. More payload than this between two polls is a burst. */
-    private static final long MAX_STEADY_PAYLOAD_BYTES = 128 << 10;
+    private static final long MAX_STEADY_PAYLOAD_BYTES = 16 << 10;
 
     private final Tuning tuning;
     private long snapshotBytes;

@@ -12,11 +12,11 @@ class SnapshotPolicyTest {
     @Test
     void snapshotIsDueWhenTheLogReachesTheSizeOfTheStore() {
         policy.recordSnapshotSize(MIB);
-        for (int second = 1; second < 16; second++) {
-            policy.recordEntry(MIB / 16);
+        for (int second = 1; second < 128; second++) {
+            policy.recordEntry(MIB / 128 - 256);
             assertThat(policy.pollIsDue()).isFalse();
         }
-        policy.recordEntry(MIB / 16);
+        policy.recordEntry(MIB / 128);
         assertThat(policy.pollIsDue()).isTrue();
 
         policy.recordSnapshotStart();

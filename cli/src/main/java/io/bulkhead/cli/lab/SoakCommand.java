@@ -26,6 +26,9 @@ import picocli.CommandLine.Spec;
 final class SoakCommand implements Callable<Integer> {
     private static final int MAX_MINUTES = 7 * 24 * 60;
 
+    /** The default limit takes hours to reach. This one takes minutes, so evictions run and later growth is a leak. */
+    private static final int AUDIT_LOG_MIB = 1;
+
     @Spec
     private CommandSpec spec;
 
@@ -47,7 +50,10 @@ final class SoakCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--minutes=" + minutes + "; expected 1 to " + MAX_MINUTES);
         }
         Progress progress = new Progress(spec.commandLine().getErr());
-        Workload workload = WorkloadFiles.read(workloadDirectory);
+        Workload given = WorkloadFiles.read(workloadDirectory);
+        Workload workload = given.network().auditLogMib() != 0
+                ? given
+                : new Workload(given.network().withAuditLogMib(AUDIT_LOG_MIB), given.flows());
         Scenario scenario = RandomScenario.generate(workload, TimeUnit.MINUTES.toMillis(minutes), seed);
         OutputDirectory output = OutputDirectory.prepare(outputDirectory);
         output.saveWorkload(workload, scenario);

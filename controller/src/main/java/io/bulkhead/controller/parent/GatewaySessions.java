@@ -52,6 +52,7 @@ final class GatewaySessions implements PeerHandler<GatewayMessage, LeaderMessage
         term = environment.getLog().getTerm();
         access = new AccessServices(
                 store,
+                topology.getInventory().getAuditLogMib(),
                 environment,
                 batch::add,
                 this::broadcast,

@@ -17,6 +17,7 @@ public record InventoryChange(
     }
 
     public enum Kind {
+        SETTING,
         DOMAIN,
         BOUNDARY_LINK,
         ENDPOINT,

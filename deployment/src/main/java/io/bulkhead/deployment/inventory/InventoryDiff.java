@@ -27,7 +27,17 @@ public final class InventoryDiff {
     private InventoryDiff() {}
 
     public static List<InventoryChange> compare(ParentInventory previous, ParentInventory next) {
-        return compare(indexElements(previous), indexElements(next));
+        List<InventoryChange> changes = compare(indexElements(previous), indexElements(next));
+        if (previous.getAuditLogMib() != next.getAuditLogMib()) {
+            changes.add(new InventoryChange(
+                    Operation.MODIFY,
+                    Kind.SETTING,
+                    "audit_log_mib",
+                    0,
+                    formatSetting(previous.getAuditLogMib()) + " -> " + formatSetting(next.getAuditLogMib()),
+                    false));
+        }
+        return changes;
     }
 
     public static List<InventoryChange> compare(DomainInventory previous, DomainInventory next) {
@@ -50,6 +60,10 @@ public final class InventoryDiff {
             }
         });
         return changes;
+    }
+
+    private static String formatSetting(int value) {
+        return value == 0 ? "default" : Integer.toString(value);
     }
 
     private static InventoryChange describeModification(Key key, Element before, Element after) {

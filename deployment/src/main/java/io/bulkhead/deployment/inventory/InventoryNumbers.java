@@ -66,6 +66,7 @@ public final class InventoryNumbers {
                 .addAllBoundaryLinks(sortByNumber(newLinks, BoundaryLink::getNumber))
                 .addAllEndpoints(sortByNumber(newEndpoints, EndpointEntry::getNumber))
                 .addAllSharedSrlgs(sortByNumber(newSrlgs.stream(), SharedSrlg::getNumber))
+                .setAuditLogMib(split.getAuditLogMib())
                 .build();
     }
 

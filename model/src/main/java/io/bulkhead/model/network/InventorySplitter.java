@@ -33,6 +33,7 @@ final class InventorySplitter {
 
     InventorySplitter(Network network) {
         this.network = network;
+        parent.setAuditLogMib(network.auditLogMib());
     }
 
     Inventories split(RandomGenerator keyGenerator) {

@@ -27,6 +27,7 @@ public final class Network {
     private final List<Switch> switches;
     private final List<Link> links;
     private final List<Endpoint> endpoints;
+    private final int auditLogMib;
     private final IdIndex domainIndex;
     private final IdIndex switchIndex;
     private final IdIndex linkIndex;
@@ -35,6 +36,12 @@ public final class Network {
 
     /** Throws an {@link IllegalArgumentException} that names the first invalid element, field and value. */
     public Network(List<Domain> domains, List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
+        this(domains, switches, links, endpoints, 0);
+    }
+
+    private Network(
+            List<Domain> domains, List<Switch> switches, List<Link> links, List<Endpoint> endpoints, int auditLogMib) {
+        this.auditLogMib = auditLogMib;
         domainIndex = new IdIndex("domain", domains, Domain::id);
         switchIndex = new IdIndex("switch", switches, Switch::id);
         linkIndex = new IdIndex("link", links, Link::id);
@@ -70,6 +77,15 @@ public final class Network {
 
     public List<Endpoint> endpoints() {
         return endpoints;
+    }
+
+    /** Returns how much of its audit log the parent keeps, or 0 for the default. */
+    public int auditLogMib() {
+        return auditLogMib;
+    }
+
+    public Network withAuditLogMib(int sizeMib) {
+        return new Network(domains, switches, links, endpoints, sizeMib);
     }
 
     /** Returns the SRLG IDs in order of first use. */

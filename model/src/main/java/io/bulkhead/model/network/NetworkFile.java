@@ -20,6 +20,10 @@ public final class NetworkFile {
 
     private static final double MIN_CAPACITY_MBPS = 0.001;
     private static final double MAX_CAPACITY_MBPS = 1e9;
+
+    /** The parent keeps the audit log in memory. */
+    private static final int MAX_AUDIT_LOG_MIB = 256;
+
     private static final List<String> DOMAIN_KINDS = List.of("substation", "carrier");
 
     private NetworkFile() {}
@@ -30,13 +34,16 @@ public final class NetworkFile {
      * @throws IllegalArgumentException if the content is invalid; the message names the field and value
      */
     public static Network read(Path file) throws IOException {
-        return JsonFiles.readObject(
-                file,
-                fields -> new Network(
-                        fields.getObjects("domains", NetworkFile::parseDomain),
-                        fields.getObjects("switches", NetworkFile::parseSwitch),
-                        fields.getObjects("links", NetworkFile::parseLink),
-                        fields.getObjects("endpoints", NetworkFile::parseEndpoint)));
+        return JsonFiles.readObject(file, fields -> {
+            Network network = new Network(
+                    fields.getObjects("domains", NetworkFile::parseDomain),
+                    fields.getObjects("switches", NetworkFile::parseSwitch),
+                    fields.getObjects("links", NetworkFile::parseLink),
+                    fields.getObjects("endpoints", NetworkFile::parseEndpoint));
+            return fields.has("audit_log_mib")
+                    ? network.withAuditLogMib(fields.getInt("audit_log_mib", 1, MAX_AUDIT_LOG_MIB))
+                    : network;
+        });
     }
 
     /** Writes {@code network} with its assigned numbers, compressed if the name of {@code file} ends in .gz. */
@@ -46,6 +53,9 @@ public final class NetworkFile {
         addAll(root.putArray("switches"), network.switches(), NetworkFile::formatSwitch);
         addAll(root.putArray("links"), network.links(), NetworkFile::formatLink);
         addAll(root.putArray("endpoints"), network.endpoints(), NetworkFile::formatEndpoint);
+        if (network.auditLogMib() != 0) {
+            root.put("audit_log_mib", network.auditLogMib());
+        }
         JsonFiles.writeObject(file, root);
     }
 

@@ -20,6 +20,12 @@ import java.util.function.Supplier;
 
 /** Makes each gateway request take effect once and be audited, and answers those that are not about routing. */
 public final class AccessServices {
+    /** About 200,000 single changes, or 500,000 in batches. */
+    private static final int DEFAULT_AUDIT_LOG_MIB = 32;
+
+    /** By default that keeps the replies to 95,000 single changes, which is 45 minutes at 2,000 per minute. */
+    private static final int AUDIT_BYTES_PER_REPLY_BYTE = 4;
+
     private static final long ALARM_INTERVAL_NS = 1_000_000_000;
 
     /** Conditions are soft state. A new leader needs this long to learn them again, and clears no alarm before. */
@@ -43,12 +49,14 @@ public final class AccessServices {
     private long nextAlarmTimeNs;
 
     /**
+     * @param auditLogMib the limit of the audit log, or 0 for the default
      * @param writer adds a write to the append of the current step, so that it is atomic with the step's others
      * @param broadcaster sends a message to every gateway once that append has committed
      * @param conditionSupplier returns the conditions that should have an alarm now
      */
     public AccessServices(
             StoreContents contents,
+            int auditLogMib,
             Environment environment,
             Consumer<Write> writer,
             Consumer<LeaderMessage> broadcaster,
@@ -57,8 +65,9 @@ public final class AccessServices {
         this.conditionSupplier = conditionSupplier;
         this.broadcaster = broadcaster;
         tokens = new TokenTable(contents, writer);
-        replies = new ReplyCache(contents, writer);
-        auditLog = new AuditLog(contents, writer);
+        long auditLogBytes = (long) (auditLogMib == 0 ? DEFAULT_AUDIT_LOG_MIB : auditLogMib) << 20;
+        replies = new ReplyCache(contents, writer, auditLogBytes / AUDIT_BYTES_PER_REPLY_BYTE);
+        auditLog = new AuditLog(contents, writer, auditLogBytes);
         alarms = new AlarmLog(contents, writer);
         histories = new FlowHistories(contents, writer);
         nextAlarmTimeNs = environment.getTimeNs() + ALARM_INTERVAL_NS;

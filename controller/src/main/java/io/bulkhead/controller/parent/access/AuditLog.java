@@ -16,8 +16,6 @@ import java.util.function.Consumer;
  * that failed logins cannot evict the record of a change.
  */
 final class AuditLog {
-    /** About 200,000 single changes, or 500,000 in batches. */
-    static final long MAX_CHANGE_BYTES = 32 << 20;
 
     static final long MAX_FAILURE_BYTES = 2 << 20;
     private static final int PAGE_BYTES = 256 << 10;
@@ -26,8 +24,8 @@ final class AuditLog {
     private final Partition failures;
     private long nextSequence;
 
-    AuditLog(StoreContents contents, Consumer<Write> writer) {
-        changes = new Partition(AccessTable.AUDIT_CHANGES, MAX_CHANGE_BYTES, contents, writer);
+    AuditLog(StoreContents contents, Consumer<Write> writer, long maxChangeBytes) {
+        changes = new Partition(AccessTable.AUDIT_CHANGES, maxChangeBytes, contents, writer);
         failures = new Partition(AccessTable.AUDIT_FAILURES, MAX_FAILURE_BYTES, contents, writer);
         nextSequence = Math.max(changes.computeNextSequence(), failures.computeNextSequence());
     }

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * would undo the client's later changes, and the retry of a conditional change would fail on its own success.
  */
 final class ReplyCache {
-    /** About 95,000 single changes, which is 45 minutes at 2,000 per minute. */
-    static final long MAX_BYTES = 8 << 20;
 
     private static final LeaderMessage KEY_REUSED = LeaderMessage.newBuilder()
             .setOutcome(Outcome.newBuilder()
@@ -28,11 +26,13 @@ final class ReplyCache {
             .build();
 
     private final Consumer<Write> writer;
+    private final long maxBytes;
     private final Long2ObjectLinkedOpenHashMap<StoredReply> replies = new Long2ObjectLinkedOpenHashMap<>();
     private long byteCount;
     private long lastSequence;
 
-    ReplyCache(StoreContents contents, Consumer<Write> writer) {
+    ReplyCache(StoreContents contents, Consumer<Write> writer, long maxBytes) {
+        this.maxBytes = maxBytes;
         this.writer = writer;
         AccessTable.REPLIES.getEntries(contents).long2ObjectEntrySet().stream()
                 .map(entry -> Map.entry(
@@ -61,7 +61,7 @@ final class ReplyCache {
                 .build();
         indexReply(caller.getIdempotencyKey(), stored);
         writer.accept(AccessTable.REPLIES.createWrite(caller.getIdempotencyKey(), stored));
-        while (byteCount > MAX_BYTES) {
+        while (byteCount > maxBytes) {
             writer.accept(AccessTable.REPLIES.createWrite(replies.firstLongKey(), null));
             byteCount -= getSize(replies.removeFirst());
         }

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each table stays within its limit, and a new leader continues from what the previous one wrote. */
 class AccessTablesTest {
+    private static final long MAX_REPLY_BYTES = 8 << 20;
+
     private static final String LONG_TEXT = "x".repeat(100_000);
 
     private final Map<Integer, Long2ObjectMap<ByteString>> tables = new HashMap<>();
@@ -53,15 +55,15 @@ class AccessTablesTest {
                 .setOutcome(Outcome.newBuilder().setDetail(LONG_TEXT))
                 .build();
         for (long key = 100; key > 0; key--) {
-            new ReplyCache(store, this::applyWrite).addReply(createCaller(key), reply);
+            new ReplyCache(store, this::applyWrite, MAX_REPLY_BYTES).addReply(createCaller(key), reply);
         }
 
-        ReplyCache cache = new ReplyCache(store, this::applyWrite);
+        ReplyCache cache = new ReplyCache(store, this::applyWrite, MAX_REPLY_BYTES);
 
         assertThat(cache.findReply(createCaller(1))).isEqualTo(reply);
         assertThat(cache.findReply(createCaller(80))).isEqualTo(reply);
         assertThat(cache.findReply(createCaller(100))).isNull();
-        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(ReplyCache.MAX_BYTES);
+        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(MAX_REPLY_BYTES);
     }
 
     @Test
@@ -69,13 +71,13 @@ class AccessTablesTest {
         AuditItem item = AuditItem.newBuilder().setDetail(LONG_TEXT).build();
         AuditRecord change =
                 AuditRecord.newBuilder().addItems(item).addItems(item).build();
-        new AuditLog(store, this::applyWrite).appendChange(change);
-        AuditLog second = new AuditLog(store, this::applyWrite);
+        new AuditLog(store, this::applyWrite, 32 << 20).appendChange(change);
+        AuditLog second = new AuditLog(store, this::applyWrite, 32 << 20);
         for (int count = 0; count < 400; count++) {
             second.appendFailure(AuditRecord.newBuilder().addItems(item).build());
         }
 
-        AuditLog third = new AuditLog(store, this::applyWrite);
+        AuditLog third = new AuditLog(store, this::applyWrite, 32 << 20);
 
         assertThat(third.readPage(Long.MAX_VALUE).getEntriesList())
                 .extracting(AuditPage.Entry::getSequence)
