@@ -56,7 +56,7 @@ public final class ControllerProcess extends ReplicaProcess {
                 tier = new DomainTier(
                         config, directory.readDomainInventory(), credentials, transport, loop, domainFactory);
             } else if (config.isParent()) {
-                tier = new ParentTier(config, transport, loop);
+                tier = new ParentTier(config, directory.readParentInventory(), transport, loop);
             } else {
                 tier = new RegionTier(config, credentials, transport, loop, regionFactory);
             }

@@ -35,13 +35,16 @@ final class ParentMachine implements StateMachine, PeerHandler<AdminRequest, Adm
     private final ByteString inventory;
     private final Generation generation;
     private final ParentController controller;
+    private final int maxChildMessageBytes;
     private boolean isStopped;
 
     ParentMachine(ByteString initialInventory, StoreContents store, Generation generation)
             throws InvalidProtocolBufferException {
         this.generation = generation;
         inventory = StoredInventory.read(store, initialInventory);
-        controller = new ParentController(ParentInventory.parseFrom(inventory), store, generation);
+        ParentInventory parsed = ParentInventory.parseFrom(inventory);
+        maxChildMessageBytes = ChildLimits.compute(parsed).maxMessageBytes();
+        controller = new ParentController(parsed, store, generation);
     }
 
     @Override
@@ -49,7 +52,7 @@ final class ParentMachine implements StateMachine, PeerHandler<AdminRequest, Adm
         int maxTrustedBytes = PeerLimits.TRUSTED.maxMessageBytes();
         return switch (peer.role()) {
             case CONTROLLER ->
-                new Endpoint<>(ChildMessage.parser(), PeerLimits.CHILD.maxMessageBytes(), controller.getChildHandler());
+                new Endpoint<>(ChildMessage.parser(), maxChildMessageBytes, controller.getChildHandler());
             case GATEWAY -> new Endpoint<>(GatewayMessage.parser(), maxTrustedBytes, controller.getGatewayHandler());
             case ADMINISTRATOR ->
                 peer.isAdministratorOf(Identity.PARENT_GROUP)

@@ -6,6 +6,7 @@ import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.wire.ReplicaOutput;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Service;
+import io.bulkhead.model.ParentInventory;
 import io.bulkhead.replay.Generation;
 import io.bulkhead.replay.PeerEndpoint;
 import io.bulkhead.replay.StateMachine;
@@ -44,7 +45,7 @@ final class ParentServices implements StateMachine.Factory {
                         peer -> peer.role() == Role.CONTROLLER
                                 && !peer.group().equals(config.group())
                                 && !blocklist.isBlocked(peer.group()),
-                        PeerLimits.CHILD,
+                        ChildLimits.compute(ParentInventory.parseFrom(initialInventory)),
                         listener));
         transport.listen(
                 config.getListenAddress(Service.GATEWAYS),

@@ -32,10 +32,12 @@ final class ParentTier implements Tier {
 
     private final MessageServer childServer;
 
-    ParentTier(ControllerConfig config, Transport transport, Executor loop) throws IOException {
+    ParentTier(ControllerConfig config, ParentInventory inventory, Transport transport, Executor loop)
+            throws IOException {
         childServer = transport.listen(
                 config.getListenAddress(Service.CHILDREN),
-                new MessageProtocol<>(ChildMessage.parser(), this::isAllowedChild, PeerLimits.CHILD, loop, children));
+                new MessageProtocol<>(
+                        ChildMessage.parser(), this::isAllowedChild, ChildLimits.compute(inventory), loop, children));
         transport.listen(
                 config.getListenAddress(Service.GATEWAYS),
                 new MessageProtocol<>(
