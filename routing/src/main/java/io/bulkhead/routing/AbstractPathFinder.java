@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,13 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
     private final TopologyView view;
     private final IntPredicate hasCapacity;
     private final SearchTree tree;
-    private final int[] remainingUs;
+    private int[] remainingUs;
     private final int[] sourceLatenciesUs;
     private final int[] destinationLatenciesUs;
     private final int destinationNode;
+
+    /** By port index of the destination domain: the last leg's latency that {@code remainingUs} assumes. */
+    private int[] assumedLastLegsUs;
 
     /** What the constraints of the present search add to every entry of {@code remainingUs}. */
     private int lastLegExcessUs;
@@ -33,6 +37,7 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         tree = SearchTree.getThreadTree(destinationNode + 1);
         sourceLatenciesUs = view.getAccessLatenciesUs(demand.sourceDomain(), demand.sourceEndpoint());
         destinationLatenciesUs = view.getAccessLatenciesUs(demand.destinationDomain(), demand.destinationEndpoint());
+        assumedLastLegsUs = destinationLatenciesUs;
         remainingUs = view.getRemainingUs(demand.destinationDomain(), demand.destinationEndpoint());
     }
 
@@ -73,6 +78,68 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         return findPath(constraints, limitUs, penalizedLinks);
     }
 
+    /**
+     * Searches backwards from the destination, and so replaces the view's estimates, which know neither capacity nor
+     * corrections, with exact ones. That costs as much as one search that fails, and makes the following ones short.
+     */
+    @Override
+    public void restrictSearches(PathConstraints constraints) {
+        int destination = demand.destinationDomain();
+        int[] lastLegsUs = new int[destinationLatenciesUs.length];
+        tree.clear();
+        for (int entryIndex = 0; entryIndex < lastLegsUs.length; entryIndex++) {
+            lastLegsUs[entryIndex] = getLastLegUs(entryIndex, destinationLatenciesUs[entryIndex], constraints);
+            relaxEntry(topology.exits[destination][entryIndex] ^ 1, lastLegsUs[entryIndex], constraints);
+        }
+        int[] exactUs = new int[destinationNode];
+        Arrays.fill(exactUs, Latency.UNREACHABLE);
+        for (int link = tree.settleNext(); link != SearchTree.NO_NODE; link = tree.settleNext()) {
+            exactUs[link] = tree.getDistanceUs(link);
+            if (!constraints.avoidsDomain(topology.getFromDomain(link))) {
+                relaxEntries(link, exactUs[link] + topology.getLatencyUs(link), constraints);
+            }
+        }
+        assumedLastLegsUs = lastLegsUs;
+        remainingUs = exactUs;
+    }
+
+    private void relaxEntries(int exit, int exitRemainingUs, PathConstraints constraints) {
+        int domain = topology.getFromDomain(exit);
+        int[] exits = topology.exits[domain];
+        int exitIndex = topology.exitIndexes[exit];
+        int[] advertisedUs = view.getCosts(domain).portLatenciesUs;
+        int[] boundsUs = constraints.getLowerBoundsUs(domain);
+        for (int entryIndex = 0; entryIndex < exits.length; entryIndex++) {
+            int legUs = advertisedUs[entryIndex * exits.length + exitIndex];
+            if (boundsUs != null) {
+                legUs = Math.max(legUs, boundsUs[entryIndex * (exits.length + 1) + exitIndex]);
+            }
+            if (entryIndex != exitIndex) {
+                relaxEntry(exits[entryIndex] ^ 1, exitRemainingUs + legUs, constraints);
+            }
+        }
+    }
+
+    private void relaxEntry(int entry, int entryRemainingUs, PathConstraints constraints) {
+        if (entryRemainingUs >= tree.getCost(entry)
+                || entryRemainingUs + topology.getLatencyUs(entry) > demand.boundUs()) {
+            return;
+        }
+        if (tree.hasLabel(entry) || (view.isUsable(entry) && canUse(entry, constraints))) {
+            tree.setLabel(entry, entryRemainingUs, 0, SearchTree.NO_NODE);
+        } else {
+            tree.excludeNode(entry);
+        }
+    }
+
+    private int getLastLegUs(int entryIndex, int advertisedUs, PathConstraints constraints) {
+        int domain = demand.destinationDomain();
+        int[] boundsUs = constraints.getLowerBoundsUs(domain);
+        return boundsUs == null
+                ? advertisedUs
+                : Math.max(advertisedUs, boundsUs[demand.getCell(domain, entryIndex, demand.getEndpointIndex(domain))]);
+    }
+
     /** Without this bound, a search for a destination that a correction cut off would visit the whole graph. */
     private int computeLastLegExcessUs(PathConstraints constraints) {
         int domain = demand.destinationDomain();
@@ -83,8 +150,10 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         int excessUs = Latency.UNREACHABLE;
         for (int entryIndex = 0; entryIndex < destinationLatenciesUs.length; entryIndex++) {
             int entry = topology.exits[domain][entryIndex] ^ 1;
-            int advertisedUs = destinationLatenciesUs[entryIndex];
-            if (advertisedUs < Latency.UNREACHABLE && view.isUsable(entry) && !constraints.avoidsLink(entry)) {
+            int advertisedUs = assumedLastLegsUs[entryIndex];
+            if (advertisedUs < Latency.UNREACHABLE
+                    && remainingUs[entry] < Latency.UNREACHABLE
+                    && !constraints.avoidsLink(entry)) {
                 int boundUs = boundsUs[demand.getCell(domain, entryIndex, demand.getEndpointIndex(domain))];
                 excessUs = Math.min(excessUs, Math.max(0, boundUs - advertisedUs));
             }
@@ -112,11 +181,7 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
 
     private void relaxDestination(
             int entry, long entryCost, int entryIndex, int advertisedUs, PathConstraints constraints, int limitUs) {
-        int domain = demand.destinationDomain();
-        int[] boundsUs = constraints.getLowerBoundsUs(domain);
-        int legUs = boundsUs == null
-                ? advertisedUs
-                : Math.max(advertisedUs, boundsUs[demand.getCell(domain, entryIndex, demand.getEndpointIndex(domain))]);
+        int legUs = getLastLegUs(entryIndex, advertisedUs, constraints);
         if (SearchTree.getLatencyUs(entryCost) + legUs <= limitUs
                 && entryCost + legUs < tree.getCost(destinationNode)) {
             tree.setLabel(destinationNode, entryCost + legUs, 0, entry);
@@ -152,8 +217,13 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
             if (penalizedLinks != null && penalizedLinks.get(exit >> 1)) {
                 cost += SearchTree.PENALTY;
             }
-            if (cost < tree.getCost(exit) && canUse(exit, constraints)) {
+            if (cost >= tree.getCost(exit)) {
+                continue;
+            }
+            if (tree.hasLabel(exit) || canUse(exit, constraints)) {
                 tree.setLabel(exit, cost, remainingUs[exit] + lastLegExcessUs, entry);
+            } else {
+                tree.excludeNode(exit);
             }
         }
     }

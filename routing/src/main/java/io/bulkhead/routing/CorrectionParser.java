@@ -64,13 +64,47 @@ final class CorrectionParser {
             for (int column = 0; column < columns.length; column++) {
                 int latencyUs = Latency.clampLatency(row.getLatenciesUs(column));
                 if (!row.getInbound()) {
-                    matrix[demand.getCell(domain, origin, columns[column])] = latencyUs;
+                    raiseCell(matrix, origin, columns[column], latencyUs);
                 } else if (columns[column] != endpointIndex) { // That column is the destination, which is no entry.
-                    matrix[demand.getCell(domain, columns[column], origin)] = latencyUs;
+                    raiseCell(matrix, columns[column], origin, latencyUs);
                 }
+            }
+            if (!demand.topology().isRegion(domain)) {
+                inferTransitBounds(matrix, row, columns);
             }
         }
         return new Alternative(boundsUs[0], boundsUs[1]);
+    }
+
+    /**
+     * A domain's row has exact distances, so the triangle inequality bounds every other leg: if the row's terminal reaches
+     * one port and not another, the first cannot reach the second. That saves a round for each further entry port.
+     */
+    private void inferTransitBounds(int[] matrix, CostRow row, int[] columns) {
+        int[] distancesUs = new int[columns.length];
+        Arrays.setAll(distancesUs, column -> Latency.clampLatency(row.getLatenciesUs(column)));
+        for (int near = 0; near < columns.length; near++) {
+            if (columns[near] == endpointIndex || distancesUs[near] == Latency.UNREACHABLE) {
+                continue;
+            }
+            for (int far = 0; far < columns.length; far++) {
+                if (distancesUs[far] > distancesUs[near] && columns[far] != endpointIndex) {
+                    int boundUs = distancesUs[far] == Latency.UNREACHABLE
+                            ? Latency.UNREACHABLE
+                            : distancesUs[far] - distancesUs[near];
+                    raiseCell(
+                            matrix,
+                            columns[row.getInbound() ? far : near],
+                            columns[row.getInbound() ? near : far],
+                            boundUs);
+                }
+            }
+        }
+    }
+
+    private void raiseCell(int[] matrix, int entryIndex, int exitIndex, int latencyUs) {
+        int cell = demand.getCell(domain, entryIndex, exitIndex);
+        matrix[cell] = Math.max(matrix[cell], latencyUs);
     }
 
     private int parseTerminal(int terminal, boolean isEntry) throws InvalidClaimException {

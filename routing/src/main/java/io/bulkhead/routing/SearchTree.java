@@ -66,6 +66,15 @@ final class SearchTree {
         return costs[node] == NO_COST ? Latency.UNREACHABLE : getLatencyUs(costs[node]);
     }
 
+    boolean hasLabel(int node) {
+        return costs[node] != NO_COST;
+    }
+
+    /** Gives the node a cost that no label can lower, so that the search tests it only once. */
+    void excludeNode(int node) {
+        setLabelWithoutQueueing(node, -1, NO_NODE);
+    }
+
     int getPredecessor(int node) {
         return predecessors[node];
     }

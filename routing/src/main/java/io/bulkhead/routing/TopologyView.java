@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class TopologyView {
     final BoundaryTopology topology;
     private final @Nullable DomainCosts[] costs;
+    private final BitSet barredDomains;
 
     /** By link: it is usable and both its domains are available. */
     private final boolean[] usableLinks;
@@ -32,6 +33,12 @@ public final class TopologyView {
      * @param usableLinks by boundary link number
      */
     public TopologyView(BoundaryTopology topology, @Nullable DomainCosts[] costs, BitSet usableLinks) {
+        this(topology, costs, usableLinks, new BitSet());
+    }
+
+    private TopologyView(
+            BoundaryTopology topology, @Nullable DomainCosts[] costs, BitSet usableLinks, BitSet barredDomains) {
+        this.barredDomains = barredDomains;
         this.topology = topology;
         this.costs = costs.clone();
         if (topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN) {
@@ -54,6 +61,22 @@ public final class TopologyView {
         }
         remainingUs = new AtomicReferenceArray<>(rowCount);
         optimisticView = Suppliers.memoize(this::createOptimisticView);
+    }
+
+    /**
+     * Returns this view for searches that avoid transit through {@code domains}, which the caller must not change. They are
+     * faster in it, because its estimates do not lead them there.
+     */
+    public TopologyView withoutTransit(BitSet domains) {
+        return new TopologyView(topology, costs, copyUsableLinks(), domains);
+    }
+
+    private BitSet copyUsableLinks() {
+        BitSet links = new BitSet();
+        for (int link = 0; link < usableLinks.length; link++) {
+            links.set(link, usableLinks[link]);
+        }
+        return links;
     }
 
     boolean isAvailable(int domain) {
@@ -84,10 +107,7 @@ public final class TopologyView {
     }
 
     private TopologyView createOptimisticView() {
-        BitSet links = new BitSet();
-        for (int link = 0; link < usableLinks.length; link++) {
-            links.set(link, usableLinks[link]);
-        }
+        BitSet links = copyUsableLinks();
         @Nullable DomainCosts[] bestCosts = costs.clone();
         for (int domain = 0; domain < costs.length; domain++) {
             if (!isFullyAvailable(domain)) {
@@ -97,7 +117,9 @@ public final class TopologyView {
                 Arrays.stream(topology.exits[domain]).forEach(exit -> links.set(exit >> 1));
             }
         }
-        return Arrays.equals(costs, bestCosts) ? this : new TopologyView(topology, bestCosts, links);
+        return Arrays.equals(costs, bestCosts) && barredDomains.isEmpty()
+                ? this
+                : new TopologyView(topology, bestCosts, links);
     }
 
     /** Returns the least latency from the far end of each directed link to an endpoint. Read-only. */
@@ -144,6 +166,9 @@ public final class TopologyView {
         tree.setLabel(targetLink, 0, 0, SearchTree.NO_NODE);
         for (int link = tree.settleNext(); link != SearchTree.NO_NODE; link = tree.settleNext()) {
             int domain = topology.fromDomains[link];
+            if (barredDomains.get(domain)) {
+                continue;
+            }
             int[] exits = topology.exits[domain];
             int[] portLatenciesUs = getCosts(domain).portLatenciesUs;
             int exitIndex = topology.exitIndexes[link];

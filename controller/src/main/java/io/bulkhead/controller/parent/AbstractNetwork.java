@@ -60,6 +60,7 @@ final class AbstractNetwork {
     private final BitSet usableLinks = new BitSet();
     private BitSet drainedLinks = new BitSet();
     private BitSet drainedDomains = new BitSet();
+    private BitSet barredDomains = new BitSet();
     private @Nullable TopologyView view;
 
     AbstractNetwork(BoundaryTopology topology, Children children, TrustRegistry trust, RetryQueue retries, long nowNs) {
@@ -84,8 +85,9 @@ final class AbstractNetwork {
     }
 
     TopologyView getView() {
-        if (view == null) {
-            view = createView(new BitSet(), Map.of());
+        if (view == null || !barredDomains.equals(trust.getBarred())) {
+            barredDomains = trust.getBarred();
+            view = createView(new BitSet(), Map.of()).withoutTransit(barredDomains);
         }
         return view;
     }

@@ -265,7 +265,7 @@ public final class ParentController implements Controller {
         auditor.advanceAudits(isBusy, nowNs);
         committer.releaseDrainedPaths(nowNs);
         installer.commitVerifiedUpdates();
-        retries.scheduleDue(nowNs);
+        retries.scheduleDue(queue.hasRetries(), nowNs);
         reconciler.reconcileFlows(nowNs);
         boolean hasMore =
                 !failures.isCoalescing(nowNs) && !childSessions.isWarmingUp(nowNs) && planner.startUpdates(nowNs);

@@ -157,7 +157,8 @@ final class Planner {
         }
         update.usesLastResorts |= lastResorts.isEmpty();
         update.isRestricted = flow.strikes != null;
-        update.survivor = findSurvivor(flow);
+        // If there is no pair at all, the survivor has no partner either.
+        update.survivor = update.isTrial ? null : findSurvivor(flow);
         Move move = flow.findMove();
         if (move != null) {
             move.configureUpdate(update);
@@ -204,6 +205,7 @@ final class Planner {
         } else if (step instanceof Step.Agreed && update.isTrial) {
             updates.releaseHolds(update);
             update.isTrial = false;
+            update.isSinglePath = false;
             update.usesLastResorts = false;
             beginNegotiation(update, nowNs);
         } else if (step instanceof Step.Agreed && hasBarredTransit(update)) {

@@ -35,6 +35,11 @@ final class PlanningQueue {
         return size;
     }
 
+    boolean hasRetries() {
+        return queues.subList(Urgency.RETRIED.ordinal() * PRIORITY_COUNT, queues.size()).stream()
+                .anyMatch(queue -> !queue.isEmpty());
+    }
+
     /** Moves a flow that is queued already. Its old entry stays behind, and {@link #poll} skips it. */
     void add(Flow flow) {
         int index = getUrgency(flow).ordinal() * PRIORITY_COUNT + FlowSpecs.MAX_PRIORITY - flow.priority;

@@ -21,10 +21,13 @@ final class RetryQueue {
     /** A domain that refused falsely sends no notice when it stops, so every refusal is repeated this often. */
     private static final long MIN_REFUSAL_LIFETIME_NS = 60_000 * Timing.MS;
 
+    private static final Comparator<Retry> BY_DUE_TIME = Comparator.comparingLong(retry -> retry.dueNs);
+
     private final Environment environment;
     private final FlowTable flows;
     private final BoundaryLedger ledger;
-    private final PriorityQueue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(retry -> retry.dueNs));
+    private final PriorityQueue<Retry> backoffs = new PriorityQueue<>(BY_DUE_TIME);
+    private final PriorityQueue<Retry> refusals = new PriorityQueue<>(BY_DUE_TIME);
 
     /** Counts the changes. The fields below have its value at the latest change of their kind. */
     private long version;
@@ -78,7 +81,15 @@ final class RetryQueue {
         enqueue(flow, null, version, Math.max(0, dueNs - nowNs), nowNs);
     }
 
-    void scheduleDue(long nowNs) {
+    /** @param hasBacklog earlier retries still wait. No flow is tried again before them, whatever its priority. */
+    void scheduleDue(boolean hasBacklog, long nowNs) {
+        scheduleDue(backoffs, nowNs);
+        if (!hasBacklog) {
+            scheduleDue(refusals, nowNs);
+        }
+    }
+
+    private void scheduleDue(PriorityQueue<Retry> retries, long nowNs) {
         while (!retries.isEmpty() && retries.element().dueNs <= nowNs) {
             Retry retry = retries.remove();
             Flow flow = retry.flow;
@@ -119,7 +130,7 @@ final class RetryQueue {
         Retry retry = new Retry(flow, shortage, seenVersion, nowNs + addJitter(MIN_REFUSAL_LIFETIME_NS));
         retry.dueNs = nowNs + addJitter(delayNs);
         flow.retry = retry;
-        retries.add(retry);
+        (shortage == null ? backoffs : refusals).add(retry);
     }
 
     /** The jitter keeps two flows from blocking each other with their holds in every retry. */

@@ -90,6 +90,7 @@ final class Update {
         generation = flow.generation;
         isTrial = flow.cause == ChangeCause.RETRY && flow.state == FlowState.REFUSED && flow.failedUpdateCount > 0;
         usesLastResorts = isTrial;
+        isSinglePath = isTrial && flow.isDisconnected();
         bandwidthKbps = flow.spec.getBandwidthKbps();
     }
 
