@@ -23,7 +23,9 @@ down and one restarted had no leader until recovery was forced, and had one 2 s 
 corrupt disk of a domain, overload (429), `replica replace` or a restore.
 
 In the last run the switches' evidence had no violation of an invariant, but failed with four `change_sent_late`: the
-lab's client holds a flow's third change until two earlier ones are acknowledged, and the parent was down for 18 s. That is not fixed.
+lab's client holds a flow's third change until two earlier ones are acknowledged, and the parent was down for 18 s.
+Now each change goes at once, in a batch with its unacknowledged predecessors and under their idempotency key, so exactly one such batch
+takes effect. Conditional batches could not do this: the retry of a put succeeds whenever the flow already has its content.
 
 ## A group down, and a link cut
 
@@ -64,6 +66,30 @@ pause of 2. In the second half, a parent replica's disk stayed between 104 and 1
 A follower's memory stayed at 1,384 MiB. The leader's still rose by 60 MiB a minute, to 2,171 MiB, within its fixed heap of
 3 GiB; its live data was not measured.
 
+### Bounding the disk
+
+Snapshots now follow the store: one is due when the log reaches the last snapshot's size, and waits for a second without a burst.
+Segments shrank from 4 MiB to 128 KiB, because the open one cannot be purged. Seeds 3 and 11 then passed both checkers in 30 minutes.
+
+| Seed 3: peak in the 5 minutes up to minute | 5 | 10 | 15 | 20 | 25 | 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Disk MiB, 24 domain replicas | 5 | 6 | 7 | 7 | 7 | 7 |
+| Disk MiB, 3 parent replicas | 5 | 8 | 11 | 13 | 16 | 16 |
+
+The parent's store still grew, towards the 40 MiB of its audit log and reply cache, which would take hours. Filling them before
+time 0 would not show a level either, since the log would then grow by 40 MiB between snapshots. So their limit became a setting, and the soak uses 1 MiB.
+Process logs grew by about 1 MiB in all.
+
+Two guesses were wrong for large networks. Small segments and snapshots inside a storm cost a fifth of Ratis's CPU time there, and a
+domain's storm often writes less than the first burst threshold of 128 KiB a second. It is now 16 KiB.
+
+### The lab's judge
+
+| Difference from the independent checker | Cause | Fix |
+| --- | --- | --- |
+| It missed seed 3's removals of healthy paths | A path that was ever damaged stayed excused | The failure must have ended at most 2 s before the path broke |
+| Its slowest flow took 2.2 s instead of 8.6 s | It judged a refusal by the capacity that was free throughout the 2 s after the cut, which counts each flow's old and new paths together | The last second only. Both now give 8,624.7 ms, and the same p50 and p99. |
+
 ## What failed
 
 | Seen in | Fault | Fix |
@@ -91,3 +117,11 @@ machine that had failed every earlier run, again had false refusals and pending 
 | No load beyond a hop metered at 1 kbit/s | Yes for `NoOverload`, to within that rate. But nothing caught a healthy path through such a meter. | That is now a `WHOLE_PATH` violation. |
 
 With the stricter checks and all the fixes, seeds 1 to 100,000 passed at 255ca2b.
+
+The first two excuses were later removed from the simulator, with their causes:
+
+| Exception | Options | Chosen |
+| --- | --- | --- |
+| A cut-off switch overloads a link | Keep its capacity reserved until it returns, which falsely refuses flows after every real switch failure. Or stop its packets. | Its neighbours drop them, before the capacity is reused. Requiring it to seem dead as well kept a new leader from reusing the capacity once a link had returned; the fence alone suffices. |
+| A switch that missed a failed move loses its old path | Roll back when the move fails, which may select a removed version again. Or decide when the switch is read. | The latter. Replaced paths are logged until the switch settles. |
+| A route is given up after its link was repaired | Let failure reports expire, which helps only if the parent was killed, not paused or cut off. Or probe before acting, which slows every reroute. | Neither; it remains a limit. |
