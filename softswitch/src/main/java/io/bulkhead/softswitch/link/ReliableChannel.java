@@ -18,16 +18,17 @@ public final class ReliableChannel {
 
     private static final int HEADER_LENGTH = 5 * Long.BYTES;
     private static final int MAX_PAYLOAD_LENGTH = MAX_DATAGRAM_LENGTH - HEADER_LENGTH;
-    private static final int MAX_WINDOW_BYTES = 1 << 20;
-
-    /** The kernel charges a socket buffer about this much for each datagram, on top of its length. */
-    private static final int DATAGRAM_OVERHEAD = 1024;
+    /**
+     * The window counts datagrams, so that small messages wait in the backlog and are packed together. A window of a
+     * thousand small datagrams, all sent again at each timeout, congests a slow machine for good.
+     */
+    private static final int MAX_WINDOW_COUNT = 32;
 
     /** About 10 s of the traffic between two full-size hosts. */
     private static final int MAX_BACKLOG_BYTES = 64 << 20;
 
     /** A busy sender must not wait for the receiver's timer. */
-    private static final int MAX_UNACKNOWLEDGED_BYTES = MAX_WINDOW_BYTES / 8;
+    private static final int MAX_OWED_COUNT = MAX_WINDOW_COUNT / 4;
 
     private static final long MIN_TIMEOUT_NS = 150_000_000;
     private static final long MAX_TIMEOUT_NS = 400_000_000;
@@ -38,13 +39,13 @@ public final class ReliableChannel {
     private final Queue<byte[]> backlog = new ArrayDeque<>();
     private final Queue<byte[]> unacknowledged = new ArrayDeque<>();
     private int backlogBytes;
-    private int windowBytes;
+
     private long oldestSequence;
     private long timeoutNs = MIN_TIMEOUT_NS;
     private long retransmitNs;
     private long peerSession;
     private long expectedSequence;
-    private int owedBytes;
+    private int owedCount;
 
     /** {@code session} is not 0, and differs between incarnations of this side. */
     public ReliableChannel(long session, Consumer<byte[]> datagramSender, Consumer<byte[]> messageReceiver) {
@@ -68,14 +69,13 @@ public final class ReliableChannel {
 
     /** Sends as much of the backlog as the window allows. */
     public void flush(long nowNs) {
-        while (!backlog.isEmpty() && windowBytes < MAX_WINDOW_BYTES) {
+        while (!backlog.isEmpty() && unacknowledged.size() < MAX_WINDOW_COUNT) {
             if (unacknowledged.isEmpty()) {
                 retransmitNs = nowNs + timeoutNs;
             }
             byte[] payload = packMessages();
             sendDatagram(oldestSequence + unacknowledged.size(), payload);
             unacknowledged.add(payload);
-            windowBytes += payload.length + DATAGRAM_OVERHEAD;
         }
     }
 
@@ -93,7 +93,7 @@ public final class ReliableChannel {
             timeoutNs = Math.min(2 * timeoutNs, MAX_TIMEOUT_NS);
             retransmitNs = nowNs + timeoutNs;
         }
-        if (owedBytes > 0) {
+        if (owedCount > 0) {
             sendDatagram(0, new byte[0]);
         }
     }
@@ -113,7 +113,7 @@ public final class ReliableChannel {
             expectedSequence = senderOldestSequence;
         }
         if (datagram.hasRemaining()) {
-            owedBytes += datagram.remaining() + DATAGRAM_OVERHEAD;
+            owedCount++;
             if (sequence == expectedSequence) {
                 expectedSequence++;
                 unpackMessages(datagram);
@@ -122,14 +122,14 @@ public final class ReliableChannel {
         if (acknowledgedSession == session) {
             releaseWindow(acknowledgedSequence, nowNs);
         }
-        if (owedBytes > MAX_UNACKNOWLEDGED_BYTES) {
+        if (owedCount >= MAX_OWED_COUNT) {
             sendDatagram(0, new byte[0]);
         }
     }
 
     private void releaseWindow(long acknowledgedSequence, long nowNs) {
         while (oldestSequence < acknowledgedSequence && !unacknowledged.isEmpty()) {
-            windowBytes -= unacknowledged.remove().length + DATAGRAM_OVERHEAD;
+            unacknowledged.remove();
             oldestSequence++;
             timeoutNs = MIN_TIMEOUT_NS;
             retransmitNs = nowNs + timeoutNs;
@@ -160,7 +160,7 @@ public final class ReliableChannel {
     }
 
     private void sendDatagram(long sequence, byte[] payload) {
-        owedBytes = 0;
+        owedCount = 0;
         datagramSender.accept(ByteBuffer.allocate(HEADER_LENGTH + payload.length)
                 .putLong(session)
                 .putLong(sequence)

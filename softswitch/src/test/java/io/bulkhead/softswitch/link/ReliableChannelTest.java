@@ -55,6 +55,18 @@ final class ReliableChannelTest {
     }
 
     @Test
+    void repeatsFewDatagramsToAPeerThatHasNotStarted() {
+        IntStream.range(0, 1000).forEach(number -> sendNumber(number, 4));
+        toReceiver.clear();
+
+        sender.advanceTime(nowNs + 100 * STEP_NS);
+
+        assertThat(toReceiver).hasSizeBetween(1, 32);
+        IntStream.range(0, 3).forEach(step -> exchangeDatagrams());
+        assertThat(received).isEqualTo(IntStream.range(0, 1000).boxed().toList());
+    }
+
+    @Test
     void resumesAfterEitherSideRestarts() {
         sendNumber(1, 4);
         exchangeDatagrams();
