@@ -34,6 +34,9 @@ public final class ControllerProcess extends ReplicaProcess {
     /** A smaller domain has too few flows for their reroute to repay about a second of CPU time at each start. */
     private static final int MIN_WARM_UP_SWITCH_COUNT = 50;
 
+    /** A rough ratio, since the flows grow with the endpoints. */
+    private static final int STORE_BYTES_PER_INVENTORY_BYTE = 32;
+
     /** An idle domain has only retries and clean-ups due, which may be this late. */
     private static final long MAX_DOMAIN_IDLE_WAIT_NS = 4 * Controller.MAX_STEP_INTERVAL_NS;
 
@@ -66,7 +69,9 @@ public final class ControllerProcess extends ReplicaProcess {
                     loop,
                     workers,
                     this::fail);
-            replica = addResource(Replica.start(createReplicaConfig(config, directory, credentials), leadership, loop));
+            long storeBytes = STORE_BYTES_PER_INVENTORY_BYTE * Files.size(directory.getInventoryFile());
+            replica = addResource(
+                    Replica.start(createReplicaConfig(config, directory, credentials), storeBytes, leadership, loop));
             transport.listen(
                     config.getListenAddress(Service.ADMINISTRATION),
                     new MessageProtocol<>(

@@ -8,11 +8,13 @@ public interface Replica extends AutoCloseable {
     /**
      * Starts a replica, without waiting for its peers.
      *
+     * @param expectedStoreBytes an estimate, by which the log's files are sized
      * @param executor runs the calls to {@code listener} and all commit callbacks, one at a time, in order, and
      *     never on the submitting thread
      */
-    static Replica start(ReplicaConfig config, ReplicaListener listener, Executor executor) throws IOException {
-        return RatisReplica.start(config, Tuning.DEFAULT, listener, executor);
+    static Replica start(ReplicaConfig config, long expectedStoreBytes, ReplicaListener listener, Executor executor)
+            throws IOException {
+        return RatisReplica.start(config, Tuning.createForStore(expectedStoreBytes), listener, executor);
     }
 
     /** Returns the current state, without blocking. */

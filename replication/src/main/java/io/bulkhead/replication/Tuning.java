@@ -19,6 +19,20 @@ record Tuning(
         long snapshotLogBytes,
         long burstLogBytes,
         long segmentBytes) {
-    static final Tuning DEFAULT = new Tuning(
-            Duration.ofMillis(250), Duration.ofMillis(1000), Duration.ofMillis(12), 256 << 10, 32 << 20, 128 << 10);
+    private static final long MIN_SEGMENT_BYTES = 128 << 10;
+    private static final long MAX_SEGMENT_BYTES = 4 << 20;
+
+    static final Tuning DEFAULT = createForStore(0);
+
+    /** A new segment costs a commit three more fsyncs, and a large one wastes the disk of a small store. */
+    static Tuning createForStore(long expectedStoreBytes) {
+        long segmentBytes = Math.max(MIN_SEGMENT_BYTES, Math.min(expectedStoreBytes, MAX_SEGMENT_BYTES));
+        return new Tuning(
+                Duration.ofMillis(250),
+                Duration.ofMillis(1000),
+                Duration.ofMillis(12),
+                2 * segmentBytes,
+                32 << 20,
+                segmentBytes);
+    }
 }

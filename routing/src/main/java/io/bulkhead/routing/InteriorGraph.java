@@ -171,6 +171,12 @@ public final class InteriorGraph {
             throw new IllegalArgumentException("exitPort " + exitPort + " is not on switch " + endSwitch);
         }
         long hash = hasher.hash().asLong();
-        return new Leg(hash == 0 ? 1 : hash, startSwitch, endSwitch, directedLinks.clone(), exitPort, latencyUs);
+        return new Leg(
+                hash == 0 ? 1 : hash,
+                startSwitch,
+                endSwitch,
+                Arrays.copyOf(directedLinks, directedLinks.length),
+                exitPort,
+                latencyUs);
     }
 }

@@ -14,6 +14,7 @@ final class InteriorPathFinder {
     private final SearchTree tree;
     private final RiskSet avoidedRisks;
     private final int[] zeroRemainingUs;
+    private final int[] pathLinks;
     private long bandwidthKbps;
     /** The directed links that a search since {@link #startFlow} skipped for their residual capacity. */
     private final IntArrayList fullLinks = new IntArrayList();
@@ -31,6 +32,7 @@ final class InteriorPathFinder {
         tree = new SearchTree(graph.getSwitchCount());
         avoidedRisks = new RiskSet(graph);
         zeroRemainingUs = new int[graph.getSwitchCount()];
+        pathLinks = new int[graph.getSwitchCount()];
     }
 
     void startFlow(long flowBandwidthKbps) {
@@ -75,6 +77,10 @@ final class InteriorPathFinder {
                 || avoidedRisks.containsSwitch(target)) {
             return null;
         }
+        int[] shortest = followShortestPath(source, target, remainingUs, penalizedRisks);
+        if (shortest != null) {
+            return shortest;
+        }
         return runSearch(source, target, remainingUs, limitUs, penalizedRisks, 0) ? extractPath(source, target) : null;
     }
 
@@ -90,6 +96,31 @@ final class InteriorPathFinder {
             distancesUs[index] = tree.getDistanceUs(switches[index]);
         }
         return distancesUs;
+    }
+
+    /** Returns the shortest path of the empty network if nothing is in its way, which is usual and needs no search. */
+    private int @Nullable [] followShortestPath(
+            int source, int target, int[] remainingUs, @Nullable RiskSet penalizedRisks) {
+        int[][] allArcs = state.getArcs();
+        int linkCount = 0;
+        for (int node = source; node != target; ) {
+            int[] arcs = allArcs[node];
+            int arc = 0;
+            while (arc < arcs.length
+                    && (arcs[arc + 2] == 0 || arcs[arc + 2] + remainingUs[arcs[arc + 1]] != remainingUs[node])) {
+                arc += ARC_SIZE;
+            }
+            if (arc == arcs.length) {
+                return null;
+            }
+            int link = arcs[arc];
+            node = arcs[arc + 1];
+            if ((penalizedRisks != null && penalizedRisks.containsHop(link, node)) || !canUse(link, node)) {
+                return null;
+            }
+            pathLinks[linkCount++] = link;
+        }
+        return Arrays.copyOf(pathLinks, linkCount);
     }
 
     /** Returns whether it reached {@code target}. If {@code reversal} is 1, traffic runs against the search. */

@@ -28,11 +28,13 @@ final class RequestSolver {
     private final InteriorGraph graph;
     private final InteriorPathFinder finder;
     private final InteriorRisks risks;
+    private final LegCache legCache;
 
     RequestSolver(InteriorGraph graph, InteriorPathFinder finder, InteriorRisks risks) {
         this.graph = graph;
         this.finder = finder;
         this.risks = risks;
+        legCache = new LegCache(graph);
     }
 
     LegOffer solveRequest(LegRequest request, LongFunction<@Nullable Leg> findLeg) {
@@ -111,16 +113,18 @@ final class RequestSolver {
             SidePaths paths = bestPaths.get(side);
             for (int index = 0; index < paths.legLinks().length; index++) {
                 int exit = request.getSides(side).getTerminals(2 * index + 1);
-                Leg leg = graph.createLeg(
+                LegCache.Entry entry = legCache.getEntry(
                         paths.side().getStartSwitch(index),
                         paths.legLinks()[index],
                         Terminal.isEndpoint(exit) ? Leg.NO_EXIT_PORT : Terminal.getNumber(exit));
-                legs.add(leg);
-                HeldLeg.Builder heldLeg = describeLeg(leg);
+                legs.add(entry.leg());
+                HeldLeg heldLeg = entry.description();
                 if (request.getBidirectional()) {
-                    Leg reverseLeg = reverseLeg(leg, request.getSides(side).getTerminals(2 * index));
+                    Leg reverseLeg =
+                            reverseLeg(entry.leg(), request.getSides(side).getTerminals(2 * index));
                     reverseLegs.add(reverseLeg);
-                    heldLeg.setReverseId(reverseLeg.getId());
+                    heldLeg =
+                            heldLeg.toBuilder().setReverseId(reverseLeg.getId()).build();
                 }
                 answer.addLegs(heldLeg);
             }
@@ -138,13 +142,5 @@ final class RequestSolver {
                 leg.getEndSwitch(),
                 links,
                 Terminal.isEndpoint(entryTerminal) ? Leg.NO_EXIT_PORT : Terminal.getNumber(entryTerminal));
-    }
-
-    private HeldLeg.Builder describeLeg(Leg leg) {
-        HeldLeg.Builder message = HeldLeg.newBuilder().setId(leg.getId()).setLatencyUs(leg.getLatencyUs());
-        for (int srlg : graph.getSharedSrlgs(leg)) {
-            message.addSharedSrlgs(srlg);
-        }
-        return message;
     }
 }

@@ -1,13 +1,14 @@
 package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_HOPS;
-import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LEGS;
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS;
 
 import io.bulkhead.controller.InventoryUsage;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.replication.StoreContents;
 import java.util.HashSet;
 import java.util.Set;
@@ -32,9 +33,9 @@ public final class DomainUsage {
             }
         }
         Set<String> endpointIds = new HashSet<>();
-        for (StoredIngress stored : StoreTables.readTable(store, DOMAIN_TABLE_INGRESSES, StoredIngress.parser())) {
-            endpointIds.add(stored.getRequest().getSpec().getSource());
-            endpointIds.add(stored.getRequest().getSpec().getDestination());
+        for (Ingress request : StoreTables.readTable(store, DOMAIN_TABLE_REQUESTS, Ingress.parser())) {
+            endpointIds.add(request.getSpec().getSource());
+            endpointIds.add(request.getSpec().getDestination());
         }
         for (AccessPort endpoint : inventory.getEndpointsList()) {
             if (endpointIds.contains(endpoint.getId())) {

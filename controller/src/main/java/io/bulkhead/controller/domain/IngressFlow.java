@@ -33,8 +33,13 @@ final class IngressFlow {
     /** The revision that {@link #replacedPaths} were placed for. */
     long replacedRevision;
 
-    /** The latest Ingress that took effect, without its paths. */
+    /** The latest Ingress that took effect, without its epoch and paths. */
     Ingress request;
+
+    boolean isRequestLogged;
+
+    /** The epoch of the latest Ingress that took effect. */
+    long epoch;
 
     /** Immutable, the active path first. */
     List<FlowPath> paths = List.of();
@@ -129,7 +134,7 @@ final class IngressFlow {
 
     StoredIngress createRecord() {
         StoredIngress.Builder stored = StoredIngress.newBuilder()
-                .setRequest(request)
+                .setEpoch(epoch)
                 .setMeterId(meterId)
                 .setPathsRevision(pathsRevision)
                 .addAllAdoptedVersions(adoptedVersions)
@@ -149,10 +154,8 @@ final class IngressFlow {
     }
 
     IngressStatus createStatus() {
-        IngressStatus.Builder status = IngressStatus.newBuilder()
-                .setFlowKey(key)
-                .setEpoch(request.getEpoch())
-                .setRevision(pathsRevision);
+        IngressStatus.Builder status =
+                IngressStatus.newBuilder().setFlowKey(key).setEpoch(epoch).setRevision(pathsRevision);
         for (FlowPath path : paths) {
             LivePath.Builder live =
                     LivePath.newBuilder().setVersion(path.version).setRouteLabel(path.getRouteLabel());

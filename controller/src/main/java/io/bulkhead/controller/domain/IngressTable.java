@@ -1,6 +1,7 @@
 package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS;
 
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
@@ -63,13 +64,17 @@ final class IngressTable {
 
     void restore(StoreContents store) {
         removals.restore(store);
-        for (StoredIngress stored : StoreTables.readTable(store, DOMAIN_TABLE_INGRESSES, StoredIngress.parser())) {
-            String sourceId = stored.getRequest().getSpec().getSource();
+        for (Ingress request : StoreTables.readTable(store, DOMAIN_TABLE_REQUESTS, Ingress.parser())) {
+            StoredIngress stored =
+                    StoreTables.readRecord(store, DOMAIN_TABLE_INGRESSES, request.getFlowKey(), StoredIngress.parser());
+            String sourceId = request.getSpec().getSource();
             AccessPort source = Objects.requireNonNull(
                     interior.findEndpoint(sourceId), () -> "the inventory lacks the stored source " + sourceId);
             int meterId = meterPools[source.getSwitchNumber()].restore(stored.getMeterId());
-            IngressFlow flow = addFlow(stored.getRequest(), source, meterId);
-            flow.receivedEpoch = stored.getRequest().getEpoch();
+            IngressFlow flow = addFlow(request, source, meterId);
+            flow.isRequestLogged = true;
+            flow.epoch = stored.getEpoch();
+            flow.receivedEpoch = stored.getEpoch();
             flow.pathsRevision = stored.getPathsRevision();
             flow.adoptedVersions = stored.getAdoptedVersionsList();
             flow.refusal = stored.hasRefusal() ? stored.getRefusal() : null;
@@ -137,6 +142,7 @@ final class IngressTable {
         flow.paths = List.of();
         removals.addRemoval(flow);
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, key, null));
+        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REQUESTS, key, null));
         pipeline.addSwitchChange(() -> programEntries(flow, List.of()));
         pipeline.onSettled(flow.getIngressSwitch(), () -> meterPools[flow.getIngressSwitch()].release(flow.meterId));
         changeListener.accept(flow);
@@ -198,6 +204,10 @@ final class IngressTable {
     }
 
     private FlowChange writeFlow(IngressFlow flow) {
+        if (!flow.isRequestLogged) {
+            flow.isRequestLogged = true;
+            pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REQUESTS, flow.key, flow.request));
+        }
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, flow.key, flow.createRecord()));
         // Local routing is about to find paths or a refusal, and the parent has no use for the state in between.
         boolean isFinal = !flow.needsLocalRouting() || flow.refusal != null;

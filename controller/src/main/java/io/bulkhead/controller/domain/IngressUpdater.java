@@ -103,7 +103,13 @@ final class IngressUpdater {
         if (ingress.getRevision() != flow.request.getRevision()) {
             flow.refusal = null;
         }
-        flow.request = ingress.toBuilder().clearPaths().build();
+        flow.epoch = ingress.getEpoch();
+        if (ingress.getRevision() != flow.request.getRevision()
+                || ingress.getDelegated() != flow.request.getDelegated()
+                || !ingress.getSpec().equals(flow.getSpec())) {
+            flow.request = ingress.toBuilder().clearEpoch().clearPaths().build();
+            flow.isRequestLogged = false;
+        }
     }
 
     /** Adds the offer's new versions to {@code newPaths}, and returns whether all of them could be admitted. */

@@ -27,7 +27,8 @@ final class NetworkState {
     /** How long a new leader waits after one switch has connected for the next, before it goes on without the rest. */
     static final long CONNECT_TIMEOUT_NS = 1_500_000_000L;
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(NetworkState.class);
+    private static final int MAX_UNLOGGED_REPORT_COUNT = 10_000;
+private static final Logger LOGGER = LoggerFactory.getLogger(NetworkState.class);
 
     private enum Session {
         CONNECTING,
@@ -114,7 +115,10 @@ final class NetworkState {
         }
     }
 
-    private final Int2ObjectMap<Switch> switches = new Int2ObjectLinkedOpenHashMap<>();
+    private record PortReport(LinkEnd end, boolean isUp, long timeNs) {}
+
+private final List<PortReport> unloggedReports = new ArrayList<>();
+private final Int2ObjectMap<Switch> switches = new Int2ObjectLinkedOpenHashMap<>();
 
     /** By number, with null in the gaps. Legs are checked link by link, so this is no map. */
     private final @Nullable Link[] links;
@@ -196,24 +200,31 @@ final class NetworkState {
         if (changed == null || (isUp ? changed.isUp : changed.isDown)) {
             return;
         }
-        if (changed.isUp || changed.isDown) {
-            LOGGER.info("Switch {} reports link {} {}", changed.owner.id, changed.link.id, isUp ? "up" : "down");
-        }
+        if ((changed.isUp || changed.isDown) && unloggedReports.size() < MAX_UNLOGGED_REPORT_COUNT) {
+unloggedReports.add(new PortReport(changed, isUp, nowNs));
+}
         changed.isUp = isUp;
         changed.isDown = !isUp;
         Link link = changed.link;
         hasNewFailure |= !isUp && !link.damper.isDown();
-        link.damper.setReport(
-                link.ends.stream().anyMatch(end -> end.isDown),
-                link.ends.stream().allMatch(end -> end.isUp),
-                nowNs);
+        LinkEnd first = link.ends.get(0);
+LinkEnd last = link.ends.get(link.ends.size() - 1);
+link.damper.setReport(first.isDown || last.isDown, first.isUp && last.isUp, nowNs);
         if (link.damper.isRecovering()) {
             recoveringDampers.add(link.damper);
         }
         isChanged = true;
     }
 
-    /** Acts on elapsed time, and returns whether anything has changed since the last call. */
+    /** Logs the changes of links since the last call. A switchover should not wait for that. */
+void logPortReports(long nowNs) {
+for (PortReport report : unloggedReports) {
+LOGGER.info("Switch {} reported link {} {}, {} ms ago", report.end.owner.id, report.end.link.id, report.isUp ? "up" : "down", (nowNs - report.timeNs) / 1_000_000);
+}
+unloggedReports.clear();
+}
+
+/** Acts on elapsed time, and returns whether anything has changed since the last call. */
     boolean update(long nowNs) {
         if (!recoveringDampers.isEmpty()) {
             for (Damper damper : recoveringDampers) {

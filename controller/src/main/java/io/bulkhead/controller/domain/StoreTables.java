@@ -1,12 +1,10 @@
 package io.bulkhead.controller.domain;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,17 +21,21 @@ final class StoreTables {
 
     /** Returns the records in order of their keys, so that a restore is deterministic. */
     static <T> List<T> readTable(StoreContents store, DomainTable table, Parser<T> parser) {
-        Long2ObjectMap<ByteString> entries = store.getTable(table.getNumber());
-        long[] keys = entries.keySet().toLongArray();
+        long[] keys = store.getTable(table.getNumber()).keySet().toLongArray();
         Arrays.sort(keys);
         List<T> records = new ArrayList<>(keys.length);
         for (long key : keys) {
-            try {
-                records.add(parser.parseFrom(entries.get(key)));
-            } catch (InvalidProtocolBufferException e) {
-                throw new IllegalStateException("key " + key + " of table " + table + " is not a valid record", e);
-            }
+            records.add(readRecord(store, table, key, parser));
         }
         return records;
+    }
+
+    /** Requires {@code key} to be present. */
+    static <T> T readRecord(StoreContents store, DomainTable table, long key, Parser<T> parser) {
+        try {
+            return parser.parseFrom(store.getTable(table.getNumber()).get(key));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("key " + key + " of table " + table + " is not a valid record", e);
+        }
     }
 }
