@@ -149,7 +149,7 @@ public final class DomainController implements Controller {
             context.pipeline.runDeferredActions();
             context.legs.removeDrainedLegs(nowNs);
             context.routes.removeExpiredFailures(nowNs);
-context.interior.network.logPortReports(nowNs);
+            context.interior.network.logPortReports(nowNs);
             context.pipeline.markAwaited();
         }
     }

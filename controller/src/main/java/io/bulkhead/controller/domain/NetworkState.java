@@ -28,7 +28,7 @@ final class NetworkState {
     static final long CONNECT_TIMEOUT_NS = 1_500_000_000L;
 
     private static final int MAX_UNLOGGED_REPORT_COUNT = 10_000;
-private static final Logger LOGGER = LoggerFactory.getLogger(NetworkState.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(NetworkState.class);
 
     private enum Session {
         CONNECTING,
@@ -117,8 +117,8 @@ private static final Logger LOGGER = LoggerFactory.getLogger(NetworkState.class)
 
     private record PortReport(LinkEnd end, boolean isUp, long timeNs) {}
 
-private final List<PortReport> unloggedReports = new ArrayList<>();
-private final Int2ObjectMap<Switch> switches = new Int2ObjectLinkedOpenHashMap<>();
+    private final List<PortReport> unloggedReports = new ArrayList<>();
+    private final Int2ObjectMap<Switch> switches = new Int2ObjectLinkedOpenHashMap<>();
 
     /** By number, with null in the gaps. Legs are checked link by link, so this is no map. */
     private final @Nullable Link[] links;
@@ -201,15 +201,15 @@ private final Int2ObjectMap<Switch> switches = new Int2ObjectLinkedOpenHashMap<>
             return;
         }
         if ((changed.isUp || changed.isDown) && unloggedReports.size() < MAX_UNLOGGED_REPORT_COUNT) {
-unloggedReports.add(new PortReport(changed, isUp, nowNs));
-}
+            unloggedReports.add(new PortReport(changed, isUp, nowNs));
+        }
         changed.isUp = isUp;
         changed.isDown = !isUp;
         Link link = changed.link;
         hasNewFailure |= !isUp && !link.damper.isDown();
         LinkEnd first = link.ends.get(0);
-LinkEnd last = link.ends.get(link.ends.size() - 1);
-link.damper.setReport(first.isDown || last.isDown, first.isUp && last.isUp, nowNs);
+        LinkEnd last = link.ends.get(link.ends.size() - 1);
+        link.damper.setReport(first.isDown || last.isDown, first.isUp && last.isUp, nowNs);
         if (link.damper.isRecovering()) {
             recoveringDampers.add(link.damper);
         }
@@ -217,14 +217,19 @@ link.damper.setReport(first.isDown || last.isDown, first.isUp && last.isUp, nowN
     }
 
     /** Logs the changes of links since the last call. A switchover should not wait for that. */
-void logPortReports(long nowNs) {
-for (PortReport report : unloggedReports) {
-LOGGER.info("Switch {} reported link {} {}, {} ms ago", report.end.owner.id, report.end.link.id, report.isUp ? "up" : "down", (nowNs - report.timeNs) / 1_000_000);
-}
-unloggedReports.clear();
-}
+    void logPortReports(long nowNs) {
+        for (PortReport report : unloggedReports) {
+            LOGGER.info(
+                    "Switch {} reported link {} {}, {} ms ago",
+                    report.end.owner.id,
+                    report.end.link.id,
+                    report.isUp ? "up" : "down",
+                    (nowNs - report.timeNs) / 1_000_000);
+        }
+        unloggedReports.clear();
+    }
 
-/** Acts on elapsed time, and returns whether anything has changed since the last call. */
+    /** Acts on elapsed time, and returns whether anything has changed since the last call. */
     boolean update(long nowNs) {
         if (!recoveringDampers.isEmpty()) {
             for (Damper damper : recoveringDampers) {
