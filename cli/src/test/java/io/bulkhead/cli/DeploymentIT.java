@@ -187,12 +187,13 @@ final class DeploymentIT {
         servers.waitUntilReady(PARENTS);
         Flow saved = installAnotherFlow();
 
-        runCommand("backup", servers.deployment.getProcess(findLeader()).path(), root.resolve("parent.zip"));
+        runCommand("backup", servers.deployment.getProcess(findLeader()).path(), root.resolve("parent.backup"));
         servers.stop(PARENTS);
         for (String name : PARENTS) {
             Directories.deleteTree(servers.deployment.getProcess(name).getDataDirectory());
+runCommand("restore", servers.deployment.getProcess(name).path(), root.resolve("parent.backup"));
         }
-        runCommand("restore", servers.deployment.getProcess(PARENTS.get(2)).path(), root.resolve("parent.zip"));
+        
         servers.start(PARENTS);
 
         installAnotherFlow();

@@ -9,9 +9,8 @@ import java.util.stream.IntStream;
 
 /** The names of processes, which are also those of their directories and certificates. Numbers start at 1. */
 public final class ProcessNames {
-    public static final int REPLICA_COUNT = 3;
-    private static final int PARENT_REPLICA_COUNT =
-            System.getenv("BULKHEAD_AGREEMENT") == null ? REPLICA_COUNT : QuorumClient.REPLICA_COUNT;
+    private static final int RAFT_REPLICA_COUNT = 3;
+    
 
     /** Stands for all gateways in a host list. */
     static final String GATEWAYS = "gateway";
@@ -26,7 +25,7 @@ public final class ProcessNames {
     }
 
     public static List<String> getReplicaNames(String group) {
-        return IntStream.rangeClosed(1, group.equals(Identity.PARENT_GROUP) ? PARENT_REPLICA_COUNT : REPLICA_COUNT)
+        return IntStream.rangeClosed(1, group.equals(Identity.PARENT_GROUP) ? QuorumClient.REPLICA_COUNT : RAFT_REPLICA_COUNT)
                 .mapToObj(number -> getReplicaName(group, number))
                 .toList();
     }

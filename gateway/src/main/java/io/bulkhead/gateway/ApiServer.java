@@ -79,26 +79,8 @@ final class ApiServer extends VerticleBase {
     public Future<HttpServer> start() throws IOException {
         ParentLink parent = new ParentLink(vertx, parentTimeout);
         Router router = createRouter(parent);
-        Executor executor = task -> context.runOnContext(unused -> task.run());
-        boolean isAttested = config.parents().size() == QuorumClient.REPLICA_COUNT;
-        if (isAttested) {
-            QuorumClient.connect(
-                            transport,
-                            credentials,
-                            config.parents(),
-                            new QuorumProtocol<>(LeaderMessage.parser(), executor, parent))
-                    .setEnabled(true);
-        }
-        for (Address address : isAttested ? List.<Address>of() : config.parents()) {
-            transport.connect(
-                    address,
-                    new MessageProtocol<>(
-                            LeaderMessage.parser(),
-                            peer -> peer.isControllerOf(Identity.PARENT_GROUP),
-                            PeerLimits.TRUSTED,
-                            executor,
-                            parent));
-        }
+var protocol = new QuorumProtocol<>(LeaderMessage.parser(), task -> context.runOnContext(unused -> task.run()), parent);
+QuorumClient.connect(transport, credentials, config.parents(), protocol).setEnabled(true);
         HttpServerOptions options = new HttpServerOptions()
                 .setSsl(true)
                 .setSslEngineOptions(new OpenSSLEngineOptions())

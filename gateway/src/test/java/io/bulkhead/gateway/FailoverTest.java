@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class FailoverTest extends GatewayTestBase {
     @Test
-    void resendsUnansweredChangeToNewLeaderAndAppliesItOnce() throws Exception {
+    void resendsUnansweredChangeToNewGenerationAndAppliesItOnce() throws Exception {
         BulkheadClient client = cluster.createClient();
         cluster.parent.stopReplies();
         FutureTask<Long> put = new FutureTask<>(
@@ -25,7 +25,7 @@ class FailoverTest extends GatewayTestBase {
         new Thread(put).start();
         await().atMost(TIMEOUT).until(() -> cluster.parent.getSubmitCount() == 1);
 
-        cluster.parent.electLeader(1, 2);
+        cluster.replicas.startGeneration(2);
 
         assertThat(put.get()).isEqualTo(1);
         assertThat(cluster.parent.getSubmitCount()).isEqualTo(1);
@@ -33,29 +33,16 @@ class FailoverTest extends GatewayTestBase {
     }
 
     @Test
-    void ignoresAnnouncementOfDeposedLeader() throws Exception {
-        BulkheadClient client = cluster.createClient();
-        cluster.parent.electLeader(1, 5);
-        assertThat(client.getStatus().term()).isEqualTo(5);
+void followsTheLowerGenerationOfARestoredGroup() throws Exception {
+BulkheadClient client = cluster.createClient();
+cluster.replicas.startGeneration(5);
+client.putFlow(createSpec("f1"));
 
-        cluster.parent.announceLeadership(0, 4);
+cluster.replicas.startGeneration(1);
 
-        await().atMost(TIMEOUT)
-                .during(Duration.ofMillis(300))
-                .until(() -> client.getStatus().term() == 5);
-    }
-
-    @Test
-    void followsLowerTermThatProvesItsLeadership() throws Exception {
-        BulkheadClient client = cluster.createClient();
-        cluster.parent.electLeader(1, 5);
-        client.putFlow(createSpec("f1"));
-
-        cluster.parent.electLeader(2, 1);
-
-        assertThat(client.getStatus().term()).isEqualTo(1);
-        assertThat(client.getFlow("f1", Duration.ZERO).revision()).isEqualTo(1);
-    }
+assertThat(client.getStatus().term()).isEqualTo(1);
+assertThat(client.getFlow("f1", Duration.ZERO).revision()).isEqualTo(1);
+}
 
     @Test
     void answersUnavailableWhenLeaderIsSilent() throws Exception {

@@ -39,7 +39,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The parent's side of gateway.proto, with real access services and no routing: flows stay pending until a test
- * changes them. Its replicas share one state, as if every write had been replicated.
+ * changes them. 
  */
 final class FakeParent implements Environment {
     private static final int FEED_MESSAGE_SIZE = 2_000;
@@ -50,9 +50,9 @@ final class FakeParent implements Environment {
     private final AccessServices access;
     private final Map<String, FlowRecord> flows = new HashMap<>();
     private final TreeMap<Long, FlowRecord> feed = new TreeMap<>();
-    private final Map<Connection<LeaderMessage>, Integer> replicaIndexes = new LinkedHashMap<>();
+    
     private final Map<Connection<LeaderMessage>, Long> cursors = new LinkedHashMap<>();
-    private int leaderIndex;
+    
     private long term = 1;
     private long revision;
     private long sequence;
@@ -75,41 +75,15 @@ final class FakeParent implements Environment {
                         overview.addLinksBuilder().setNumber(link.getNumber()).setState(LinkStatus.State.UP));
     }
 
-    ConnectionListener<GatewayMessage, LeaderMessage> createReplica(int index) {
-        return new ConnectionListener<>() {
-            @Override
-            public void onConnected(Connection<LeaderMessage> connection, Identity peer) {
-                addConnection(connection, index);
-            }
+synchronized void startTerm(long newTerm) {
+term = newTerm;
+isReplying = true;
+cursors.clear();
+}
 
-            @Override
-            public void onMessage(Connection<LeaderMessage> connection, GatewayMessage message) {
-                handleMessage(connection, message, index);
-            }
-
-            @Override
-            public void onDisconnected(Connection<LeaderMessage> connection) {
-                removeConnection(connection);
-            }
-        };
-    }
-
-    /** The earlier leader goes silent and keeps its connections open, as a paused process does. */
-    synchronized void electLeader(int index, long newTerm) {
-        leaderIndex = index;
-        term = newTerm;
-        isReplying = true;
-        cursors.clear();
-        announceLeadership(index, newTerm);
-    }
-
-    synchronized void announceLeadership(int index, long announcedTerm) {
-        replicaIndexes.forEach((connection, replicaIndex) -> {
-            if (replicaIndex == index) {
-                connection.send(createLeadership(announcedTerm));
-            }
-        });
-    }
+synchronized long getTerm() {
+return term;
+}
 
     /** The leader executes requests, and its replies are lost. */
     synchronized void stopReplies() {
@@ -150,22 +124,11 @@ final class FakeParent implements Environment {
         broadcast(LeaderMessage.newBuilder().setFeed(message).build());
     }
 
-    private synchronized void addConnection(Connection<LeaderMessage> connection, int index) {
-        replicaIndexes.put(connection, index);
-        if (index == leaderIndex) {
-            connection.send(createLeadership(term));
-        }
-    }
+synchronized void addConnection(Connection<LeaderMessage> connection) {
+connection.send(createLeadership());
+}
 
-    private synchronized void removeConnection(Connection<LeaderMessage> connection) {
-        replicaIndexes.remove(connection);
-        cursors.remove(connection);
-    }
-
-    private synchronized void handleMessage(Connection<LeaderMessage> connection, GatewayMessage message, int index) {
-        if (index != leaderIndex) {
-            return;
-        }
+synchronized void handleMessage(Connection<LeaderMessage> connection, GatewayMessage message) {
         if (message.hasSubscribe()) {
             cursors.put(connection, message.getSubscribe().getAfterSequence());
         } else {
@@ -287,9 +250,9 @@ final class FakeParent implements Environment {
         cursors.keySet().forEach(connection -> connection.send(message));
     }
 
-    private LeaderMessage createLeadership(long announcedTerm) {
+    private LeaderMessage createLeadership() {
         Leadership.Builder leadership = Leadership.newBuilder()
-                .setTerm(announcedTerm)
+                .setTerm(term)
                 .setInventory(inventory)
                 .setTokenSet(access.getTokenSet());
         return LeaderMessage.newBuilder().setLeadership(leadership).build();

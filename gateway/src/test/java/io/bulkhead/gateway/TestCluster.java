@@ -1,5 +1,7 @@
 package io.bulkhead.gateway;
 
+import io.bulkhead.agreement.wire.SignedInput;
+
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -48,7 +50,7 @@ final class TestCluster implements AutoCloseable {
             {"source": "pmu-1", "destination": "pdc-1", "protocol": "udp", "port": 4713, "bandwidth_kbps": 256,
              "max_latency_us": 20000}""";
 
-    private static final int REPLICA_COUNT = 3;
+    
 
     record Response(HttpResponse<String> raw) {
         int getStatus() {
@@ -65,10 +67,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     final FakeParent parent = new FakeParent(createInventory());
+final FakeReplicas replicas = new FakeReplicas(parent);
 
     private final Path directory;
-    private final Credentials parentCredentials;
-    private final Transport parentTransport;
+    private final List<Credentials> replicaCredentials = new ArrayList<>();
+private final List<Transport> replicaTransports = new ArrayList<>();
     private final List<Address> parentAddresses = new ArrayList<>();
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<BulkheadClient> clients = new ArrayList<>();
@@ -79,20 +82,16 @@ final class TestCluster implements AutoCloseable {
     TestCluster(Path directory) throws IOException {
         this.directory = directory;
         authority = CertificateAuthority.create(directory.resolve("authority"));
-        parentCredentials = issueCredentials(Role.CONTROLLER, "controller-parent-1");
-        parentTransport = new Transport(parentCredentials, 1);
-        for (int index = 0; index < REPLICA_COUNT; index++) {
-            var protocol = new MessageProtocol<>(
-                    GatewayMessage.parser(),
-                    peer -> true,
-                    PeerLimits.TRUSTED,
-                    Runnable::run,
-                    parent.createReplica(index));
-            int port = parentTransport
-                    .listen(new Address(Address.LOOPBACK, 0), protocol)
-                    .getPort();
-            parentAddresses.add(new Address(Address.LOOPBACK, port));
-        }
+var protocol = new MessageProtocol<>(SignedInput.parser(), peer -> true, PeerLimits.TRUSTED, Runnable::run, replicas);
+for (int number = 1; number <= FakeReplicas.REPLICA_COUNT; number++) {
+Credentials credentials = issueCredentials(Role.CONTROLLER, "controller-parent-" + number);
+replicaCredentials.add(credentials);
+Transport transport = new Transport(credentials, 1);
+replicaTransports.add(transport);
+transport.repeat(1_000, replicas::keepSessionsAlive);
+int port = transport.listen(new Address(Address.LOOPBACK, 0), protocol).getPort();
+parentAddresses.add(new Address(Address.LOOPBACK, port));
+}
         httpClient = HttpClient.newBuilder().sslContext(createSslContext()).build();
         startGateway(Clock.systemUTC(), TIMEOUT);
     }
@@ -237,7 +236,7 @@ final class TestCluster implements AutoCloseable {
     public void close() {
         clients.forEach(BulkheadClient::close);
         gateways.forEach(Gateway::close);
-        parentTransport.close();
-        parentCredentials.close();
+        replicaTransports.forEach(Transport::close);
+replicaCredentials.forEach(Credentials::close);
     }
 }

@@ -1,5 +1,7 @@
 package io.bulkhead.node;
 
+import io.bulkhead.transport.Identity;
+
 import com.google.protobuf.ByteString;
 import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.controller.Controller;
@@ -105,7 +107,7 @@ public final class ControllerProcess extends ReplicaProcess {
     public static void run(Path path, DomainFactory domainFactory, RegionFactory regionFactory) throws IOException {
         ProcessDirectory directory = new ProcessDirectory(path);
         ControllerConfig config = directory.readConfig(ControllerConfig.class);
-        (config.replicas().size() == QuorumClient.REPLICA_COUNT
+        (config.isParent()
                         ? new ParentProcess(directory, ParentDecorator.NONE)
                         : new ControllerProcess(directory, domainFactory, regionFactory))
                 .run();

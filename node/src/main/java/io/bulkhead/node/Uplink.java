@@ -1,5 +1,7 @@
 package io.bulkhead.node;
 
+import io.bulkhead.transport.Identity;
+
 import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.attestation.QuorumProtocol;
 import io.bulkhead.controller.PeerHandler;
@@ -21,12 +23,12 @@ final class Uplink {
     private final PeerRouter<ParentMessage, ChildMessage> router =
             new PeerRouter<>(ParentMessage::hasWelcome, name -> {});
 
-    /** Null below a group that runs on Raft, whose leader is believed alone. */
+    /** Null below a region, whose leader is believed alone. */
     private final @Nullable QuorumClient<ParentMessage, ChildMessage> client;
 
     Uplink(String parentGroup, List<Address> addresses, Credentials credentials, Transport transport, Executor loop)
             throws IOException {
-        if (addresses.size() == QuorumClient.REPLICA_COUNT) {
+        if (parentGroup.equals(Identity.PARENT_GROUP)) {
             client = QuorumClient.connect(
                     transport, credentials, addresses, new QuorumProtocol<>(ParentMessage.parser(), loop, router));
             return;

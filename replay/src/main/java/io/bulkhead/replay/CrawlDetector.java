@@ -1,5 +1,9 @@
 package io.bulkhead.replay;
 
+import java.util.Queue;
+
+import com.google.common.collect.EvictingQueue;
+
 import io.bulkhead.agreement.OrderedBatch;
 import java.util.concurrent.TimeUnit;
 
@@ -12,7 +16,11 @@ final class CrawlDetector {
     private static final long WINDOW_NS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_LATE_WINDOW_COUNT = 3;
 
-    private final String events;
+    /** An event takes this many batches to be ordered and delivered, however slow the group is. */
+private static final int PIPELINE_BATCH_COUNT = 4;
+
+private final Queue<Long> batchTimesNs = EvictingQueue.create(PIPELINE_BATCH_COUNT + 1);
+private final String events;
     private final Ordering ordering;
     private int leader = -1;
     private long windowStartNs;
@@ -26,25 +34,28 @@ final class CrawlDetector {
         this.ordering = ordering;
     }
 
-    void recordEvent(OrderedBatch batch, long delayNs) {
-        if (batch.leader() != leader) {
-            leader = batch.leader();
-            lateWindowCount = 0;
-            startWindow(batch.timeNs());
-        } else if (batch.timeNs() - windowStartNs >= WINDOW_NS) {
-            lateWindowCount = 2 * lateEventCount > eventCount ? lateWindowCount + 1 : 0;
-            if (lateWindowCount == MAX_LATE_WINDOW_COUNT) {
-                lateWindowCount = 0;
-                ordering.suspectLeader(
-                        leader,
-                        "it delayed most " + events + " by more than " + TimeUnit.NANOSECONDS.toMillis(MAX_DELAY_NS)
-                                + " ms, in " + MAX_LATE_WINDOW_COUNT + " successive windows");
-            }
-            startWindow(batch.timeNs());
-        }
-        eventCount++;
-        lateEventCount += delayNs > MAX_DELAY_NS ? 1 : 0;
-    }
+/** Must be called for every batch, before its events are recorded. */
+void recordBatch(OrderedBatch batch) {
+batchTimesNs.add(batch.timeNs());
+if (batch.leader() != leader) {
+leader = batch.leader();
+lateWindowCount = 0;
+startWindow(batch.timeNs());
+} else if (batch.timeNs() - windowStartNs >= WINDOW_NS && eventCount > 0) {
+lateWindowCount = 2 * lateEventCount > eventCount ? lateWindowCount + 1 : 0;
+if (lateWindowCount == MAX_LATE_WINDOW_COUNT) {
+lateWindowCount = 0;
+ordering.suspectLeader(leader, "it delayed most " + events + " by more than " + TimeUnit.NANOSECONDS.toMillis(MAX_DELAY_NS) + " ms, in " + MAX_LATE_WINDOW_COUNT + " successive windows");
+}
+startWindow(batch.timeNs());
+}
+}
+
+/** Records an event of the present batch that the leader could have known of from {@code dueNs} on. */
+void recordEvent(long dueNs) {
+eventCount++;
+lateEventCount += batchTimesNs.element() - dueNs > MAX_DELAY_NS ? 1 : 0;
+}
 
     private void startWindow(long nowNs) {
         windowStartNs = nowNs;

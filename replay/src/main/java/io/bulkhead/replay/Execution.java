@@ -70,7 +70,8 @@ final class Execution implements Generation, LeaderLog {
         List<WorkerTask> dueTasks = tasks.takeDueTasks(data.getCompletionsList(), timeNs);
         commits.runCallbacks(data.getCommittedCount(), timeNs);
         sessions.executeInputs(batch.inputs(), timeNs);
-        completeTasks(batch, dueTasks);
+        searchDelays.recordBatch(batch);
+completeTasks(dueTasks);
         boolean hasWork = machine.step();
         hasWork |= commits.runCallbacks(data.getCommittedCount(), timeNs);
         return new Result(sessions.finishBatch(timeNs), commits.getAssumedCount(), hasWork, endReason);
@@ -85,14 +86,14 @@ final class Execution implements Generation, LeaderLog {
         machine.collectMetrics(collector);
     }
 
-    private void completeTasks(OrderedBatch batch, List<WorkerTask> dueTasks) {
+    private void completeTasks( List<WorkerTask> dueTasks) {
         // Helpers take the tasks from the front.
         Lists.reverse(dueTasks).forEach(WorkerTask::runBody);
         boolean isQueued = tasks.getCount() + dueTasks.size() > MAX_UNQUEUED_TASK_COUNT;
         for (WorkerTask task : dueTasks) {
             task.complete();
             if (task.takesProposal() && !isQueued) {
-                searchDelays.recordEvent(batch, timeNs - task.startedNs);
+                searchDelays.recordEvent(task.startedNs);
             }
         }
     }

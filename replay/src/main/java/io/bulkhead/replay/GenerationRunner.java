@@ -127,14 +127,15 @@ final class GenerationRunner {
     }
 
     private void measureAnnouncements(OrderedBatch batch, LeaderData data) {
-        while (!unannouncedCommits.isEmpty()) {
+        commitDelays.recordBatch(batch);
+while (!unannouncedCommits.isEmpty()) {
             Commit commit = unannouncedCommits.element();
             long delayNs = batch.timeNs() - commit.knownNs;
             if (commit.count > data.getCommittedCount() && delayNs < CommitQueue.ANNOUNCEMENT_TIMEOUT_NS) {
                 return;
             }
             unannouncedCommits.remove();
-            commitDelays.recordEvent(batch, delayNs);
+            commitDelays.recordEvent(commit.knownNs);
         }
     }
 

@@ -1,5 +1,9 @@
 package io.bulkhead.cli.deployment;
 
+import io.bulkhead.deployment.ControllerConfig;
+import io.bulkhead.agreement.DiskStore;
+import io.bulkhead.transport.Identity;
+
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.replication.ReplicaStorage;
 import java.io.IOException;
@@ -13,12 +17,17 @@ public final class BackupCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The replica's directory.")
     private Path directory;
 
-    @Parameters(index = "1", paramLabel = "FILE", description = "The ZIP file to create.")
+    @Parameters(index = "1", paramLabel = "FILE", description = "The file to create.")
     private Path file;
 
     @Override
     public Integer call() throws IOException {
-        ReplicaStorage.backUp(new ProcessDirectory(directory).getDataDirectory(), file);
+        ProcessDirectory replica = new ProcessDirectory(directory);
+if (replica.readConfig(ControllerConfig.class).isParent()) {
+DiskStore.backUp(replica.getDataDirectory(), file);
+} else {
+ReplicaStorage.backUp(replica.getDataDirectory(), file);
+}
         return 0;
     }
 }

@@ -1,5 +1,9 @@
 package io.bulkhead.cli.deployment;
 
+import io.bulkhead.deployment.ControllerConfig;
+import io.bulkhead.agreement.DiskStore;
+import io.bulkhead.transport.Identity;
+
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.ReplicaReplacement;
@@ -51,6 +55,11 @@ public final class ReplicaCommand {
     void forceRecovery(
             @Parameters(paramLabel = "DIRECTORY", description = "The running replica's directory.") Path directory)
             throws IOException {
-        ReplicaStorage.forceRecovery(new ProcessDirectory(directory).getDataDirectory());
+        ProcessDirectory replica = new ProcessDirectory(directory);
+if (replica.readConfig(ControllerConfig.class).isParent()) {
+DiskStore.forceRecovery(replica.getDataDirectory());
+} else {
+ReplicaStorage.forceRecovery(replica.getDataDirectory());
+}
     }
 }

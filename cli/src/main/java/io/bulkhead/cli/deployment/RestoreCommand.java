@@ -1,5 +1,8 @@
 package io.bulkhead.cli.deployment;
 
+import io.bulkhead.agreement.DiskStore;
+import io.bulkhead.transport.Identity;
+
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.replication.ReplicaStorage;
@@ -12,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restore",
         description =
-                "Fills one empty replica from a backup of its group. Stop the whole group and remove its data first.")
+                "Fills one empty replica from a backup of its group. Stop the whole group and remove its data first." + " In the parent, restore the same backup to every replica.")
 public final class RestoreCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The replica's directory.")
     private Path directory;
@@ -23,9 +26,11 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ProcessDirectory replica = new ProcessDirectory(directory);
-        // Rejects any other directory before creating files in it.
-        replica.readConfig(ControllerConfig.class);
-        ReplicaStorage.restore(file, replica.getDataDirectory());
+        if (replica.readConfig(ControllerConfig.class).isParent()) {
+DiskStore.restore(file, replica.getDataDirectory());
+} else {
+ReplicaStorage.restore(file, replica.getDataDirectory());
+}
         return 0;
     }
 }

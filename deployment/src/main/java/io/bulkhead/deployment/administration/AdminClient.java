@@ -39,7 +39,7 @@ final class AdminClient implements AutoCloseable, ConnectionListener<AdminReply,
         config = administrator.readConfig(AdministratorConfig.class);
         credentials = administrator.loadCredentials();
         transport = new Transport(credentials, 1);
-        if (config.replicas().size() == QuorumClient.REPLICA_COUNT) {
+        if (config.group().equals(Identity.PARENT_GROUP)) {
             QuorumClient.connect(
                             transport,
                             credentials,

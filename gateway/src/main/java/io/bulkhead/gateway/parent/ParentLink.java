@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the parent's leader, sends it requests and mirrors its state. A request that is unanswered when the leader
- * changes is sent again; its idempotency key makes that safe. Only the gateway's event loop uses this class.
+ * Sends the parent's controller requests, and mirrors its state. A request that is unanswered when the session
+ * ends is sent again; its idempotency key makes that safe. Only the gateway's event loop uses this class.
  */
 public final class ParentLink implements ConnectionListener<LeaderMessage, GatewayMessage> {
     private static final Logger LOG = LoggerFactory.getLogger(ParentLink.class);
@@ -34,15 +34,12 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
 
     private record SequenceWaiter(long sequence, Promise<Void> promise) {}
 
-    /** An announcement below the highest term seen, and the request that tests whether it is current. */
-    private record Claim(Leadership leadership, long requestId) {}
-
     private final Vertx vertx;
     private final Duration timeout;
     private final FlowMirror mirror = new FlowMirror();
     private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
     private final List<SequenceWaiter> sequenceWaiters = new ArrayList<>();
-    private final IdentityHashMap<Connection<GatewayMessage>, Claim> claims = new IdentityHashMap<>();
+    
     private InventoryIndex inventory = new InventoryIndex(ParentInventory.getDefaultInstance());
     private @Nullable TokenSet tokenSet;
     private @Nullable Connection<GatewayMessage> leader;
@@ -112,46 +109,28 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     @Override
     public void onMessage(Connection<GatewayMessage> connection, LeaderMessage message) {
         if (message.hasLeadership()) {
-            onLeadership(connection, message.getLeadership());
+            followLeader(connection, message.getLeadership());
         } else if (connection == leader) {
             onLeaderMessage(message);
-        } else {
-            Claim claim = claims.get(connection);
-            if (claim != null && claim.requestId() == message.getRequestId()) {
-                mirror.clear();
-                followLeader(connection, claim.leadership());
-            }
         }
     }
 
     @Override
     public void onDisconnected(Connection<GatewayMessage> connection) {
-        claims.remove(connection);
+        
         if (connection == leader) {
-            LOG.info("Lost the connection to the parent's leader of term {}", term);
+            LOG.info("Lost the session with the parent's term {}", term);
             leader = null;
             leaderLostAtNs = System.nanoTime();
         }
     }
 
-    /**
-     * A lower term comes from a deposed leader, or from a group that was restored from a backup. Only the latter can
-     * answer GetSequence, which needs a majority.
-     */
-    private void onLeadership(Connection<GatewayMessage> connection, Leadership leadership) {
-        if (leadership.getTerm() >= term) {
-            followLeader(connection, leadership);
-        } else {
-            Claim claim = new Claim(leadership, ++lastRequestId);
-            claims.put(connection, claim);
-            connection.send(
-                    createSequenceRequest().setRequestId(claim.requestId()).build());
-        }
-    }
-
     private void followLeader(Connection<GatewayMessage> connection, Leadership leadership) {
-        LOG.info("Following the parent's leader of term {}", leadership.getTerm());
-        claims.clear();
+        LOG.info("Following the parent's term {}", leadership.getTerm());
+        if (leadership.getTerm() < term) {
+// The group was restored from a backup, so its feed does not continue the mirror.
+mirror.clear();
+}
         leader = connection;
         term = leadership.getTerm();
         tokenSet = leadership.getTokenSet();

@@ -28,7 +28,7 @@ public final class CompromisableMain {
         poller.setDaemon(true);
         poller.start();
         ProcessDirectory process = new ProcessDirectory(directory);
-        if (process.readConfig(ControllerConfig.class).group().equals(Identity.PARENT_GROUP)) {
+        if (process.readConfig(ControllerConfig.class).isParent()) {
             try (Credentials credentials = process.loadCredentials()) {
                 new ParentProcess(process, new LyingReplica(lie::get, new CertificateSigner(credentials))).run();
             }

@@ -41,12 +41,12 @@ public final class Cluster implements AutoCloseable {
     private @Nullable ClockServer clockServer;
     private List<String> remoteFailures = List.of();
 
-    /** @param compromisableDomains the domains that a {@code compromise} action may name */
-    public Cluster(LabDirectory directory, Path logDirectory, Set<String> compromisableDomains) throws IOException {
+    /** @param compromisableGroups the groups that a {@code compromise} action may name */
+    public Cluster(LabDirectory directory, Path logDirectory, Set<String> compromisableGroups) throws IOException {
         this.directory = directory;
         layout = directory.readLayout();
         network = directory.readNetwork();
-        share = new Share(directory, layout, layout.getFirstMachine(), logDirectory, compromisableDomains);
+        share = new Share(directory, layout, layout.getFirstMachine(), logDirectory, compromisableGroups);
         machines = new Machines(layout, layout.getFirstMachine(), share);
         attacker = new Attacker(directory.getDeployment(), network);
         for (String group : layout.listGroups()) {

@@ -30,10 +30,6 @@ public record LabDirectory(Path root) {
         root = root.toAbsolutePath();
     }
 
-    public static Set<String> listDomains(Network network) {
-        return network.domains().stream().map(Domain::id).collect(Collectors.toUnmodifiableSet());
-    }
-
     public static void checkGroups(Set<String> names, Network network) {
         List<String> groups = Hierarchy.listGroups(network);
         for (String group : names) {

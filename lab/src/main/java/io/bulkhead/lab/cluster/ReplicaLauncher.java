@@ -13,14 +13,14 @@ import java.util.Set;
 /**
  * Chooses the JVM of a replica, at its first start and at every restart.
  *
- * @param compromisableDomains the domains that run the lab's main class; all others run as in a deployment
+ * @param compromisableGroups the groups that run the lab's main class; all others run as in a deployment
  */
-record ReplicaLauncher(Set<String> compromisableDomains, JvmSizing sizing) {
+record ReplicaLauncher(Set<String> compromisableGroups, JvmSizing sizing) {
     JavaCommand createCommand(Layout.Replica replica, ProcessDirectory directory) throws IOException {
         JvmOptions options = directory.readConfig(ControllerConfig.class).selectJvmOptions();
         return new JavaCommand(
                 sizing.getOptions(options),
-                compromisableDomains.contains(replica.group()) ? CompromisableMain.class : ControllerMain.class,
+                compromisableGroups.contains(replica.group()) ? CompromisableMain.class : ControllerMain.class,
                 List.of(directory.path().toString()));
     }
 }

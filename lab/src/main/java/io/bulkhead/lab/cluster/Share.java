@@ -35,7 +35,7 @@ final class Share implements AutoCloseable {
     private final Map<String, Layout.Replica> replicas = new LinkedHashMap<>();
     private final Map<String, List<Process>> killedProcesses = new ConcurrentHashMap<>();
 
-    Share(LabDirectory directory, Layout layout, String machine, Path logDirectory, Set<String> compromisableDomains)
+    Share(LabDirectory directory, Layout layout, String machine, Path logDirectory, Set<String> compromisableGroups)
             throws IOException {
         this.directory = directory;
         this.layout = layout;
@@ -45,7 +45,7 @@ final class Share implements AutoCloseable {
                 .filter(replica -> replica.host().equals(machine))
                 .forEach(replica -> replicas.put(replica.name(), replica));
         processes = new ProcessGroup(logDirectory);
-        launcher = new ReplicaLauncher(compromisableDomains, JvmSizing.choose(layout, replicas.size()));
+        launcher = new ReplicaLauncher(compromisableGroups, JvmSizing.choose(layout, replicas.size()));
     }
 
     void startControllers(Progress progress) throws IOException {
@@ -112,7 +112,7 @@ final class Share implements AutoCloseable {
     }
 
     boolean isCompromisable(String group) {
-        return launcher.compromisableDomains().contains(group);
+        return launcher.compromisableGroups().contains(group);
     }
 
     @Override

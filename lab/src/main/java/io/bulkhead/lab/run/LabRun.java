@@ -37,7 +37,7 @@ public final class LabRun implements AutoCloseable {
     private final OutputDirectory output;
     private final Progress progress;
     private final PortAllocator ports = new PortAllocator();
-    private final Set<String> compromisableDomains = new HashSet<>();
+    private final Set<String> compromisableGroups = new HashSet<>();
     private @Nullable Cluster cluster;
     private @Nullable String unexpectedExit;
     private List<Long> cutWallTimesMs = List.of();
@@ -50,9 +50,8 @@ public final class LabRun implements AutoCloseable {
         this.output = output;
         this.progress = progress;
         for (Event event : scenario.events()) {
-            if (event.action() instanceof Action.Compromise compromise
-                    && workload.network().hasDomain(compromise.controller())) {
-                compromisableDomains.add(compromise.controller());
+            if (event.action() instanceof Action.Compromise compromise) {
+                compromisableGroups.add(compromise.controller());
             }
         }
     }
@@ -82,7 +81,7 @@ public final class LabRun implements AutoCloseable {
         Set<String> groups = new HashSet<>();
         if (allowsAnyFault) {
             groups.addAll(Hierarchy.listGroups(workload.network()));
-            compromisableDomains.addAll(LabDirectory.listDomains(workload.network()));
+            compromisableGroups.addAll(Hierarchy.listGroups(workload.network()));
         }
         for (Event event : scenario.events()) {
             if (event.action() instanceof Action.Fail fail && fail.failure() == Action.Failure.ISOLATE) {
@@ -103,7 +102,7 @@ public final class LabRun implements AutoCloseable {
     void playScenario(LabDirectory directory, SwitchKind switchKind, Procedure procedure)
             throws IOException, InterruptedException {
         directory.checkNetwork(workload.network());
-        Cluster started = new Cluster(directory, output.getLogDirectory(), compromisableDomains);
+        Cluster started = new Cluster(directory, output.getLogDirectory(), compromisableGroups);
         cluster = started;
         FaultInjector injector = new FaultInjector(started);
         scenario.events().forEach(event -> injector.checkAction(event.action()));

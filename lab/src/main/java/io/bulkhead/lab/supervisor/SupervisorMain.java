@@ -78,7 +78,7 @@ public final class SupervisorMain {
                         workload.network(), ports, getIsolatableGroups(workload.network()), Slowdown.NONE);
             }
             try (Cluster cluster =
-                    new Cluster(directory, directory.getLogDirectory(), LabDirectory.listDomains(workload.network()))) {
+                    new Cluster(directory, directory.getLogDirectory(), Set.copyOf(Hierarchy.listGroups(workload.network())))) {
                 cluster.start(options.switchKind(), progress);
                 cluster.waitUntilReady(progress);
                 initializeOnce(cluster, workload);
