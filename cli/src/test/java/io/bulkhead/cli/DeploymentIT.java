@@ -191,9 +191,9 @@ final class DeploymentIT {
         servers.stop(PARENTS);
         for (String name : PARENTS) {
             Directories.deleteTree(servers.deployment.getProcess(name).getDataDirectory());
-runCommand("restore", servers.deployment.getProcess(name).path(), root.resolve("parent.backup"));
+            runCommand("restore", servers.deployment.getProcess(name).path(), root.resolve("parent.backup"));
         }
-        
+
         servers.start(PARENTS);
 
         installAnotherFlow();

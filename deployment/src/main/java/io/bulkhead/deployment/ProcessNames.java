@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 /** The names of processes, which are also those of their directories and certificates. Numbers start at 1. */
 public final class ProcessNames {
     private static final int RAFT_REPLICA_COUNT = 3;
-    
 
     /** Stands for all gateways in a host list. */
     static final String GATEWAYS = "gateway";
@@ -25,7 +24,8 @@ public final class ProcessNames {
     }
 
     public static List<String> getReplicaNames(String group) {
-        return IntStream.rangeClosed(1, group.equals(Identity.PARENT_GROUP) ? QuorumClient.REPLICA_COUNT : RAFT_REPLICA_COUNT)
+        return IntStream.rangeClosed(
+                        1, group.equals(Identity.PARENT_GROUP) ? QuorumClient.REPLICA_COUNT : RAFT_REPLICA_COUNT)
                 .mapToObj(number -> getReplicaName(group, number))
                 .toList();
     }

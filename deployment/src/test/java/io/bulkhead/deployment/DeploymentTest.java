@@ -32,7 +32,7 @@ final class DeploymentTest {
     void listensOnDistinctLoopbackPortsAndKeepsEveryFilePrivate() throws IOException {
         Deployment deployment = createDeployment(HostList.createLoopback(17_000));
 
-        assertThat(deployment.readListenAddresses()).hasSize(3 * 3 + 2);
+        assertThat(deployment.readListenAddresses()).hasSize(4 + 2 * 3 + 2);
         assertThat(deployment.readListenAddresses().values().stream().flatMap(List::stream))
                 .doesNotHaveDuplicates()
                 .allMatch(address -> address.host().equals(Address.LOOPBACK));

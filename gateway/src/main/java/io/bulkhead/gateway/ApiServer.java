@@ -26,11 +26,7 @@ import io.bulkhead.gateway.resource.TokenResource;
 import io.bulkhead.gateway.resource.TraceResource;
 import io.bulkhead.gateway.resource.WhatIfResource;
 import io.bulkhead.protocol.LeaderMessage;
-import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
-import io.bulkhead.transport.Identity;
-import io.bulkhead.transport.MessageProtocol;
-import io.bulkhead.transport.PeerLimits;
 import io.bulkhead.transport.Transport;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Future;
@@ -44,8 +40,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,8 +73,9 @@ final class ApiServer extends VerticleBase {
     public Future<HttpServer> start() throws IOException {
         ParentLink parent = new ParentLink(vertx, parentTimeout);
         Router router = createRouter(parent);
-var protocol = new QuorumProtocol<>(LeaderMessage.parser(), task -> context.runOnContext(unused -> task.run()), parent);
-QuorumClient.connect(transport, credentials, config.parents(), protocol).setEnabled(true);
+        var protocol = new QuorumProtocol<>(
+                LeaderMessage.parser(), task -> context.runOnContext(unused -> task.run()), parent);
+        QuorumClient.connect(transport, credentials, config.parents(), protocol).setEnabled(true);
         HttpServerOptions options = new HttpServerOptions()
                 .setSsl(true)
                 .setSslEngineOptions(new OpenSSLEngineOptions())

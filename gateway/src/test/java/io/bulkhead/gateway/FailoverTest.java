@@ -33,16 +33,16 @@ class FailoverTest extends GatewayTestBase {
     }
 
     @Test
-void followsTheLowerGenerationOfARestoredGroup() throws Exception {
-BulkheadClient client = cluster.createClient();
-cluster.replicas.startGeneration(5);
-client.putFlow(createSpec("f1"));
+    void followsTheLowerGenerationOfARestoredGroup() throws Exception {
+        BulkheadClient client = cluster.createClient();
+        cluster.replicas.startGeneration(5);
+        client.putFlow(createSpec("f1"));
 
-cluster.replicas.startGeneration(1);
+        cluster.replicas.startGeneration(1);
 
-assertThat(client.getStatus().term()).isEqualTo(1);
-assertThat(client.getFlow("f1", Duration.ZERO).revision()).isEqualTo(1);
-}
+        assertThat(client.getStatus().term()).isEqualTo(1);
+        assertThat(client.getFlow("f1", Duration.ZERO).revision()).isEqualTo(1);
+    }
 
     @Test
     void answersUnavailableWhenLeaderIsSilent() throws Exception {

@@ -24,8 +24,6 @@ import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.SubmitReply;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.LeaderLog;
-import io.bulkhead.transport.ConnectionListener;
-import io.bulkhead.transport.Identity;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +37,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The parent's side of gateway.proto, with real access services and no routing: flows stay pending until a test
- * changes them. 
+ * changes them.
  */
 final class FakeParent implements Environment {
     private static final int FEED_MESSAGE_SIZE = 2_000;
@@ -50,9 +48,9 @@ final class FakeParent implements Environment {
     private final AccessServices access;
     private final Map<String, FlowRecord> flows = new HashMap<>();
     private final TreeMap<Long, FlowRecord> feed = new TreeMap<>();
-    
+
     private final Map<Connection<LeaderMessage>, Long> cursors = new LinkedHashMap<>();
-    
+
     private long term = 1;
     private long revision;
     private long sequence;
@@ -75,15 +73,15 @@ final class FakeParent implements Environment {
                         overview.addLinksBuilder().setNumber(link.getNumber()).setState(LinkStatus.State.UP));
     }
 
-synchronized void startTerm(long newTerm) {
-term = newTerm;
-isReplying = true;
-cursors.clear();
-}
+    synchronized void startTerm(long newTerm) {
+        term = newTerm;
+        isReplying = true;
+        cursors.clear();
+    }
 
-synchronized long getTerm() {
-return term;
-}
+    synchronized long getTerm() {
+        return term;
+    }
 
     /** The leader executes requests, and its replies are lost. */
     synchronized void stopReplies() {
@@ -124,11 +122,11 @@ return term;
         broadcast(LeaderMessage.newBuilder().setFeed(message).build());
     }
 
-synchronized void addConnection(Connection<LeaderMessage> connection) {
-connection.send(createLeadership());
-}
+    synchronized void addConnection(Connection<LeaderMessage> connection) {
+        connection.send(createLeadership());
+    }
 
-synchronized void handleMessage(Connection<LeaderMessage> connection, GatewayMessage message) {
+    synchronized void handleMessage(Connection<LeaderMessage> connection, GatewayMessage message) {
         if (message.hasSubscribe()) {
             cursors.put(connection, message.getSubscribe().getAfterSequence());
         } else {
@@ -251,10 +249,8 @@ synchronized void handleMessage(Connection<LeaderMessage> connection, GatewayMes
     }
 
     private LeaderMessage createLeadership() {
-        Leadership.Builder leadership = Leadership.newBuilder()
-                .setTerm(term)
-                .setInventory(inventory)
-                .setTokenSet(access.getTokenSet());
+        Leadership.Builder leadership =
+                Leadership.newBuilder().setTerm(term).setInventory(inventory).setTokenSet(access.getTokenSet());
         return LeaderMessage.newBuilder().setLeadership(leadership).build();
     }
 

@@ -1,19 +1,19 @@
 package io.bulkhead.gateway;
 
-import io.bulkhead.protocol.Connection;
-import io.bulkhead.transport.ConnectionListener;
-import io.bulkhead.protocol.GatewayMessage;
-import java.util.HashMap;
-import io.bulkhead.transport.Identity;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.bulkhead.protocol.LeaderMessage;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.wire.Offer;
 import io.bulkhead.attestation.wire.Output;
 import io.bulkhead.attestation.wire.ReplicaOutput;
 import io.bulkhead.attestation.wire.SessionInput;
-import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.transport.Identity;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** Presents a {@link FakeParent} as two replicas that agree. They share its lock. */
 final class FakeReplicas implements ConnectionListener<SignedInput, ReplicaOutput> {
@@ -60,7 +60,9 @@ final class FakeReplicas implements ConnectionListener<SignedInput, ReplicaOutpu
                 session = new Session(input);
                 sessions.put(input.getOrigin(), session);
                 parent.addConnection(session);
-            } else if (session != null && input.getSession() == session.first.getSession() && input.getSequence() == session.inputCount) {
+            } else if (session != null
+                    && input.getSession() == session.first.getSession()
+                    && input.getSequence() == session.inputCount) {
                 session.executeInput(input);
             }
         }
@@ -74,7 +76,9 @@ final class FakeReplicas implements ConnectionListener<SignedInput, ReplicaOutpu
     }
 
     private void sendOffer(Connection<ReplicaOutput> connection) {
-        connection.send(ReplicaOutput.newBuilder().setOffer(Offer.newBuilder().setGeneration(parent.getTerm())).build());
+        connection.send(ReplicaOutput.newBuilder()
+                .setOffer(Offer.newBuilder().setGeneration(parent.getTerm()))
+                .build());
     }
 
     private final class Session implements Connection<LeaderMessage> {
@@ -114,7 +118,10 @@ final class FakeReplicas implements ConnectionListener<SignedInput, ReplicaOutpu
         }
 
         void sendOutput(Output.Builder output) {
-            output.setGeneration(first.getGeneration()).setSession(first.getSession()).setSequence(outputCount++).setInputCount(inputCount);
+            output.setGeneration(first.getGeneration())
+                    .setSession(first.getSession())
+                    .setSequence(outputCount++)
+                    .setInputCount(inputCount);
             ReplicaOutput message = ReplicaOutput.newBuilder().setOutput(output).build();
             origins.forEach((connection, origin) -> {
                 if (origin.equals(first.getOrigin())) {

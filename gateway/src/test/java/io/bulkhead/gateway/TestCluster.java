@@ -1,10 +1,9 @@
 package io.bulkhead.gateway;
 
-import io.bulkhead.agreement.wire.SignedInput;
-
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.client.ApiJson;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
@@ -15,7 +14,6 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.RefusalReason;
-import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.CertificateAuthority;
 import io.bulkhead.transport.Credentials;
@@ -50,8 +48,6 @@ final class TestCluster implements AutoCloseable {
             {"source": "pmu-1", "destination": "pdc-1", "protocol": "udp", "port": 4713, "bandwidth_kbps": 256,
              "max_latency_us": 20000}""";
 
-    
-
     record Response(HttpResponse<String> raw) {
         int getStatus() {
             return raw.statusCode();
@@ -67,11 +63,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     final FakeParent parent = new FakeParent(createInventory());
-final FakeReplicas replicas = new FakeReplicas(parent);
+    final FakeReplicas replicas = new FakeReplicas(parent);
 
     private final Path directory;
     private final List<Credentials> replicaCredentials = new ArrayList<>();
-private final List<Transport> replicaTransports = new ArrayList<>();
+    private final List<Transport> replicaTransports = new ArrayList<>();
     private final List<Address> parentAddresses = new ArrayList<>();
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<BulkheadClient> clients = new ArrayList<>();
@@ -82,16 +78,18 @@ private final List<Transport> replicaTransports = new ArrayList<>();
     TestCluster(Path directory) throws IOException {
         this.directory = directory;
         authority = CertificateAuthority.create(directory.resolve("authority"));
-var protocol = new MessageProtocol<>(SignedInput.parser(), peer -> true, PeerLimits.TRUSTED, Runnable::run, replicas);
-for (int number = 1; number <= FakeReplicas.REPLICA_COUNT; number++) {
-Credentials credentials = issueCredentials(Role.CONTROLLER, "controller-parent-" + number);
-replicaCredentials.add(credentials);
-Transport transport = new Transport(credentials, 1);
-replicaTransports.add(transport);
-transport.repeat(1_000, replicas::keepSessionsAlive);
-int port = transport.listen(new Address(Address.LOOPBACK, 0), protocol).getPort();
-parentAddresses.add(new Address(Address.LOOPBACK, port));
-}
+        var protocol =
+                new MessageProtocol<>(SignedInput.parser(), peer -> true, PeerLimits.TRUSTED, Runnable::run, replicas);
+        for (int number = 1; number <= FakeReplicas.REPLICA_COUNT; number++) {
+            Credentials credentials = issueCredentials(Role.CONTROLLER, "controller-parent-" + number);
+            replicaCredentials.add(credentials);
+            Transport transport = new Transport(credentials, 1);
+            replicaTransports.add(transport);
+            transport.repeat(1_000, replicas::keepSessionsAlive);
+            int port =
+                    transport.listen(new Address(Address.LOOPBACK, 0), protocol).getPort();
+            parentAddresses.add(new Address(Address.LOOPBACK, port));
+        }
         httpClient = HttpClient.newBuilder().sslContext(createSslContext()).build();
         startGateway(Clock.systemUTC(), TIMEOUT);
     }
@@ -237,6 +235,6 @@ parentAddresses.add(new Address(Address.LOOPBACK, port));
         clients.forEach(BulkheadClient::close);
         gateways.forEach(Gateway::close);
         replicaTransports.forEach(Transport::close);
-replicaCredentials.forEach(Credentials::close);
+        replicaCredentials.forEach(Credentials::close);
     }
 }

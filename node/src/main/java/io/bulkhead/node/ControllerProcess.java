@@ -1,9 +1,6 @@
 package io.bulkhead.node;
 
-import io.bulkhead.transport.Identity;
-
 import com.google.protobuf.ByteString;
-import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.MonitoringServer;

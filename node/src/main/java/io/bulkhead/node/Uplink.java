@@ -1,7 +1,5 @@
 package io.bulkhead.node;
 
-import io.bulkhead.transport.Identity;
-
 import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.attestation.QuorumProtocol;
 import io.bulkhead.controller.PeerHandler;
@@ -9,6 +7,7 @@ import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
 import io.bulkhead.transport.PeerLimits;
 import io.bulkhead.transport.Transport;

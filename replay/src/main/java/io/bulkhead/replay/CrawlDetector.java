@@ -1,10 +1,8 @@
 package io.bulkhead.replay;
 
-import java.util.Queue;
-
 import com.google.common.collect.EvictingQueue;
-
 import io.bulkhead.agreement.OrderedBatch;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,10 +15,10 @@ final class CrawlDetector {
     private static final int MAX_LATE_WINDOW_COUNT = 3;
 
     /** An event takes this many batches to be ordered and delivered, however slow the group is. */
-private static final int PIPELINE_BATCH_COUNT = 4;
+    private static final int PIPELINE_BATCH_COUNT = 4;
 
-private final Queue<Long> batchTimesNs = EvictingQueue.create(PIPELINE_BATCH_COUNT + 1);
-private final String events;
+    private final Queue<Long> batchTimesNs = EvictingQueue.create(PIPELINE_BATCH_COUNT + 1);
+    private final String events;
     private final Ordering ordering;
     private int leader = -1;
     private long windowStartNs;
@@ -34,28 +32,31 @@ private final String events;
         this.ordering = ordering;
     }
 
-/** Must be called for every batch, before its events are recorded. */
-void recordBatch(OrderedBatch batch) {
-batchTimesNs.add(batch.timeNs());
-if (batch.leader() != leader) {
-leader = batch.leader();
-lateWindowCount = 0;
-startWindow(batch.timeNs());
-} else if (batch.timeNs() - windowStartNs >= WINDOW_NS && eventCount > 0) {
-lateWindowCount = 2 * lateEventCount > eventCount ? lateWindowCount + 1 : 0;
-if (lateWindowCount == MAX_LATE_WINDOW_COUNT) {
-lateWindowCount = 0;
-ordering.suspectLeader(leader, "it delayed most " + events + " by more than " + TimeUnit.NANOSECONDS.toMillis(MAX_DELAY_NS) + " ms, in " + MAX_LATE_WINDOW_COUNT + " successive windows");
-}
-startWindow(batch.timeNs());
-}
-}
+    /** Must be called for every batch, before its events are recorded. */
+    void recordBatch(OrderedBatch batch) {
+        batchTimesNs.add(batch.timeNs());
+        if (batch.leader() != leader) {
+            leader = batch.leader();
+            lateWindowCount = 0;
+            startWindow(batch.timeNs());
+        } else if (batch.timeNs() - windowStartNs >= WINDOW_NS && eventCount > 0) {
+            lateWindowCount = 2 * lateEventCount > eventCount ? lateWindowCount + 1 : 0;
+            if (lateWindowCount == MAX_LATE_WINDOW_COUNT) {
+                lateWindowCount = 0;
+                ordering.suspectLeader(
+                        leader,
+                        "it delayed most " + events + " by more than " + TimeUnit.NANOSECONDS.toMillis(MAX_DELAY_NS)
+                                + " ms, in " + MAX_LATE_WINDOW_COUNT + " successive windows");
+            }
+            startWindow(batch.timeNs());
+        }
+    }
 
-/** Records an event of the present batch that the leader could have known of from {@code dueNs} on. */
-void recordEvent(long dueNs) {
-eventCount++;
-lateEventCount += batchTimesNs.element() - dueNs > MAX_DELAY_NS ? 1 : 0;
-}
+    /** Records an event of the present batch that the leader could have known of from {@code dueNs} on. */
+    void recordEvent(long dueNs) {
+        eventCount++;
+        lateEventCount += batchTimesNs.element() - dueNs > MAX_DELAY_NS ? 1 : 0;
+    }
 
     private void startWindow(long nowNs) {
         windowStartNs = nowNs;

@@ -71,7 +71,7 @@ final class Execution implements Generation, LeaderLog {
         commits.runCallbacks(data.getCommittedCount(), timeNs);
         sessions.executeInputs(batch.inputs(), timeNs);
         searchDelays.recordBatch(batch);
-completeTasks(dueTasks);
+        completeTasks(dueTasks);
         boolean hasWork = machine.step();
         hasWork |= commits.runCallbacks(data.getCommittedCount(), timeNs);
         return new Result(sessions.finishBatch(timeNs), commits.getAssumedCount(), hasWork, endReason);
@@ -86,10 +86,10 @@ completeTasks(dueTasks);
         machine.collectMetrics(collector);
     }
 
-    private void completeTasks( List<WorkerTask> dueTasks) {
+    private void completeTasks(List<WorkerTask> dueTasks) {
         // Helpers take the tasks from the front.
         Lists.reverse(dueTasks).forEach(WorkerTask::runBody);
-        boolean isQueued = tasks.getCount() + dueTasks.size() > MAX_UNQUEUED_TASK_COUNT;
+        boolean isQueued = tasks.getSearchCount() + dueTasks.size() > MAX_UNQUEUED_TASK_COUNT;
         for (WorkerTask task : dueTasks) {
             task.complete();
             if (task.takesProposal() && !isQueued) {

@@ -128,7 +128,7 @@ final class GenerationRunner {
 
     private void measureAnnouncements(OrderedBatch batch, LeaderData data) {
         commitDelays.recordBatch(batch);
-while (!unannouncedCommits.isEmpty()) {
+        while (!unannouncedCommits.isEmpty()) {
             Commit commit = unannouncedCommits.element();
             long delayNs = batch.timeNs() - commit.knownNs;
             if (commit.count > data.getCommittedCount() && delayNs < CommitQueue.ANNOUNCEMENT_TIMEOUT_NS) {

@@ -19,16 +19,22 @@ import org.slf4j.LoggerFactory;
 final class TaskTable {
     private static final Logger LOG = LoggerFactory.getLogger(TaskTable.class);
 
-    /** Bounds the delay that a leader causes by completing nothing. */
-    private static final long COMPLETION_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
+    /** Bounds the delay that a leader adds to a reroute by completing nothing. */
+    private static final long SEARCH_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    private final Long2ObjectLinkedOpenHashMap<WorkerTask> tasks = new Long2ObjectLinkedOpenHashMap<>();
+    /** The controller must wait for a task that is still running at its deadline, and no reroute waits for these. */
+    private static final long BACKGROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
+    /** The tasks that take a proposal. */
+    private final Long2ObjectLinkedOpenHashMap<WorkerTask> searches = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final Long2ObjectLinkedOpenHashMap<WorkerTask> backgroundTasks = new Long2ObjectLinkedOpenHashMap<>();
     private final ReplayExecutors executors;
     private final Consumer<Completion> onProposed;
     private long lastNumber;
     private boolean isLeader;
 
-    /** @param onProposed receives the leader's completions, on a worker */
+    /** @param onProposed receives the leader's completions, on any thread */
     TaskTable(ReplayExecutors executors, Consumer<Completion> onProposed) {
         this.executors = executors;
         this.onProposed = onProposed;
@@ -36,11 +42,14 @@ final class TaskTable {
 
     void startTask(long nowNs, @Nullable Supplier<int[]> proposer, Consumer<int[]> body, Runnable onDone) {
         WorkerTask task = new WorkerTask(++lastNumber, nowNs, proposer, body, onDone);
-        tasks.put(task.number, task);
-        if (isLeader) {
-            proposeCompletion(task);
-        } else if (!task.takesProposal()) {
+        if (proposer == null) {
+            backgroundTasks.put(task.number, task);
             executors.workers().execute(task::runBody);
+        } else {
+            searches.put(task.number, task);
+            if (isLeader) {
+                proposeCompletion(task);
+            }
         }
     }
 
@@ -48,7 +57,7 @@ final class TaskTable {
     void setLeader(boolean leader) {
         isLeader = leader;
         if (isLeader) {
-            tasks.values().forEach(this::proposeCompletion);
+            searches.values().forEach(this::proposeCompletion);
         }
     }
 
@@ -56,7 +65,8 @@ final class TaskTable {
     List<WorkerTask> takeDueTasks(List<Completion> completions, long nowNs) {
         List<WorkerTask> due = new ArrayList<>();
         for (Completion completion : completions) {
-            WorkerTask task = tasks.remove(completion.getTask());
+            long number = completion.getTask();
+            WorkerTask task = (searches.containsKey(number) ? searches : backgroundTasks).remove(number);
             if (task != null) {
                 int[] proposal = new int[completion.getProposalCount()];
                 Arrays.setAll(proposal, completion::getProposal);
@@ -64,17 +74,29 @@ final class TaskTable {
                 due.add(task);
             }
         }
-        while (!tasks.isEmpty() && nowNs - tasks.get(tasks.firstLongKey()).startedNs >= COMPLETION_TIMEOUT_NS) {
+        takeOlderTasks(searches, nowNs - SEARCH_TIMEOUT_NS, due);
+        takeOlderTasks(backgroundTasks, nowNs - BACKGROUND_TIMEOUT_NS, due);
+        due.forEach(task -> executors.helpers().execute(task::runBody));
+        if (isLeader) {
+            backgroundTasks.values().stream()
+                    .filter(task -> task.isDoneEverywhere(nowNs))
+                    .forEach(task -> onProposed.accept(
+                            Completion.newBuilder().setTask(task.number).build()));
+        }
+        return due;
+    }
+
+    int getSearchCount() {
+        return searches.size();
+    }
+
+    private static void takeOlderTasks(
+            Long2ObjectLinkedOpenHashMap<WorkerTask> tasks, long startedNs, List<WorkerTask> due) {
+        while (!tasks.isEmpty() && tasks.get(tasks.firstLongKey()).startedNs - startedNs <= 0) {
             WorkerTask task = tasks.removeFirst();
             task.setAgreedProposal(WorkerTask.NO_PROPOSAL);
             due.add(task);
         }
-        due.forEach(task -> executors.helpers().execute(task::runBody));
-        return due;
-    }
-
-    int getCount() {
-        return tasks.size();
     }
 
     private void proposeCompletion(WorkerTask task) {

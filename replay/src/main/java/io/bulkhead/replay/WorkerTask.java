@@ -18,10 +18,12 @@ final class WorkerTask {
     private final Runnable onDone;
     private final FutureTask<?> body;
     private volatile int @Nullable [] agreedProposal;
+    private long lastRunningNs;
 
     WorkerTask(long number, long startedNs, @Nullable Supplier<int[]> proposer, Consumer<int[]> task, Runnable onDone) {
         this.number = number;
         this.startedNs = startedNs;
+        lastRunningNs = startedNs;
         this.proposer = proposer;
         this.onDone = onDone;
         body = new FutureTask<>(() -> runExclusively(task), null);
@@ -31,15 +33,18 @@ final class WorkerTask {
         return proposer != null;
     }
 
-    /** The leader's part, on a worker. Returns when the task can be completed without a long wait. */
-    int[] computeProposal() {
-        if (proposer == null) {
-            awaitBody();
-            return NO_PROPOSAL;
+    /** The leader's part of a task that takes a proposal, on a worker. */
+    synchronized int[] computeProposal() {
+        return proposer == null || agreedProposal != null ? NO_PROPOSAL : proposer.get();
+    }
+
+    /** Returns whether the body has finished here, and the other replicas have had as long again to finish theirs. */
+    boolean isDoneEverywhere(long nowNs) {
+        if (!body.isDone()) {
+            lastRunningNs = nowNs;
+            return false;
         }
-        synchronized (this) {
-            return agreedProposal == null ? proposer.get() : NO_PROPOSAL;
-        }
+        return nowNs - lastRunningNs >= lastRunningNs - startedNs;
     }
 
     void setAgreedProposal(int[] proposal) {
@@ -53,13 +58,9 @@ final class WorkerTask {
 
     /** Runs on the controller's thread, and throws if the body has thrown. */
     void complete() {
-        awaitBody();
-        onDone.run();
-    }
-
-    private void awaitBody() {
         body.run();
         Futures.getUnchecked(body);
+        onDone.run();
     }
 
     private synchronized void runExclusively(Consumer<int[]> task) {

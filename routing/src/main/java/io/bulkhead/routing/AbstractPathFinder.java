@@ -38,7 +38,9 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         sourceLatenciesUs = view.getAccessLatenciesUs(demand.sourceDomain(), demand.sourceEndpoint());
         destinationLatenciesUs = view.getAccessLatenciesUs(demand.destinationDomain(), demand.destinationEndpoint());
         assumedLastLegsUs = destinationLatenciesUs;
-        remainingUs = view.getRemainingUs(demand.destinationDomain(), demand.destinationEndpoint());
+        remainingUs = hasCapacity instanceof ProposedLinks proposed
+                ? proposed.getRemainingUs()
+                : view.getRemainingUs(demand.destinationDomain(), demand.destinationEndpoint());
     }
 
     /**

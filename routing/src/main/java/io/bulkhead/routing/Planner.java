@@ -1,6 +1,5 @@
 package io.bulkhead.routing;
 
-import com.google.common.primitives.Ints;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.LegAnswer;
@@ -85,7 +84,7 @@ final class Planner {
         IntPredicate hasCapacity = createCapacityTest(residualKbps);
         IntPredicate isProposed = proposedLinks == null || !acceptsProposals()
                 ? null
-                : link -> Ints.contains(proposedLinks, link) && hasCapacity.test(link);
+                : ProposedLinks.select(proposedLinks, view, hasCapacity);
         Candidate held = findCompliantCandidate();
         if (held != null) {
             Candidate shorter = findShorterCandidate(view, isProposed == null ? hasCapacity : isProposed, held);

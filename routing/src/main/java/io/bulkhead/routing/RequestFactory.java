@@ -89,7 +89,10 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
                 }
             }
         }
-        return new Step.DomainRequest(plan.domain, plan.createRequest(request));
+        LegRequest built = plan.createRequest(request);
+        // The size is memoized. Here the request is in the cache, and in the thread that encodes it, it is not.
+        built.getSerializedSize();
+        return new Step.DomainRequest(plan.domain, built);
     }
 
     static LegCredit.Builder createCredit(PathRecord path, long legId) {

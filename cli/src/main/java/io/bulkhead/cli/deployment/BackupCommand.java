@@ -1,9 +1,7 @@
 package io.bulkhead.cli.deployment;
 
-import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.agreement.DiskStore;
-import io.bulkhead.transport.Identity;
-
+import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.replication.ReplicaStorage;
 import java.io.IOException;
@@ -23,11 +21,11 @@ public final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ProcessDirectory replica = new ProcessDirectory(directory);
-if (replica.readConfig(ControllerConfig.class).isParent()) {
-DiskStore.backUp(replica.getDataDirectory(), file);
-} else {
-ReplicaStorage.backUp(replica.getDataDirectory(), file);
-}
+        if (replica.readConfig(ControllerConfig.class).isParent()) {
+            DiskStore.backUp(replica.getDataDirectory(), file);
+        } else {
+            ReplicaStorage.backUp(replica.getDataDirectory(), file);
+        }
         return 0;
     }
 }

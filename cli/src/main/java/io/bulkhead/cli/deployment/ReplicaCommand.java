@@ -1,9 +1,7 @@
 package io.bulkhead.cli.deployment;
 
-import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.agreement.DiskStore;
-import io.bulkhead.transport.Identity;
-
+import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.ReplicaReplacement;
@@ -56,10 +54,10 @@ public final class ReplicaCommand {
             @Parameters(paramLabel = "DIRECTORY", description = "The running replica's directory.") Path directory)
             throws IOException {
         ProcessDirectory replica = new ProcessDirectory(directory);
-if (replica.readConfig(ControllerConfig.class).isParent()) {
-DiskStore.forceRecovery(replica.getDataDirectory());
-} else {
-ReplicaStorage.forceRecovery(replica.getDataDirectory());
-}
+        if (replica.readConfig(ControllerConfig.class).isParent()) {
+            DiskStore.forceRecovery(replica.getDataDirectory());
+        } else {
+            ReplicaStorage.forceRecovery(replica.getDataDirectory());
+        }
     }
 }

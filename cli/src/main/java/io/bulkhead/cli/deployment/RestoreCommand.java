@@ -1,8 +1,6 @@
 package io.bulkhead.cli.deployment;
 
 import io.bulkhead.agreement.DiskStore;
-import io.bulkhead.transport.Identity;
-
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.replication.ReplicaStorage;
@@ -15,7 +13,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restore",
         description =
-                "Fills one empty replica from a backup of its group. Stop the whole group and remove its data first." + " In the parent, restore the same backup to every replica.")
+                "Fills one empty replica from a backup of its group. Stop the whole group and remove its data first."
+                        + " In the parent, restore the same backup to every replica.")
 public final class RestoreCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "DIRECTORY", description = "The replica's directory.")
     private Path directory;
@@ -27,10 +26,10 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ProcessDirectory replica = new ProcessDirectory(directory);
         if (replica.readConfig(ControllerConfig.class).isParent()) {
-DiskStore.restore(file, replica.getDataDirectory());
-} else {
-ReplicaStorage.restore(file, replica.getDataDirectory());
-}
+            DiskStore.restore(file, replica.getDataDirectory());
+        } else {
+            ReplicaStorage.restore(file, replica.getDataDirectory());
+        }
         return 0;
     }
 }

@@ -15,7 +15,6 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,7 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     private final FlowMirror mirror = new FlowMirror();
     private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
     private final List<SequenceWaiter> sequenceWaiters = new ArrayList<>();
-    
+
     private InventoryIndex inventory = new InventoryIndex(ParentInventory.getDefaultInstance());
     private @Nullable TokenSet tokenSet;
     private @Nullable Connection<GatewayMessage> leader;
@@ -117,7 +116,7 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
 
     @Override
     public void onDisconnected(Connection<GatewayMessage> connection) {
-        
+
         if (connection == leader) {
             LOG.info("Lost the session with the parent's term {}", term);
             leader = null;
@@ -128,9 +127,9 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     private void followLeader(Connection<GatewayMessage> connection, Leadership leadership) {
         LOG.info("Following the parent's term {}", leadership.getTerm());
         if (leadership.getTerm() < term) {
-// The group was restored from a backup, so its feed does not continue the mirror.
-mirror.clear();
-}
+            // The group was restored from a backup, so its feed does not continue the mirror.
+            mirror.clear();
+        }
         leader = connection;
         term = leadership.getTerm();
         tokenSet = leadership.getTokenSet();

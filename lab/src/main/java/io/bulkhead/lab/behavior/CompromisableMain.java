@@ -6,7 +6,6 @@ import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.node.ControllerProcess;
 import io.bulkhead.node.ParentProcess;
 import io.bulkhead.transport.Credentials;
-import io.bulkhead.transport.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

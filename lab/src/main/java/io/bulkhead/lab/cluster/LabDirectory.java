@@ -7,7 +7,6 @@ import io.bulkhead.deployment.JsonFiles;
 import io.bulkhead.lab.dataplane.HostStarter;
 import io.bulkhead.lab.dataplane.StateDirectory;
 import io.bulkhead.lab.process.Directories;
-import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.NetworkFile;
@@ -21,7 +20,6 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A deployment, with the lab's own files under {@code lab/}. It can be copied to the other hosts of the lab. */

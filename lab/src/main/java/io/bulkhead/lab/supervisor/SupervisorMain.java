@@ -77,8 +77,8 @@ public final class SupervisorMain {
                 directory.createLocal(
                         workload.network(), ports, getIsolatableGroups(workload.network()), Slowdown.NONE);
             }
-            try (Cluster cluster =
-                    new Cluster(directory, directory.getLogDirectory(), Set.copyOf(Hierarchy.listGroups(workload.network())))) {
+            try (Cluster cluster = new Cluster(
+                    directory, directory.getLogDirectory(), Set.copyOf(Hierarchy.listGroups(workload.network())))) {
                 cluster.start(options.switchKind(), progress);
                 cluster.waitUntilReady(progress);
                 initializeOnce(cluster, workload);

@@ -1,0 +1,221 @@
+package io.bulkhead.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
+import io.bulkhead.agreement.Deposition;
+import io.bulkhead.attestation.wire.ConnectionLoss;
+import io.bulkhead.attestation.wire.FalseOutput;
+import io.bulkhead.attestation.wire.SessionInput;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.replay.wire.Completion;
+import io.bulkhead.replay.wire.LeaderData;
+import io.bulkhead.replication.Write;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.Role;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ReplayTest {
+    private final ReplayFixture fixture = new ReplayFixture();
+
+    @Test
+    void holdsAReplyUntilItsWriteIsCommittedWhateverTheLeaderAnnounces() {
+        fixture.onRequest = this::storeAndReply;
+        fixture.addRequest("put");
+
+        fixture.executeBatch(LeaderData.newBuilder()
+                .setCommittedCount(Long.MAX_VALUE)
+                .build()
+                .toByteString());
+        assertThat(fixture.replies).isEmpty();
+        fixture.replay.onCommitted(1);
+
+        assertThat(fixture.replies).containsExactly("put");
+    }
+
+    @Test
+    void sendsAMessageThatReliesOnNoCommitAtOnce() {
+        fixture.onRequest = (connection, text) -> {
+            storeAndReply(connection, text);
+            connection.send(StringValue.of("reserve"));
+        };
+        fixture.addRequest("put");
+
+        fixture.executeBatch(ByteString.copyFromUtf8("malformed"));
+
+        assertThat(fixture.replies).containsExactly("reserve");
+    }
+
+    @Test
+    void repliesAtADeadlineAndSuspectsALeaderThatAnnouncesNoCommit() {
+        fixture.onRequest = this::storeAndReply;
+
+        for (int count = 1; count <= 12; count++) {
+            fixture.addRequest("put");
+            fixture.executeBatch(ByteString.EMPTY);
+            fixture.replay.onCommitted(count);
+            fixture.advanceTime(400);
+            assertThat(fixture.replies).hasSize(count);
+        }
+
+        assertThat(fixture.events).singleElement().asString().startsWith("suspected 1: it delayed most announcements");
+    }
+
+    @Test
+    void givesATaskTheOrderedProposalAndNotItsOwn() {
+        fixture.onRequest = this::searchAndReply;
+        fixture.replay.onLeadershipChanged(true);
+        fixture.addRequest("search");
+        fixture.executeBatch(ByteString.EMPTY);
+        assertThat(fixture.replay.takeLeaderData()).isEqualTo(createCompletion(1, 11));
+
+        fixture.executeBatch(createCompletion(1, 22));
+        fixture.executeBatch(createCompletion(1, 33));
+
+        assertThat(fixture.replies).containsExactly("[22]");
+    }
+
+    @Test
+    void completesATaskWithoutAProposalAtItsDeadline() {
+        fixture.onRequest = this::searchAndReply;
+        fixture.addRequest("search");
+
+        fixture.advanceTime(500);
+
+        assertThat(fixture.replies).containsExactly("[]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, false", "300, true"})
+    void suspectsALeaderThatCompletesTasksJustBeforeTheirDeadline(long delayMs, boolean isSuspected) {
+        fixture.onRequest = this::searchAndReply;
+
+        for (int task = 1; task <= 60; task++) {
+            fixture.addRequest("search");
+            fixture.advanceTime(delayMs);
+            fixture.executeBatch(createCompletion(task, 11));
+        }
+
+        assertThat(fixture.events.stream().anyMatch(event -> event.startsWith("suspected 1")))
+                .isEqualTo(isSuspected);
+    }
+
+    @Test
+    void endsASessionOnlyWhenTwoReplicasHaveLostItsPeer() {
+        reportLoss("r0");
+        reportLoss("r0");
+        assertThat(fixture.events).isEmpty();
+
+        reportLoss("r2");
+
+        assertThat(fixture.events).containsExactly("disconnected");
+    }
+
+    @Test
+    void endsTheSessionOfAnOversizedMessage() {
+        fixture.onRequest = (connection, text) -> connection.send(StringValue.of(text));
+        fixture.addRequest("x".repeat(200));
+        fixture.addRequest("next");
+
+        fixture.executeBatch(ByteString.EMPTY);
+
+        assertThat(fixture.replies).isEmpty();
+        assertThat(fixture.events).containsExactly("disconnected");
+    }
+
+    @Test
+    void stopsAndSendsNothingAfterAnException() {
+        fixture.onRequest = (connection, text) -> {
+            connection.send(StringValue.of(text));
+            throw new IllegalStateException("a bug");
+        };
+        fixture.addRequest("put");
+
+        fixture.advanceTime(100);
+
+        assertThat(fixture.replies).isEmpty();
+        assertThat(fixture.events).containsExactly("failure of gateway-1", "stopped: its controller has failed");
+    }
+
+    @Test
+    void raisesAnAlarmOnlyWhenTwoDomainsAccuseAReplica() {
+        reportFalseOutput("west", "west-1");
+        reportFalseOutput("west", "west-2");
+        assertThat(fixture.getGeneration().listReplicaAlarms()).isEmpty();
+
+        reportFalseOutput("east", "east-1");
+
+        assertThat(fixture.getGeneration().listReplicaAlarms())
+                .extracting(Alarm::getSubject)
+                .containsExactly("r3");
+    }
+
+    @Test
+    void namesADeposedLeaderAndTheEvidence() {
+        fixture.executeBatch(
+                ByteString.EMPTY, new Deposition(2, 0, List.of(new Deposition.Complaint(3, "it is silent"))));
+
+        Alarm alarm = fixture.getGeneration().listReplicaAlarms().get(0);
+        assertThat(alarm.getSubject()).isEqualTo("r2");
+        assertThat(alarm.getDetail()).contains("r3: it is silent");
+    }
+
+    @Test
+    void readsTheStoreWithItsAppendsInKeyOrder() {
+        StringValue value = StringValue.of("new");
+
+        fixture.getGeneration()
+                .getLog()
+                .append(List.of(new Write(0, 70, value), new Write(0, 2, value), new Write(0, 9, null)), () -> {});
+
+        assertThat(fixture.getGeneration().readContents().getTable(0).keySet().toLongArray())
+                .containsExactly(2, 70);
+    }
+
+    private void storeAndReply(Connection<StringValue> connection, String text) {
+        StringValue value = StringValue.of(text);
+        fixture.getGeneration().getLog().append(List.of(new Write(0, 1, value)), () -> connection.send(value));
+    }
+
+    private void searchAndReply(Connection<StringValue> connection, String unusedText) {
+        StringBuilder result = new StringBuilder();
+        fixture.getGeneration()
+                .runOnWorker(
+                        () -> new int[] {11},
+                        proposal -> result.append(Arrays.toString(proposal)),
+                        () -> connection.send(StringValue.of(result.toString())));
+    }
+
+    private void reportLoss(String replica) {
+        ConnectionLoss.Builder loss = ConnectionLoss.newBuilder()
+                .setOrigin(ReplayFixture.GATEWAY.toString())
+                .setSession(ReplayFixture.SESSION);
+        fixture.addInput(
+                new Identity(Role.CONTROLLER, Identity.PARENT_GROUP, replica),
+                SessionInput.newBuilder().setConnectionLoss(loss));
+        fixture.executeBatch(ByteString.EMPTY);
+    }
+
+    private void reportFalseOutput(String domain, String name) {
+        Identity accuser = new Identity(Role.CONTROLLER, domain, name);
+        fixture.addInput(accuser, SessionInput.newBuilder());
+        fixture.addInput(
+                accuser,
+                SessionInput.newBuilder()
+                        .setFalseOutput(FalseOutput.newBuilder().setReplica("r3")));
+        fixture.executeBatch(ByteString.EMPTY);
+    }
+
+    private static ByteString createCompletion(long task, int link) {
+        return LeaderData.newBuilder()
+                .addCompletions(Completion.newBuilder().setTask(task).addProposal(link))
+                .build()
+                .toByteString();
+    }
+}
