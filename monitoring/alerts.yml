@@ -32,6 +32,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} keeps changing its leader."
+      - alert: BulkheadParentReplicaAccused
+        expr: max(bulkhead_replica_alarms) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A parent replica was deposed or sent a false output. 'bulkhead alarm list' shows the evidence."
       - alert: BulkheadDomainQuarantined
         expr: bulkhead_domains_quarantined > 0
         labels: {severity: critical}

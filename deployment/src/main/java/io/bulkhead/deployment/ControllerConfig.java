@@ -9,7 +9,7 @@ import java.util.Map;
  * The configuration of one replica.
  *
  * @param listen where it listens, for each {@link Service} of its tier
- * @param replicas the Raft address that it dials for each replica of its group, itself included, by process name
+ * @param replicas the {@link Service#RAFT} address that it dials for each replica of its group, itself included, by process name
  * @param parentGroup the group above: a region, or the top group, which also names itself here
  * @param parents the {@link Service#CHILDREN} address that it dials for each of its replicas; empty in the top group
  * @param sharesInterior in a domain: the gateways may drain its links and switches, assess their loss and trace flows

@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One replica of the parent group or of a domain's group, with all its threads and sockets. */
+/** One replica of a domain's or a region's group, which runs on Raft. */
 public final class ControllerProcess extends ReplicaProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerProcess.class);
 
@@ -53,15 +53,10 @@ public final class ControllerProcess extends ReplicaProcess {
             addResource(loop::stop);
             Transport transport = addResource(
                     new Transport(credentials, config.isDomain() ? 1 : limitToCoreCount(MAX_PARENT_IO_THREAD_COUNT)));
-            Tier tier;
-            if (config.isDomain()) {
-                tier = new DomainTier(
-                        config, directory.readDomainInventory(), credentials, transport, loop, domainFactory);
-            } else if (config.isParent()) {
-                tier = new ParentTier(config, directory.readParentInventory(), transport, loop);
-            } else {
-                tier = new RegionTier(config, credentials, transport, loop, regionFactory);
-            }
+            Tier tier = config.isDomain()
+                    ? new DomainTier(
+                            config, directory.readDomainInventory(), credentials, transport, loop, domainFactory)
+                    : new RegionTier(config, credentials, transport, loop, regionFactory);
             leadership = new Leadership(
                     tier,
                     ByteString.copyFrom(Files.readAllBytes(directory.getInventoryFile())),

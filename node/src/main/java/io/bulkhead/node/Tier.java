@@ -7,7 +7,7 @@ import io.bulkhead.controller.Environment;
 import io.bulkhead.replication.StoreContents;
 import java.util.function.ObjDoubleConsumer;
 
-/** What differs between a parent replica and a domain replica. Every method runs on the controller's thread. */
+/** What differs between a region's replica and a domain's. Every method runs on the controller's thread. */
 interface Tier {
     /** Builds the controller of a new term, and connects it to the peers. */
     Controller startTerm(ByteString inventory, StoreContents store, Environment environment)

@@ -135,7 +135,7 @@ final class ControllerProcessTest {
 
         try (ServerSocket occupant = new ServerSocket()) {
             occupant.bind(address.toSocketAddress());
-            assertThatThrownBy(() -> new ControllerProcess(directory, DomainFactory.STANDARD, RegionFactory.STANDARD))
+            assertThatThrownBy(() -> new ParentProcess(directory, ParentDecorator.NONE))
                     .hasMessageStartingWith("cannot listen on " + address);
         }
     }

@@ -83,6 +83,7 @@ final class Execution implements Generation, LeaderLog {
 
     void collectMetrics(ObjDoubleConsumer<String> collector) {
         collector.accept("bulkhead_replica_sessions", sessions.getSessionCount());
+        collector.accept("bulkhead_replica_alarms", listReplicaAlarms().size());
         machine.collectMetrics(collector);
     }
 

@@ -56,8 +56,10 @@ final class GroupAlarms {
     }
 
     List<Alarm> listAlarms(long nowNs) {
-        entries.values().removeIf(entry -> nowNs - entry.raisedNs > DURATION_NS);
-        return entries.values().stream().map(Entry::alarm).toList();
+        return entries.values().stream()
+                .filter(entry -> nowNs - entry.raisedNs <= DURATION_NS)
+                .map(Entry::alarm)
+                .toList();
     }
 
     private void raiseAlarm(String kind, String replica, String detail, long nowNs) {

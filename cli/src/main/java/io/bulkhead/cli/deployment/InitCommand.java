@@ -5,6 +5,7 @@ import io.bulkhead.deployment.DomainBoundary;
 import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.JsonFiles;
+import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
@@ -79,6 +80,7 @@ public final class InitCommand implements Callable<Integer> {
                 .readListenAddresses()
                 .forEach((name, addresses) ->
                         output.printf("%-32s %s%n", name, addresses.get(0).host()));
+        warnOfSharedHosts(deployment, output);
         output.println("Wrote " + directory + ". Copy each process's directory to its host.");
         externalDomains.forEach(domain ->
                 output.println("Send " + deployment.getBoundaryFile(domain) + " to the operator of " + domain + "."));
@@ -86,6 +88,19 @@ public final class InitCommand implements Callable<Integer> {
             output.println("First have the parent's operator sign the files in " + directory.resolve("requests") + ".");
         }
         return 0;
+    }
+
+    private static void warnOfSharedHosts(Deployment deployment, PrintWriter output) throws IOException {
+        List<String> replicas = ProcessNames.getReplicaNames(Network.PARENT_GROUP);
+        List<String> hosts = deployment.readListenAddresses().entrySet().stream()
+                .filter(process -> replicas.contains(process.getKey()))
+                .map(process -> process.getValue().get(0).host())
+                .distinct()
+                .toList();
+        if (hosts.size() > 1 && hosts.size() < replicas.size()) {
+            output.println("Warning: the parent's " + replicas.size() + " replicas share " + hosts.size()
+                    + " hosts. The parent stops if a host with two of them fails.");
+        }
     }
 
     static Inventories splitNetwork(Network network) {
