@@ -91,7 +91,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
         }
         LegRequest built = plan.createRequest(request);
         // The size is memoized. Here the request is in the cache, and in the thread that encodes it, it is not.
-        built.getSerializedSize();
+        int unused = built.getSerializedSize();
         return new Step.DomainRequest(plan.domain, built);
     }
 
