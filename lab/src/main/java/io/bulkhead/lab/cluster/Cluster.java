@@ -5,6 +5,7 @@ import io.bulkhead.client.ClientConfig;
 import io.bulkhead.client.Status;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.behavior.Attacker;
+import io.bulkhead.lab.channel.CommandClient;
 import io.bulkhead.lab.clock.ClockLog;
 import io.bulkhead.lab.clock.ClockServer;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
@@ -85,7 +86,11 @@ public final class Cluster implements AutoCloseable {
         progress.waitUntil(
                 () -> {
                     checkAlive();
-                    unready.removeIf(group -> getGroup(group).isReady());
+                    CommandClient.callAll(
+                                    unready,
+                                    group -> Optional.of(group)
+                                            .filter(name -> getGroup(name).isReady()))
+                            .forEach(ready -> ready.ifPresent(unready::remove));
                     return unready.isEmpty()
                             ? Optional.empty()
                             : Optional.of(unready.size() + " of " + groups.size() + " groups are not ready, such as "
@@ -148,16 +153,18 @@ public final class Cluster implements AutoCloseable {
     /** Writes the Prometheus metrics of each replica that has no failure. */
     public void saveMetrics(Path outputDirectory, Progress progress) throws IOException {
         Files.createDirectories(outputDirectory);
-        for (ControllerGroup group : groups.values()) {
-            for (Layout.Replica replica : group.listHealthyReplicas()) {
-                try {
-                    byte[] metrics = MonitoringClient.readResource(replica, "/metrics");
-                    Files.write(outputDirectory.resolve(replica.name() + ".prom"), metrics);
-                } catch (IOException e) {
-                    progress.report("cannot save the metrics of " + replica.name() + ": " + e.getMessage());
-                }
+        List<Layout.Replica> replicas = groups.values().stream()
+                .flatMap(group -> group.listHealthyReplicas().stream())
+                .toList();
+        CommandClient.callAll(replicas, replica -> {
+            Path file = outputDirectory.resolve(replica.name() + ".prom");
+            try {
+                Files.write(file, MonitoringClient.readResource(replica, "/metrics"));
+            } catch (IOException e) {
+                progress.report("cannot save the metrics of " + replica.name() + ": " + e.getMessage());
             }
-        }
+            return file;
+        });
     }
 
     public ControllerGroup getGroup(String name) {
