@@ -1,0 +1,37 @@
+# The parent's controller thread
+
+## Problem
+
+In the reference fiber cut the parent's one controller thread ran for 1.5 s, or 35 µs for each flow. Nothing can finish sooner than that
+thread does, and with four replicas each of them pays it.
+
+The profile was flat, and its top entries were field reads such as `FlowSpec.getDiversityCount`. A pointer chase showed why. On this virtual
+machine a dependent load costs 20 ns within 1 MB and 210 to 320 ns from 8 MB up, so the third-level cache is no help. Independent loads
+in a tight loop cost 27 ns each.
+
+## Method
+
+The simulator ran the reference workload and its cut on one thread of a quiet 8-core machine, sampled every millisecond. The figure is the
+time in the parent's frames outside the searches. The unchanged code gave 1,562, 1,636 and 1,663 ms. The other rows are single runs.
+
+| Change (cumulative) | Controller thread |
+| --- | ---: |
+| Prefetching passes; lists in place of identity-hashed sets; records of finished repairs postponed | 1,296 ms |
+| Answers counted in flat arrays; copies of hot fields in `Flow` and `Path` | 1,102 ms |
+
+The second row also has the domains' change to omit statuses for failed routes. In real processes, three alternating runs put the thread at
+1.1 s against 1.5 to 1.6 s. **The reroute p99 did not move** (1,712 against 1,667 ms, within the range), because the machine's total CPU time was the limit.
+
+## Wrong guess: that prefetching would give the factor of eight
+
+`Prefetcher` follows one link of 64 chains at a time. Its loops reach about two misses at once, not eight: a lookup of a flow by key still
+took 350 ns. We suspect the branches on loaded values and the polymorphic lists. Flat arrays, where they applied, removed three quarters of
+the cost of a reply (about 300 to 72 ms).
+
+## Considered, and not built
+
+- **Asking no transit domain** when the parent knows a good leg. Transit requests are over half of the 243,000 in a storm. We estimated the gain
+  at 12% of the storm's CPU time, against an extra prepare round for each flow that a full interior link then rejects.
+- **Replacements computed for each SRLG before it fails.** It would remove the searches and the negotiation, but not the hops and ingress entries,
+  and would not help a cut of unrelated links.
+- **A warm-up of the parent's failure path.** About 100 methods reach the optimizing compiler in a storm, and 93% of the thread's samples are in optimized code already.
