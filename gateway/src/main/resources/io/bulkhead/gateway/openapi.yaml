@@ -718,6 +718,7 @@ components:
       properties:
         id: {type: string}
         kind: {type: string}
+        region: {type: string, description: Set on a domain in a region. The region itself has the kind `region`.}
         state: {type: string, enum: [healthy, suspect, quarantined, unreachable]}
         evidence: {type: array, items: {$ref: "#/components/schemas/Evidence"}}
 

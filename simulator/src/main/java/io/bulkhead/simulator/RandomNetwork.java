@@ -24,10 +24,6 @@ final class RandomNetwork {
         this.scheduler = scheduler;
     }
 
-    static Network generate(Scheduler scheduler) {
-        return generate(scheduler, 2);
-    }
-
     /** Each tier above the second adds two domains. */
     static Network generate(Scheduler scheduler, int tierCount) {
         return new RandomNetwork(scheduler).build(scheduler.getRandom().nextInt(2, 6) + 2 * (tierCount - 2));

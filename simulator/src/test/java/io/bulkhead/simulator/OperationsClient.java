@@ -4,6 +4,8 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.CutAssessment;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.DrainProgress;
@@ -17,12 +19,14 @@ import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.RegionDrain;
 import io.bulkhead.protocol.ReoptimizationProgress;
 import io.bulkhead.protocol.Reoptimize;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.protocol.SetDrain;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -47,11 +51,27 @@ record OperationsClient(Simulation simulation) {
         if (isDrained) {
             simulation.checker().permitMoves();
         }
-        if (target.domain() == null) {
+        if (target.domain() == null && isInRegion(target)) {
+            sendQuery(OperationQuery.newBuilder()
+                    .setSetRegionDrain(RegionDrain.newBuilder().setChange(change)));
+        } else if (target.domain() == null) {
             sendCommand(OperationCommand.newBuilder().setSetDrain(change));
         } else {
             askDomain(target.domain(), InteriorRequest.newBuilder().setSetDrain(change));
         }
+    }
+
+    private boolean isInRegion(Target target) {
+        ParentInventory top = Objects.requireNonNull(
+                simulation.cluster().getParentInventories().get(Network.PARENT_GROUP));
+        return switch (target.kind()) {
+            case LINK ->
+                top.getBoundaryLinksList().stream()
+                        .noneMatch(link -> link.getId().equals(target.id()));
+            case DOMAIN ->
+                top.getDomainsList().stream().noneMatch(child -> child.getId().equals(target.id()));
+            default -> false;
+        };
     }
 
     DrainProgress waitUntilDrained(Target target) {

@@ -11,26 +11,38 @@ import io.bulkhead.protocol.BlockedFlow;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.simulator.OperationsClient.Target;
 import io.bulkhead.simulator.cluster.CommandFilter;
+import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Walk;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Drains and reoptimizes on random networks, among random requests and faults, under all of the checker's invariants. */
 class RandomOperationsTest {
-    static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 40));
+    static Stream<Arguments> listSeeds() {
+        long seedCount = Long.getLong("bulkhead.operations.seeds", 40);
+        return IntStream.rangeClosed(2, 4)
+                .boxed()
+                .flatMap(tierCount -> LongStream.rangeClosed(1, seedCount / (tierCount - 1))
+                        .mapToObj(seed -> Arguments.of(seed, tierCount)));
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void leavesOnlyListedFlowsOnDrainedLink(long seed) {
+    void leavesOnlyListedFlowsOnDrainedLink(long seed, int tierCount) {
         Scheduler scheduler = new Scheduler(seed, null);
-        Network network = RandomNetwork.generate(scheduler);
-        Simulation simulation =
-                Simulation.start(scheduler, network, new CommandFilter((domainId, commands) -> commands));
+        Network network = RandomNetwork.generate(scheduler, tierCount);
+        Simulation simulation = Simulation.start(
+                scheduler,
+                network,
+                RandomNetwork.drawRegions(scheduler, network, tierCount),
+                new CommandFilter((domainId, commands) -> commands),
+                ParentMode.MODEL);
         OperationsClient client = new OperationsClient(simulation);
         RandomRequests requests = new RandomRequests(simulation);
         for (int count = 0; count < 15; count++) {

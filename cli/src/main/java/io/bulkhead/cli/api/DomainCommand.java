@@ -31,7 +31,11 @@ public final class DomainCommand {
                     "domains",
                     new Table<JsonNode>()
                             .addColumn("ID", Table.selectText("id"))
-                            .addColumn("KIND", Table.selectText("kind"))
+                            .addColumn(
+                                    "KIND",
+                                    domain -> domain.has("region")
+                                            ? "in " + domain.path("region").asText()
+                                            : domain.path("kind").asText())
                             .addColumn("STATE", Table.selectText("state"))
                             .addColumn("LATEST EVIDENCE", ListDomains::findLatestEvidence));
             return 0;

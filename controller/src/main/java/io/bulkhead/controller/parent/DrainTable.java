@@ -15,6 +15,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The parent's drains, which are durable, and the legs that the domains report for theirs. */
@@ -26,6 +27,9 @@ final class DrainTable {
     private final DrainSet drains = new DrainSet();
     private final DrainedLegs[] reportsByDomain;
     private List<Integer> sharedSrlgs = List.of();
+    /** In a region: the shared SRLGs that its parent has drained. */
+    private List<Integer> inheritedSrlgs = List.of();
+
     private @Nullable Selection selection;
 
     DrainTable(
@@ -41,7 +45,9 @@ final class DrainTable {
         reportsByDomain = new DrainedLegs[topology.getDomainCount()];
         Arrays.fill(reportsByDomain, DrainedLegs.getDefaultInstance());
         for (ByteString value : store.getTable(LogBatch.DRAIN_TABLE).values()) {
-            drains.addDrains(LogBatch.parseValue(DrainList.parser(), value));
+            DrainList stored = LogBatch.parseValue(DrainList.parser(), value);
+            drains.addDrains(stored);
+            inheritedSrlgs = stored.getSharedSrlgsList();
         }
         applyDrains();
     }
@@ -53,19 +59,46 @@ final class DrainTable {
             return RequestHandler.buildError(Outcome.Code.NOT_FOUND, "id", element.getId(), "is not in the inventory");
         }
         if (!drains.applyChange(change)) {
-            String detail = "would exceed the limit of " + DrainSet.MAX_DRAIN_COUNT + " drains";
-            return RequestHandler.buildError(Outcome.Code.INVALID, "id", element.getId(), detail);
+            return createLimitError(element.getId());
         }
-        batch.put(LogBatch.DRAIN_TABLE, 0, getDrains());
-        applyDrains();
+        saveDrains();
         return Outcome.getDefaultInstance();
+    }
+
+    static Outcome createLimitError(String elementId) {
+        String detail = "would exceed the limit of " + DrainSet.MAX_DRAIN_COUNT + " drains";
+        return RequestHandler.buildError(Outcome.Code.INVALID, "id", elementId, detail);
+    }
+
+    List<Integer> getInheritedSrlgs() {
+        return inheritedSrlgs;
+    }
+
+    void setInheritedSrlgs(List<Integer> srlgs) {
+        if (!srlgs.equals(inheritedSrlgs)) {
+            inheritedSrlgs = srlgs;
+            saveDrains();
+        }
+    }
+
+    boolean hasSharedSrlg(int srlg) {
+        return sharedSrlgs.contains(srlg);
+    }
+
+    private void saveDrains() {
+        batch.put(
+                LogBatch.DRAIN_TABLE,
+                0,
+                drains.createList().addAllSharedSrlgs(inheritedSrlgs).build());
+        applyDrains();
     }
 
     private void applyDrains() {
         selection = null;
         network.setDrained(getSelection().links, getSelection().domains);
-        sharedSrlgs = drains.getElements().stream()
-                .map(element -> Selection.findSharedSrlg(topology, element))
+        sharedSrlgs = Stream.concat(
+                        inheritedSrlgs.stream(),
+                        drains.getElements().stream().map(element -> Selection.findSharedSrlg(topology, element)))
                 .filter(srlg -> srlg >= 0)
                 .toList();
     }
@@ -89,6 +122,7 @@ final class DrainTable {
         if (selection == null) {
             Selection drained = new Selection(topology);
             drains.getElements().forEach(drained::addElement);
+            inheritedSrlgs.forEach(drained::addSharedSrlg);
             for (Child child : children.getAll()) {
                 DrainedLegs report = reportsByDomain[child.number];
                 drained.addLegs(child.number, report.getLegIdsList());

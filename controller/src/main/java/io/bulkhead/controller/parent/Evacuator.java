@@ -6,12 +6,16 @@ import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.BlockedFlow;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.DrainProgress;
+import io.bulkhead.protocol.Footprint;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,10 +111,20 @@ final class Evacuator {
         Drain drain = scope.hasElement() ? drains.findDrain(scope.getElement()) : null;
         if (drain != null) {
             progress.setDrain(drain);
-            int srlg = Selection.findSharedSrlg(topology, drain.getElement());
-            if (srlg >= 0) {
-                progress.addAllUnconfirmedDomains(drains.addSrlgLegs(srlg, selection));
-            }
+        }
+        int srlg = Selection.findSharedSrlg(topology, scope.getElement());
+        if (drains.hasSharedSrlg(srlg)) {
+            progress.addAllUnconfirmedDomains(drains.addSrlgLegs(srlg, selection));
+        }
+        if (topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN) {
+            long movingCount = findDelegatedFlows(selection)
+                    .filter(flow -> findBlockingRefusal(flow, selection) == null)
+                    .count();
+            return progress.setMovingFlowCount((int) movingCount)
+                    .setFootprint(Footprint.newBuilder()
+                            .addAllLegIds(listLegsForParent(selection))
+                            .addAllEndpoints(selection.listEndpoints()))
+                    .build();
         }
         for (Flow flow : selection.findFlows(routes, children)) {
             Refusal refusal = findBlockingRefusal(flow, selection);
@@ -122,6 +136,22 @@ final class Evacuator {
             }
         }
         return progress.build();
+    }
+
+    private Stream<Flow> findDelegatedFlows(Selection selection) {
+        return selection.findFlows(routes, children).stream()
+                .filter(flow -> flow.inherited != null && flow.inherited.isDelegated);
+    }
+
+    /** Returns the legs that a region's parent must move: its own, and those of the flows that cannot move inside. */
+    List<Long> listLegsForParent(Selection selection) {
+        LongSortedSet legIds = selection.collectInheritedLegIds(routes);
+        findDelegatedFlows(selection)
+                .filter(flow -> findBlockingRefusal(flow, selection) != null)
+                .flatMap(flow -> flow.paths.stream())
+                .filter(selection::isCrossedBy)
+                .forEach(path -> legIds.add(path.version));
+        return List.copyOf(legIds);
     }
 
     private @Nullable Refusal findBlockingRefusal(Flow flow, Selection selection) {

@@ -46,7 +46,7 @@ final class FlowProber {
         traces.add(trace);
         for (Path path : trace.paths()) {
             ProbedPath.Builder probed = ProbedPath.newBuilder().setPath(path.record);
-            if (path.route != null && children.getSource(flow).session != null) {
+            if (path.route != null && !path.route.isInherited && children.getSource(flow).session != null) {
                 long nonce = path.route.createNonce(environment.getRandom());
                 probesByNonce.put(nonce, new SentProbe(trace, results.getPathsCount(), path.route));
                 sendProbe(nonce, path.route);

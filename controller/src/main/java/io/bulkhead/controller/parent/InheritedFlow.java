@@ -44,6 +44,7 @@ final class InheritedFlow {
         EndpointEntry destination = topology.findEndpoint(spec.getDestination());
         if (destination == null) {
             destination = EndpointEntry.newBuilder()
+                    .setNumber(-1)
                     .setDomain(topology.getOutsideDomain())
                     .setIp(record.getDestinationIp())
                     .build();

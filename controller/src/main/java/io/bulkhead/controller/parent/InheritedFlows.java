@@ -28,7 +28,7 @@ final class InheritedFlows implements RouteTable.Listener {
     private final FlowTable flows;
     private final Committer committer;
     private final InheritedRoutes routes;
-    private final RegionHolds holds;
+    private final RegionPlanner planner;
     private final UpwardReport report;
     private List<Flow> changedFlows = new ArrayList<>();
 
@@ -36,12 +36,12 @@ final class InheritedFlows implements RouteTable.Listener {
             RegionContext context,
             Committer committer,
             InheritedRoutes routes,
-            RegionHolds holds,
+            RegionPlanner planner,
             UpwardReport report) {
         this.context = context;
         this.committer = committer;
         this.routes = routes;
-        this.holds = holds;
+        this.planner = planner;
         this.report = report;
         flows = context.flows();
         flows.setChangeListener(this::markChanged);
@@ -181,11 +181,11 @@ final class InheritedFlows implements RouteTable.Listener {
             }
         }
         if (!isValid || (survivor == null && records.isEmpty())) {
-            holds.releaseHold(flow.key);
+            planner.releaseHold(flow.key);
             flows.schedule(flow);
             return;
         }
-        holds.consumeHold(flow.key);
+        planner.consumeHold(flow.key);
         committer.offerPaths(
                 flow,
                 survivor,
@@ -237,7 +237,7 @@ final class InheritedFlows implements RouteTable.Listener {
         for (Path path : flow.paths) {
             LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
             if (path.isPlacedHere() || path.isPlacedByChild()) {
-                live.setLatencyUs(path.record.getLatencyUs()).setLegId(path.record.getFirstLegId());
+                live.setLatencyUs(path.record.getLatencyUs()).setLegId(path.version);
             } else if (path.route != null) {
                 live.setRouteLabel(path.route.label);
             }

@@ -5,6 +5,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.CutAssessment;
+import io.bulkhead.protocol.DrainedLegs;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationCommand;
@@ -13,6 +14,7 @@ import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Placement;
 import io.bulkhead.protocol.ProbeResults;
+import io.bulkhead.protocol.RegionDrain;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.protocol.SetDrain;
@@ -21,7 +23,9 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The parent's side of drains, reoptimization, what-if and traces. All of it runs outside the path of a reroute. */
 final class Operations {
@@ -46,6 +50,9 @@ final class Operations {
     private final Reoptimizer reoptimizer;
     private final DryRuns dryRuns;
     private final FlowProber prober;
+    private final RegionQueries regionQueries;
+    private final RegionDrains regionDrains;
+    private final PathExpander expander;
     private int assessmentCount;
 
     Operations(
@@ -78,6 +85,9 @@ final class Operations {
         reoptimizer = new Reoptimizer(flows, children, drains, mover);
         dryRuns = new DryRuns(environment, topology, network, ledger, children, this::getAvoidedDomains);
         prober = new FlowProber(environment, children);
+        regionQueries = new RegionQueries(environment, topology, children);
+        regionDrains = new RegionDrains(regionQueries, evacuator);
+        expander = new PathExpander(topology, children, regionQueries);
     }
 
     /** Runs every 25 ms, before the reconciler. Drains take precedence over reoptimization. */
@@ -87,6 +97,7 @@ final class Operations {
         reoptimizer.startMoves(nowNs);
         dryRuns.expireRuns(nowNs);
         prober.advanceTraces(nowNs);
+        regionQueries.expireQueries(nowNs);
     }
 
     /** Takes the parts of {@code report} that are for an operation. It reads no list while none is in progress. */
@@ -94,6 +105,7 @@ final class Operations {
         if (report.hasDrainedLegs()) {
             drains.onReport(child, report.getDrainedLegs());
         }
+        report.getQueryRepliesList().forEach(reply -> regionQueries.onReply(child, reply));
         if (dryRuns.getCount() > 0) {
             report.getRepliesList().forEach(reply -> dryRuns.onReply(child, reply));
         }
@@ -113,11 +125,51 @@ final class Operations {
     private Outcome setDrain(SetDrain change) {
         Outcome outcome = drains.setDrain(change);
         if (outcome.getCode() == Outcome.Code.ACCEPTED) {
-            // A negotiation keeps the avoided domains that it began with.
-            updates.findUpdates(update -> update.newPaths.isEmpty()).forEach(update -> flows.invalidate(update.flow));
-            evacuator.onDrainsChanged(environment.getTimeNs());
+            onDrainsChanged();
         }
         return outcome;
+    }
+
+    private void onDrainsChanged() {
+        // A negotiation keeps the avoided domains that it began with.
+        updates.findUpdates(update -> update.newPaths.isEmpty()).forEach(update -> flows.invalidate(update.flow));
+        evacuator.onDrainsChanged(environment.getTimeNs());
+    }
+
+    private void setRegionDrain(RegionDrain request, Consumer<LeaderMessage.Builder> onReply) {
+        Consumer<Outcome> onOutcome = outcome -> {
+            if (outcome.getCode() == Outcome.Code.ACCEPTED) {
+                onDrainsChanged();
+                onReply.accept(LeaderMessage.newBuilder().setOperationReply(OperationReply.getDefaultInstance()));
+            } else {
+                onReply.accept(LeaderMessage.newBuilder().setOutcome(outcome));
+            }
+        };
+        boolean isRegion = topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN;
+        Outcome own = isRegion ? drains.setDrain(request.getChange()) : null;
+        if (own == null || own.getCode() == Outcome.Code.NOT_FOUND) {
+            regionDrains.setDrain(request, onOutcome);
+        } else {
+            onOutcome.accept(own);
+        }
+    }
+
+    /** Only in a region. */
+    void setInheritedSrlgs(List<Integer> srlgs) {
+        drains.setInheritedSrlgs(srlgs);
+        onDrainsChanged();
+    }
+
+    /** Only in a region: returns its legs that its parent must move flows off. The SRLGs only confirm their drains. */
+    DrainedLegs getDrainedLegs() {
+        DrainedLegs.Builder legs =
+                DrainedLegs.newBuilder().addAllLegIds(evacuator.listLegsForParent(drains.getSelection()));
+        drains.getInheritedSrlgs().forEach(srlg -> legs.addSrlgsBuilder().setSrlg(srlg));
+        return legs.build();
+    }
+
+    PathExpander getExpander() {
+        return expander;
     }
 
     /** Calls {@code onReply} once, now or later. */
@@ -127,17 +179,28 @@ final class Operations {
         OperationReply.Builder reply = OperationReply.newBuilder();
         Outcome outcome = Outcome.getDefaultInstance();
         switch (query.getBodyCase()) {
-            case LIST_DRAINS -> onResult.accept(reply.setDrains(drains.getDrains()));
+            case LIST_DRAINS ->
+                regionDrains.listDrains(drains.getDrains(), result -> onResult.accept(reply.setDrains(result)));
             case GET_DRAIN_PROGRESS ->
-                onResult.accept(reply.setDrainProgress(evacuator.getProgress(query.getGetDrainProgress())));
+                regionDrains.getProgress(
+                        query.getGetDrainProgress(), result -> onResult.accept(reply.setDrainProgress(result)));
+            case SET_REGION_DRAIN -> setRegionDrain(query.getSetRegionDrain(), onReply);
             case GET_REOPTIMIZATION -> onResult.accept(reply.setReoptimization(reoptimizer.getProgress()));
             case PLACE_FLOW ->
                 outcome = placeFlow(query.getPlaceFlow(), result -> onResult.accept(reply.setPlacement(result)));
             case ASSESS_CUT ->
                 outcome = assessCut(query.getAssessCut(), result -> onResult.accept(reply.setCut(result)));
             case PROBE_FLOW ->
-                outcome = probeFlow(query.getProbeFlow(), result -> onResult.accept(reply.setProbes(result)));
-            case BODY_NOT_SET ->
+                outcome = probeFlow(
+                        flows.findById(query.getProbeFlow()),
+                        query.getProbeFlow(),
+                        result -> onResult.accept(reply.setProbes(result)));
+            case PROBE_FLOW_KEY ->
+                outcome = probeFlow(
+                        flows.findByKey(query.getProbeFlowKey()),
+                        "",
+                        result -> onResult.accept(reply.setProbes(result)));
+            case EXPAND_LEG, BODY_NOT_SET ->
                 outcome = RequestHandler.buildError(Outcome.Code.INVALID, "query", "", "is not supported");
         }
         if (outcome.getCode() != Outcome.Code.ACCEPTED) {
@@ -182,15 +245,14 @@ final class Operations {
         }
     }
 
-    private Outcome probeFlow(String id, Consumer<ProbeResults> onResult) {
-        Flow flow = flows.findById(id);
+    private Outcome probeFlow(@Nullable Flow flow, String id, Consumer<ProbeResults> onResult) {
         if (flow == null || flow.state == FlowState.DELETED) {
             return RequestHandler.buildError(Outcome.Code.NOT_FOUND, "id", id, "is not a known flow");
         }
         if (dryRuns.getCount() + prober.getCount() >= MAX_QUERY_COUNT) {
             return buildOverloadError(MAX_QUERY_COUNT + " dry runs and traces");
         }
-        prober.startTrace(flow, onResult);
+        prober.startTrace(flow, probes -> expander.completeTrace(flow, probes, onResult));
         return Outcome.getDefaultInstance();
     }
 

@@ -173,6 +173,7 @@ public final class ParentController implements Controller {
                         committer,
                         monitor,
                         overviews,
+                        operations,
                         quarantines,
                         reports)
                 : null;

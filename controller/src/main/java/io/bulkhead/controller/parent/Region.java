@@ -18,7 +18,7 @@ import java.util.function.ObjDoubleConsumer;
  */
 final class Region {
     private final RegionContext context;
-    private final Quarantines quarantines;
+
     private final UpwardReport report = new UpwardReport();
     private final RegionLegs legs = new RegionLegs();
     private final RegionHolds holds;
@@ -27,6 +27,7 @@ final class Region {
     private final InheritedFlows flows;
     private final ObservationRelay relay;
     private final RegionAdvertiser advertiser;
+    private final OperationRelay operationRelay;
     private final UpwardClient client;
 
     Region(
@@ -35,16 +36,18 @@ final class Region {
             Committer committer,
             RouteMonitor monitor,
             OverviewBuilder overviews,
+            Operations operations,
             Quarantines quarantines,
             ReportHandler childReports) {
-        this.quarantines = quarantines;
+
         this.context = context;
         holds = new RegionHolds(context, legs);
         planner = new RegionPlanner(context, legs, holds, report);
         routes = new InheritedRoutes(context, store, legs, report);
-        flows = new InheritedFlows(context, committer, routes, holds, report);
+        flows = new InheritedFlows(context, committer, routes, planner, report);
         relay = new ObservationRelay(context, routes, monitor, report);
         advertiser = new RegionAdvertiser(context, overviews, report);
+        operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
         client = new UpwardClient(context, store, report, this::endSession, this::describeState);
         childReports.setListener(this::onChildReport);
     }
@@ -72,11 +75,11 @@ final class Region {
         commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
         session.acknowledgements.add(commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);
         commands.getIngressesList().forEach(flows::receiveIngress);
-        commands.getReleasedHoldsList().forEach(planner::cancelRequest);
+        commands.getReleasedHoldsList().forEach(planner::releaseHold);
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
         commands.getReservesList().forEach(reserve -> planner.addRequest(reserve, nowNs));
         commands.getProbesList().forEach(relay::sendProbe);
-        commands.getQuarantinesList().forEach(quarantines::applyRequest);
+        operationRelay.applyCommands(commands, () -> client.findOpenSession() == session);
         if (commands.getCounterRound() != 0) {
             relay.requestCounters(commands.getCounterRound());
         }
@@ -90,12 +93,13 @@ final class Region {
         if (session != null) {
             session.acknowledgements.advance(nowNs);
             advertiser.addChanges(nowNs);
+            operationRelay.addDrainedLegs(false, nowNs);
         }
         client.sendReport(isWarmingUp, nowNs);
     }
 
     private void endSession() {
-        planner.cancelAllRequests();
+        planner.releaseAllHolds();
         flows.dropPendingOffers();
     }
 
@@ -103,7 +107,9 @@ final class Region {
         routes.addHops(hello);
         flows.addStatuses();
         relay.addPorts();
-        advertiser.addAll(context.environment().getTimeNs());
+        long nowNs = context.environment().getTimeNs();
+        advertiser.addAll(nowNs);
+        operationRelay.addDrainedLegs(true, nowNs);
     }
 
     void collectMetrics(ObjDoubleConsumer<String> collector) {

@@ -11,6 +11,7 @@ import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -93,6 +94,7 @@ final class RegionPlanner {
     private final UpwardReport report;
     private final BlockedLinks blockedLinks;
     private final Long2ObjectMap<Request> requests = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<Request> requestsByReverseKey = new Long2ObjectOpenHashMap<>();
     private final List<Search> searchable = new ArrayList<>();
     private final List<Search> searched = new ArrayList<>();
 
@@ -132,6 +134,7 @@ final class RegionPlanner {
         requests.put(reserve.getFlowKey(), request);
         holds.openHold(reserve.getFlowKey(), resolved.getSourceDomain(), message.getBandwidthKbps());
         if (request.isBidirectional()) {
+            requestsByReverseKey.put(reserve.getReverseFlowKey(), request);
             holds.openHold(reserve.getReverseFlowKey(), resolved.getDestinationDomain(), message.getBandwidthKbps());
         }
         if (canStart(request, nowNs)) {
@@ -183,15 +186,33 @@ final class RegionPlanner {
         searchable.add(new Search(request));
     }
 
-    /** The parent releases the holds of both directions of a flow together. */
-    void cancelRequest(long flowKey) {
-        requests.remove(flowKey);
+    void releaseHold(long flowKey) {
+        cancelRequest(flowKey);
         holds.releaseHold(flowKey);
     }
 
-    void cancelAllRequests() {
+    void consumeHold(long flowKey) {
+        cancelRequest(flowKey);
+        holds.consumeHold(flowKey);
+    }
+
+    /** Ends the unanswered request of either direction, if there is one. The parent abandons a dry run without a word. */
+    private void cancelRequest(long flowKey) {
+        Request request = requests.containsKey(flowKey) ? requests.get(flowKey) : requestsByReverseKey.get(flowKey);
+        if (request != null) {
+            removeRequest(request);
+            request.getKeys().forEach((long key) -> holds.releaseHold(key));
+        }
+    }
+
+    private void removeRequest(Request request) {
+        requests.remove(request.reserve.getFlowKey());
+        requestsByReverseKey.remove(request.reserve.getReverseFlowKey());
+    }
+
+    void releaseAllHolds() {
         for (long flowKey : holds.listFlowKeys()) {
-            cancelRequest(flowKey);
+            releaseHold(flowKey);
         }
     }
 
@@ -365,7 +386,7 @@ final class RegionPlanner {
 
     private void sendAnswer(Request request, Step.Answered answered) {
         Reserve reserve = request.reserve;
-        requests.remove(reserve.getFlowKey());
+        removeRequest(request);
         if (reserve.getDryRun() || answered.answer().getLegsCount() == 0) {
             request.getKeys().forEach((long flowKey) -> holds.releaseHold(flowKey));
         } else {

@@ -2,15 +2,22 @@ package io.bulkhead.controller.parent;
 
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.DomainEntry;
+import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.Footprint;
+import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.BitSet;
 import java.util.List;
@@ -23,6 +30,9 @@ final class Selection {
 
     private final BoundaryTopology topology;
     private final Int2ObjectMap<LongSet> legsByDomain = new Int2ObjectOpenHashMap<>();
+
+    /** The endpoints of the selected domains in this group's regions. */
+    private final IntSet endpoints = new IntOpenHashSet();
 
     Selection(BoundaryTopology topology) {
         this.topology = topology;
@@ -50,12 +60,25 @@ final class Selection {
         for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
             boolean isNamed =
                     element.getKind() == Element.Kind.LINK && link.getId().equals(element.getId());
-            if (isNamed || link.getSharedSrlgsList().contains(srlg)) {
+            if (isNamed && !topology.isOuterLink(link.getNumber())) {
                 links.set(link.getNumber());
                 isKnown = true;
             }
         }
+        addSharedSrlg(srlg);
         return isKnown;
+    }
+
+    void addSharedSrlg(int srlg) {
+        for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
+            if (link.getSharedSrlgsList().contains(srlg)) {
+                links.set(link.getNumber());
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return links.isEmpty() && domains.isEmpty() && legsByDomain.isEmpty();
     }
 
     /** A leg ID counts only in {@code domain}, so that no domain can select a flow that does not cross it. */
@@ -75,12 +98,62 @@ final class Selection {
             DomainEntry domain = topology.findDomain(footprint.getDomain());
             if (domain != null) {
                 addLegs(domain.getNumber(), footprint.getLegIdsList());
+                footprint.getEndpointsList().forEach(endpoint -> addEndpoint(domain.getNumber(), endpoint));
             }
         }
     }
 
+    private void addEndpoint(int domain, int number) {
+        EndpointEntry endpoint = topology.findEndpoint(number);
+        if (endpoint != null && endpoint.getDomain() == domain) {
+            endpoints.add(number);
+            legsByDomain.computeIfAbsent(domain, unused -> new LongOpenHashSet());
+        }
+    }
+
+    /** Returns the numbers of the endpoints in the selected domains. */
+    List<Integer> listEndpoints() {
+        return topology.getInventory().getEndpointsList().stream()
+                .filter(this::hasEndpoint)
+                .map(EndpointEntry::getNumber)
+                .toList();
+    }
+
+    private boolean hasEndpoint(EndpointEntry endpoint) {
+        return domains.get(endpoint.getDomain()) || endpoints.contains(endpoint.getNumber());
+    }
+
+    /** Returns the IDs by which a region's parent knows the selected legs: first legs, and the legs of its routes. */
+    LongSortedSet collectInheritedLegIds(RouteTable routes) {
+        LongSortedSet legIds = new LongAVLTreeSet();
+        legsByDomain.values().forEach(legIds::addAll);
+        for (Route route : isEmpty() ? List.<Route>of() : routes.getRoutes()) {
+            if (route.isInherited && isCrossedBy(route.record, route.getSourceDomain())) {
+                for (RegionLeg leg : RegionLeg.splitRoute(topology, route.record)) {
+                    if (isCrossedBy(leg.route(), route.getSourceDomain())) {
+                        legIds.add(leg.id());
+                    }
+                }
+            }
+        }
+        return legIds;
+    }
+
+    /** {@code route} may be a part of one. A selected domain counts unless the route ends there. */
+    private boolean isCrossedBy(RouteRecord route, int sourceDomain) {
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            int domain = topology.getToDomain(route.getLinks(index));
+            if (links.get(route.getLinks(index) >> 1)
+                    || (domains.get(domain) && index < route.getLinksCount() - 1)
+                    || hasLeg(domain, route.getLegIds(index))) {
+                return true;
+            }
+        }
+        return hasLeg(sourceDomain, route.getPrefixId());
+    }
+
     boolean hasEndpointOf(Flow flow) {
-        return domains.get(flow.source.getDomain()) || domains.get(flow.destination.getDomain());
+        return hasEndpoint(flow.source) || hasEndpoint(flow.destination);
     }
 
     /** Returns the selected domains in which {@code flow} has no endpoint. */
@@ -102,7 +175,9 @@ final class Selection {
                 return true;
             }
         }
-        return hasLeg(path.direction.source.getDomain(), path.record.getFirstLegId());
+        int sourceDomain = path.direction.source.getDomain();
+        return hasLeg(sourceDomain, path.record.getFirstLegId())
+                || hasLeg(sourceDomain, path.record.getRoute().getPrefixId());
     }
 
     boolean isCrossedByAny(List<Path> paths) {
@@ -116,7 +191,7 @@ final class Selection {
 
     private boolean hasLeg(int domain, long legId) {
         LongSet legIds = legsByDomain.get(domain);
-        return legIds != null && legIds.contains(legId);
+        return legIds != null && legId != 0 && legIds.contains(legId);
     }
 
     /** Returns the flows with a present, prepared or retiring path in the selection. It visits no other domain's. */
@@ -128,7 +203,9 @@ final class Selection {
                 boolean selectsAll = links.get(link.getNumber()) || domains.get(domain);
                 if (selectsAll || legsByDomain.containsKey(domain)) {
                     for (Route route : routes.copyRoutesOnLink(directedLink)) {
-                        if (selectsAll || hasLeg(domain, route.record.getLegIds(route.findLinkIndex(directedLink)))) {
+                        if (selectsAll
+                                || endpoints.contains(route.record.getEndpoint())
+                                || hasLeg(domain, route.record.getLegIds(route.findLinkIndex(directedLink)))) {
                             route.paths.forEach(path -> found.add(path.flow));
                         }
                     }

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates the parent's numbers into IDs. Immutable. A number that the inventory no longer has, which an old history
@@ -50,8 +52,29 @@ public final class InventoryIndex {
         return getId(domainIds, number);
     }
 
+    /** Returns the domains of all regions too, but no region. */
     public List<String> listAllDomainIds() {
-        return inventory.getDomainsList().stream().map(DomainEntry::getId).toList();
+        return inventory.getDomainsList().stream()
+                .flatMap(child -> child.getMemberDomainsCount() == 0
+                        ? Stream.of(child.getId())
+                        : child.getMemberDomainsList().stream())
+                .toList();
+    }
+
+    public List<String> listRegionIds() {
+        return inventory.getDomainsList().stream()
+                .filter(child -> child.getMemberDomainsCount() > 0)
+                .map(DomainEntry::getId)
+                .toList();
+    }
+
+    /** Returns the region that has {@code domainId}, or null. */
+    public @Nullable String findRegionId(String domainId) {
+        return inventory.getDomainsList().stream()
+                .filter(child -> child.getMemberDomainsList().contains(domainId))
+                .map(DomainEntry::getId)
+                .findAny()
+                .orElse(null);
     }
 
     public String getSrlgId(int number) {

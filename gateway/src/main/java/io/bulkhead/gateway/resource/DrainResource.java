@@ -11,6 +11,7 @@ import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.Drain;
+import io.bulkhead.protocol.DrainList;
 import io.bulkhead.protocol.DrainProgress;
 import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.Footprint;
@@ -20,6 +21,7 @@ import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
+import io.bulkhead.protocol.RegionDrain;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.protocol.SetDrain;
 import io.vertx.core.Future;
@@ -27,6 +29,7 @@ import java.time.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drains. One of an interior element goes to its domain; the parent audits only who changed which domain. */
@@ -44,7 +47,7 @@ public final class DrainResource {
             this(
                     drain.getElement().getKind(),
                     drain.getElement().getId(),
-                    domain,
+                    drain.getRegion().isEmpty() || domain != null ? domain : drain.getRegion(),
                     drain.getReason(),
                     drain.getActor(),
                     drain.getCreatedAtMs());
@@ -104,24 +107,32 @@ public final class DrainResource {
     }
 
     private Future<?> setParentDrain(ApiRequest request, Target target, SetDrain change) {
+        AuditItem auditItem = ChangeSender.createAuditItem(
+                EnumNames.formatName(target.element().getKind()) + getActionSuffix(change),
+                target.element().getId(),
+                change.getDrain().getReason());
+        String region = target.region();
+        if (region != null) {
+            return sender.auditInteriorChange(request, auditItem)
+                    .compose(unused -> sender.sendQuery(OperationQuery.newBuilder()
+                            .setSetRegionDrain(
+                                    RegionDrain.newBuilder().setRegion(region).setChange(change))));
+        }
         return checkParentElement(target)
                 .compose(unused -> sender.sendChange(
                         request,
                         GatewayMessage.newBuilder()
                                 .setCommand(OperationCommand.newBuilder().setSetDrain(change)),
-                        ChangeSender.createAuditItem(
-                                EnumNames.formatName(target.element().getKind()) + getActionSuffix(change),
-                                target.element().getId(),
-                                change.getDrain().getReason())));
+                        auditItem));
     }
 
     /** A drained element may have left the inventory since. */
     private Future<?> checkParentElement(Target target) {
-        if (target.isInInventory(parent.getInventory())) {
+        if (target.region() != null || target.isInInventory(parent.getInventory())) {
             return Future.succeededFuture();
         }
         return fetchParentDrains()
-                .map(drains -> drains.stream()
+                .map(drains -> drains.getDrainsList().stream()
                         .filter(drain -> drain.getElement().equals(target.element()))
                         .findAny()
                         .orElseThrow(target::createNotFoundError));
@@ -157,6 +168,11 @@ public final class DrainResource {
         return checkParentElement(target)
                 .compose(unused -> fetchProgress(Scope.newBuilder().setElement(target.element())))
                 .map(progress -> {
+                    if (!progress.hasDrain()
+                            && target.region() != null
+                            && progress.getUnconfirmedDomainsList().contains(target.region())) {
+                        throw ProblemException.forField(503, "domain", target.region(), "did not answer");
+                    }
                     requireDrained(target, progress.hasDrain());
                     return createStatus(new DrainView(progress.getDrain(), null), progress, false);
                 });
@@ -203,20 +219,20 @@ public final class DrainResource {
                             domainIds, InteriorRequest.newBuilder().setListDrains(true))
                     .compose(replies -> {
                         List<DrainView> drains = new ArrayList<>();
-                        parentDrains.forEach(drain -> drains.add(new DrainView(drain, null)));
+                        parentDrains.getDrainsList().forEach(drain -> drains.add(new DrainView(drain, null)));
                         replies.forEach((domain, reply) ->
                                 reply.getDrainsList().forEach(drain -> drains.add(new DrainView(drain, domain))));
-                        List<String> unanswered = domainIds.stream()
-                                .filter(domain -> !replies.containsKey(domain))
+                        List<String> unanswered = Stream.concat(
+                                        parentDrains.getUnansweredRegionsList().stream(),
+                                        domainIds.stream().filter(domain -> !replies.containsKey(domain)))
                                 .toList();
                         return request.sendJson(200, new DrainListView(drains, unanswered));
                     });
         });
     }
 
-    private Future<List<Drain>> fetchParentDrains() {
-        return sender.sendQuery(OperationQuery.newBuilder().setListDrains(true))
-                .map(reply -> reply.getDrains().getDrainsList());
+    private Future<DrainList> fetchParentDrains() {
+        return sender.sendQuery(OperationQuery.newBuilder().setListDrains(true)).map(OperationReply::getDrains);
     }
 
     private Future<InteriorReply> fetchFootprint(Target target, String domain) {

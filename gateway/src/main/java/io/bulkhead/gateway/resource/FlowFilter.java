@@ -68,6 +68,11 @@ final class FlowFilter {
     }
 
     private Predicate<FlowRecord> createDomainCondition(String id) {
+        String regionId = inventory.findRegionId(id);
+        if (regionId != null) {
+            throw new InvalidFieldException(
+                    "domain", id, "is inside " + regionId + "; paths list only regions, so filter by that");
+        }
         if (inventory.getInventory().getDomainsList().stream()
                 .noneMatch(domain -> domain.getId().equals(id))) {
             throw new InvalidFieldException("domain", id, "no such domain");

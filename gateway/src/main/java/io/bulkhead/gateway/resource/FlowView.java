@@ -26,10 +26,11 @@ record FlowView(
         /** {@code index} is the path's position among its flow's, of which the first is active. */
         static Path create(InventoryIndex inventory, String source, int index, List<Integer> links, int latencyUs) {
             return new Path(
-                    index == 0 ? "active" : "standby",
-                    inventory.listDomainIds(source, links),
-                    inventory.listLinkIds(links),
-                    latencyUs);
+                    getRole(index), inventory.listDomainIds(source, links), inventory.listLinkIds(links), latencyUs);
+        }
+
+        static String getRole(int index) {
+            return index == 0 ? "active" : "standby";
         }
     }
 

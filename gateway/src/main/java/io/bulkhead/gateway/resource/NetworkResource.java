@@ -15,12 +15,14 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetOverview;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.LinkStatus;
+import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.TrustState;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The system's status, its domains and the abstract topology. */
 public final class NetworkResource {
@@ -68,7 +70,9 @@ public final class NetworkResource {
     }
 
     private Future<?> listDomains(ApiRequest request) {
-        return fetchTopology().compose(topology -> request.sendJson(200, Map.of("domains", topology.domains())));
+        return fetchOverview()
+                .compose(overview -> request.sendJson(
+                        200, Map.of("domains", TopologyView.listAllDomains(overview, parent.getInventory()))));
     }
 
     private Future<?> listEndpoints(ApiRequest request) {
@@ -110,8 +114,11 @@ public final class NetworkResource {
 
     private Status createStatus(Overview overview) {
         FlowMirror mirror = parent.getMirror();
-        List<TrustState> domainStates =
-                overview.getDomainsList().stream().map(DomainStatus::getState).toList();
+        List<TrustState> domainStates = Stream.concat(
+                        overview.getDomainsList().stream(),
+                        overview.getMembersList().stream().map(MemberStatus::getStatus))
+                .map(DomainStatus::getState)
+                .toList();
         List<LinkStatus.State> linkStates =
                 overview.getLinksList().stream().map(LinkStatus::getState).toList();
         return new Status(

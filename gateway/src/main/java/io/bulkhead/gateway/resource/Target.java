@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The element that a drain or a what-if names.
  *
- * @param domain the domain that has the element in its interior, or null if it is in the parent's inventory
+ * @param domain the domain that has the element in its interior, or null
+ * @param region the region whose inventory has the element, or null
  */
-record Target(Element element, @Nullable String domain) {
+record Target(
+        Element element, @Nullable String domain, @Nullable String region) {
     /** Reads the path's {@code kind} and {@code id}, and the query's {@code domain}. */
     static Target parse(ApiRequest request, InventoryIndex inventory) {
         Element element = Element.newBuilder()
@@ -26,10 +28,18 @@ record Target(Element element, @Nullable String domain) {
                 .setId(request.getPathId("id"))
                 .build();
         String domain = request.findParameter("domain");
+        if (domain != null && inventory.listRegionIds().contains(domain) && element.getKind() == Element.Kind.LINK) {
+            return new Target(element, null, domain);
+        }
         if (domain != null && !inventory.listAllDomainIds().contains(domain)) {
             throw ProblemException.forField(404, "domain", domain, "is not a known domain");
         }
-        return new Target(element, domain);
+        return new Target(
+                element,
+                domain,
+                domain == null && element.getKind() == Element.Kind.DOMAIN
+                        ? inventory.findRegionId(element.getId())
+                        : null);
     }
 
     boolean isInInventory(InventoryIndex index) {
@@ -65,7 +75,7 @@ record Target(Element element, @Nullable String domain) {
         } else if (element.getKind() == Element.Kind.DOMAIN) {
             detail = "is not a known domain";
         } else {
-            detail = "is not a " + kind + " between domains; for one inside a domain, set domain";
+            detail = "is not a " + kind + " between domains; for one inside a domain or a region, set domain";
         }
         return ProblemException.forField(404, "id", element.getId(), detail);
     }

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toMap;
 
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.model.BoundaryLink;
-import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.Site;
 import io.bulkhead.protocol.DomainStatus;
@@ -13,11 +12,12 @@ import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.TrustState;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code Topology} schema: the parent's inventory, joined with the state of each element. */
 record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
-    record Domain(String id, String kind, TrustState state, List<Evidence> evidence) {}
+    record Domain(String id, String kind, @Nullable String region, TrustState state, List<Evidence> evidence) {}
 
     record Evidence(String kind, String detail, long observedAtMs) {}
 
@@ -55,8 +55,11 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
         ParentInventory inventory = index.getInventory();
         return new TopologyView(
                 inventory.getDomainsList().stream()
-                        .map(domain ->
-                                describeDomain(domain, domainStatuses.getOrDefault(domain.getNumber(), unreachable)))
+                        .map(domain -> describeDomain(
+                                domain.getId(),
+                                domain.getKind(),
+                                null,
+                                domainStatuses.getOrDefault(domain.getNumber(), unreachable)))
                         .toList(),
                 inventory.getBoundaryLinksList().stream()
                         .map(link -> describeLink(
@@ -66,11 +69,21 @@ record TopologyView(List<Domain> domains, List<Link> boundaryLinks) {
                         .toList());
     }
 
-    private static Domain describeDomain(DomainEntry domain, DomainStatus status) {
+    /** Returns the top group's children, and then the domains of its regions. */
+    static List<Domain> listAllDomains(Overview overview, InventoryIndex index) {
+        return Stream.concat(
+                        create(overview, index).domains().stream(),
+                        overview.getMembersList().stream()
+                                .map(member ->
+                                        describeDomain(member.getId(), "", member.getRegion(), member.getStatus())))
+                .toList();
+    }
+
+    private static Domain describeDomain(String id, String kind, @Nullable String region, DomainStatus status) {
         List<Evidence> evidence = status.getEvidenceList().stream()
                 .map(item -> new Evidence(item.getKind(), item.getDetail(), item.getObservedAtMs()))
                 .toList();
-        return new Domain(domain.getId(), domain.getKind(), status.getState(), evidence);
+        return new Domain(id, kind, region, status.getState(), evidence);
     }
 
     private static Link describeLink(BoundaryLink link, LinkStatus status, InventoryIndex index) {

@@ -5,12 +5,12 @@ import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ChangeSender;
 import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.protocol.DomainPath;
 import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.LegDescription;
 import io.bulkhead.protocol.LegIds;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
-import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.ProbeResults;
 import io.bulkhead.protocol.ProbedPath;
 import io.vertx.core.Future;
@@ -56,29 +56,26 @@ public final class TraceResource {
     }
 
     private Future<TracedPath> tracePath(ProbeResults probes, int pathIndex) {
-        PathRecord path = probes.getPaths(pathIndex).getPath();
-        FlowView.Path view = FlowView.Path.create(
-                parent.getInventory(),
-                probes.getSource(),
-                pathIndex,
-                path.getRoute().getLinksList(),
-                path.getLatencyUs());
+        ProbedPath probed = probes.getPaths(pathIndex);
+        DomainPath path = probed.getDomainPath();
         return collectResults(
-                        view.domains().size(),
+                        path.getLegsCount(),
                         index -> traceLeg(
-                                view.domains().get(index),
-                                index == 0
-                                        ? path.getFirstLegId()
-                                        : path.getRoute().getLegIds(index - 1)))
+                                path.getLegs(index).getDomain(),
+                                path.getLegs(index).getLegId()))
                 .map(legs -> new TracedPath(
-                        view.role(),
-                        probes.getPaths(pathIndex).getResult(),
-                        view.latencyUs(),
-                        view.boundaryLinks(),
+                        FlowView.Path.getRole(pathIndex),
+                        probed.getResult(),
+                        probed.getPath().getLatencyUs(),
+                        path.getLinksList(),
                         legs));
     }
 
     private Future<TracedLeg> traceLeg(String domain, long legId) {
+        if (parent.getInventory().listRegionIds().contains(domain)) {
+            return Future.succeededFuture(
+                    new TracedLeg(domain, List.of(), List.of(), "the region did not describe the leg"));
+        }
         return domains.sendRequest(
                         domain,
                         InteriorRequest.newBuilder()

@@ -4,6 +4,7 @@ import io.bulkhead.gateway.domain.DomainLinks;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowSpec;
@@ -80,6 +81,16 @@ public final class WhatIfResource {
     private Future<?> assessCut(ApiRequest request) {
         InventoryIndex inventory = parent.getInventory();
         Target target = Target.parse(request, inventory);
+        boolean isInRegion = target.region() != null
+                || target.domain() != null
+                || target.element().getKind() == Element.Kind.SRLG;
+        if (isInRegion && !inventory.listRegionIds().isEmpty()) {
+            throw ProblemException.forField(
+                    409,
+                    "id",
+                    target.element().getId(),
+                    "cannot be assessed in a network with regions; only a region or a link between regions can");
+        }
         InteriorRequest.Builder question = InteriorRequest.newBuilder().setAssessCut(target.element());
         Scope.Builder scope = Scope.newBuilder();
         String domain = target.domain();
