@@ -24,10 +24,10 @@ final class DomainWarmUp {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DomainWarmUp.class);
     private static final int TERM_COUNT = 3;
-    private static final int CUTS_PER_TERM = 3;
+    private static final int CUTS_PER_TERM = 10;
     private static final int LINKS_PER_CUT = 3;
-    private static final int STEPS_PER_PHASE = 12;
-    private static final long STEP_INTERVAL_NS = 100_000_000;
+    private static final int STEPS_PER_PHASE = 8;
+    private static final long STEP_INTERVAL_NS = 500_000_000;
 
     /** After these the driver has given up on its switches, and confirms each flush at once. */
     private static final int TIMEOUT_TICK_COUNT = 4;

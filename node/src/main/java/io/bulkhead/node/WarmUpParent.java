@@ -31,7 +31,7 @@ import java.util.random.RandomGenerator;
 
 /** The parent of {@link DomainWarmUp}: requests random legs, and installs those that the domain offers. */
 final class WarmUpParent implements Connection<ChildMessage> {
-    private static final int FLOW_COUNT = 90;
+    private static final int FLOW_COUNT = 60;
     private static final int BANDWIDTH_KBPS = 16;
     private static final int MAX_LATENCY_US = 100_000;
 
@@ -82,7 +82,7 @@ final class WarmUpParent implements Connection<ChildMessage> {
 
     /** Fails a tenth of the routes, and removes all hops and a few flows. */
     void removePaths() {
-        for (int label = DataPlane.MIN_LABEL; label < nextLabel; label += 10) {
+        for (int label = DataPlane.MIN_LABEL; label < nextLabel; label += 9) {
             outbox.addFailedRoutes(label);
         }
         hops.forEach(hop -> outbox.addHops(hop.toBuilder().setRateKbps(1))

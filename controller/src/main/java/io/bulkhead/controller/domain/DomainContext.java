@@ -27,7 +27,7 @@ final class DomainContext {
         pipeline = new UpdatePipeline(environment, dataPlane, interior.network);
         neighbours = new Neighbours(interior, dataPlane, environment);
         legs = new LegTable(interior, pipeline, dataPlane, environment);
-        holds = new HoldTable(interior, legs);
+        holds = new HoldTable(interior, legs, pipeline);
         routes = new RouteTable(neighbours, reports);
         drains = new InteriorDrains(this);
         meterPools = IdPool.createPools(interior.graph.getSwitchCount());

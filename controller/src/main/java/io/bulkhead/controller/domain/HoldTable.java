@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import java.util.ArrayList;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Reserve;
@@ -24,6 +25,8 @@ final class HoldTable {
 
     private final Interior interior;
     private final LegTable legTable;
+private final UpdatePipeline pipeline;
+private final List<Leg> newLegs = new ArrayList<>();
     private final LongFunction<@Nullable Leg> legFinder = this::findLeg;
     private final Long2ObjectMap<Hold> holds = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Leg> heldLegs = new Long2ObjectOpenHashMap<>();
@@ -31,7 +34,8 @@ final class HoldTable {
     private long requestCount;
     private long rejectionCount;
 
-    HoldTable(Interior interior, LegTable legTable) {
+    HoldTable(Interior interior, LegTable legTable, UpdatePipeline pipeline) {
+this.pipeline = pipeline;
         this.interior = interior;
         this.legTable = legTable;
     }
@@ -59,11 +63,31 @@ final class HoldTable {
             interior.reserve(leg, hold.bandwidthKbps());
             if (holdCounts.addTo(leg.getId(), 1) == 0) {
                 heldLegs.put(leg.getId(), leg);
+scheduleSegments(leg);
             }
         }
     }
 
-    private LegOffer findOffer(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
+    /** Lets a new leg's segments share an earlier batch, so that its flows need not wait for them. */
+private void scheduleSegments(Leg leg) {
+if (legTable.findLeg(leg.getId()) == null) {
+if (newLegs.isEmpty()) {
+pipeline.addEarlyChange(this::putSegments);
+}
+newLegs.add(leg);
+}
+}
+
+private void putSegments() {
+for (Leg leg : newLegs) {
+if (heldLegs.containsKey(leg.getId())) {
+legTable.release(legTable.acquire(leg));
+}
+}
+newLegs.clear();
+}
+
+private LegOffer findOffer(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         if (holds.size() >= MAX_HOLD_COUNT) {
             return createRejection(true);
         }
