@@ -21,6 +21,7 @@ final class PathFailures {
     private final PathResources resources;
     private final IngressTable flows;
     private final UpdatePipeline pipeline;
+private final ReportBuffer reports;
     private final List<FlowPath> brokenPaths = new ArrayList<>();
 
     /** By ingress switch, until it has been read: the restored flows that have a standby. */
@@ -33,6 +34,7 @@ final class PathFailures {
         interior = context.interior;
         dataPlane = context.dataPlane;
         pipeline = context.pipeline;
+reports = context.reports;
         routes = context.routes;
         legs = context.legs;
         this.resources = resources;
@@ -137,10 +139,9 @@ final class PathFailures {
                 flows.markRecordDirty(flow);
             } else {
                 flows.markChanged(flow);
-                // The parent starts the repair only on the status.
-                if (!flow.needsLocalRouting()) {
-                    pipeline.markUrgent();
-                }
+                if (!isRolledBack && !flow.request.getDelegated()) {
+reports.addBrokenPath(flow.key, broken.version);
+}
             }
         }
         brokenPaths.clear();

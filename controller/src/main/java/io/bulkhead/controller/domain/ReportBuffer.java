@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
@@ -19,7 +20,8 @@ final class ReportBuffer {
     private static final int MAX_PROBE_COUNT = 1 << 16;
 
     private final List<ReserveReply> replies = new ArrayList<>();
-    private final LongArrayList removedFlows = new LongArrayList();
+    private final List<BrokenPath> brokenPaths = new ArrayList<>();
+private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
     private RouteCounters.@Nullable Builder counters;
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
@@ -59,7 +61,11 @@ final class ReportBuffer {
         failedRoutes.add(routeLabel);
     }
 
-    void addUnconfirmedRoute(int routeLabel) {
+    void addBrokenPath(long flowKey, long version) {
+brokenPaths.add(BrokenPath.newBuilder().setFlowKey(flowKey).setVersion(version).build());
+}
+
+void addUnconfirmedRoute(int routeLabel) {
         unconfirmedRoutes.add(routeLabel);
     }
 
@@ -73,7 +79,7 @@ final class ReportBuffer {
 
     /** Returns whether an update at the parent waits for any of the events, apart from probes. */
     boolean hasAwaitedEvents() {
-        return !(replies.isEmpty()
+        return !(replies.isEmpty() && brokenPaths.isEmpty()
                 && removedFlows.isEmpty()
                 && failedRoutes.isEmpty()
                 && unconfirmedRoutes.isEmpty()
@@ -89,7 +95,7 @@ final class ReportBuffer {
     }
 
     void drainTo(Report.Builder report) {
-        report.addAllReplies(replies).addAllIngresses(statuses.values()).setUnblockedBandwidths(unblockedBandwidths);
+        report.addAllReplies(replies).addAllBrokenPaths(brokenPaths).addAllIngresses(statuses.values()).setUnblockedBandwidths(unblockedBandwidths);
         if (counters != null) {
             report.addCounters(counters);
         }
@@ -105,6 +111,7 @@ final class ReportBuffer {
             return;
         }
         replies.clear();
+brokenPaths.clear();
         removedFlows.clear();
         probeNonces.clear();
         counters = null;

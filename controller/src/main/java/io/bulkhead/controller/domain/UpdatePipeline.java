@@ -40,8 +40,8 @@ final class UpdatePipeline {
         final List<Runnable> confirmationActions = new ArrayList<>();
         boolean isAwaited;
 
-        /** It is exempt from pacing: it reports a failure, or has moves that were paced already. */
-        boolean isUrgent;
+        /** It has moves, which were paced already. */
+        boolean hasMoves;
 
         Batch(long number) {
             this.number = number;
@@ -115,10 +115,7 @@ final class UpdatePipeline {
         open.isAwaited = true;
     }
 
-    /** Submits the open batch as soon as the log is free. */
-    void markUrgent() {
-        open.isUrgent = true;
-    }
+    
 
     /**
      * Notes requests for legs. While many arrive, more changes are sure to follow them, and the last flow of the storm
@@ -188,9 +185,9 @@ final class UpdatePipeline {
             openedAtNs = nowNs;
         }
         open.isAwaited &= !isOpenBatchEmpty;
-        open.isUrgent &= !isOpenBatchEmpty;
+        open.hasMoves &= !isOpenBatchEmpty;
         boolean canAppend = lastCommittedBatch == open.number - 1 && getInFlightCount() < MAX_IN_FLIGHT_COUNT;
-        if (open.isUrgent) {
+        if (open.hasMoves) {
             if (canAppend) {
                 submitBatch();
             }
@@ -272,7 +269,7 @@ final class UpdatePipeline {
     private void runSafeMoves() {
         while (!flushedMoves.isEmpty() && flushedMoves.element().requiredBatch <= lastConfirmedBatch) {
             flushedMoves.remove().moves.forEach(Runnable::run);
-            open.isUrgent = true;
+            open.hasMoves = true;
         }
     }
 }

@@ -49,7 +49,15 @@ final class FlowDamper {
         committer.onStatus(direction, status, nowNs);
     }
 
-    void applyDeferredStatuses(long nowNs) {
+    /** A status follows, so over the limit the report can be ignored. */
+void handleBrokenPath(Flow direction, long version, long nowNs) {
+if (!isDamped(direction.owner, nowNs)) {
+chargeFlow(direction.owner, nowNs);
+committer.onPathBroken(direction, version, nowNs);
+}
+}
+
+void applyDeferredStatuses(long nowNs) {
         deferredFlows.drainDue(nowNs, direction -> {
             IngressStatus status = direction.deferredStatus;
             if (status != null) {

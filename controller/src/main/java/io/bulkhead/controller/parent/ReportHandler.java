@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
@@ -88,6 +89,12 @@ final class ReportHandler {
                 report.getIngressesList(),
                 chunk -> Prefetcher.loadStatuses(chunk, flows),
                 status -> handleIngressStatus(child, status, nowNs));
+for (BrokenPath broken : report.getBrokenPathsList()) {
+Flow flow = flows.findByKey(broken.getFlowKey());
+if (flow != null && flow.source.getDomain() == child.number) {
+damper.handleBrokenPath(flow, broken.getVersion(), nowNs);
+}
+}
         for (int index = 0; index < report.getRemovedFlowsCount(); index++) {
             Flow flow = flows.findByKey(report.getRemovedFlows(index));
             if (flow != null && flow.source.getDomain() == child.number) {

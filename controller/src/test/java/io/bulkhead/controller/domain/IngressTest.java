@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.protocol.BrokenPath;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.SOURCE;
@@ -114,11 +115,12 @@ class IngressTest {
     }
 
     @Test
-    void switchesOverBeforeCommitButReportsBrokenFirstLegAfterIt() {
+    void switchesOverAndReportsBrokenFirstLegBeforeCommitButSendsStatusAfterIt() {
         installPair();
         domain.setBranchUp(domain.traceActiveBranch(KEY), false);
         domain.controller.step();
         assertThat(domain.getRule(KEY).active().version()).isEqualTo(2);
+assertThat(domain.collect(Report::getBrokenPathsList)).extracting(BrokenPath::getVersion).containsExactly(1L);
 
         domain.runUntilIdle(false, true);
         assertThat(getVersions()).containsExactly(1L, 2L);
