@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import java.util.ArrayList;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Reserve;
@@ -9,6 +8,7 @@ import io.bulkhead.routing.LegOffer;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -25,8 +25,8 @@ final class HoldTable {
 
     private final Interior interior;
     private final LegTable legTable;
-private final UpdatePipeline pipeline;
-private final List<Leg> newLegs = new ArrayList<>();
+    private final UpdatePipeline pipeline;
+    private final List<Leg> newLegs = new ArrayList<>();
     private final LongFunction<@Nullable Leg> legFinder = this::findLeg;
     private final Long2ObjectMap<Hold> holds = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Leg> heldLegs = new Long2ObjectOpenHashMap<>();
@@ -35,7 +35,7 @@ private final List<Leg> newLegs = new ArrayList<>();
     private long rejectionCount;
 
     HoldTable(Interior interior, LegTable legTable, UpdatePipeline pipeline) {
-this.pipeline = pipeline;
+        this.pipeline = pipeline;
         this.interior = interior;
         this.legTable = legTable;
     }
@@ -63,31 +63,31 @@ this.pipeline = pipeline;
             interior.reserve(leg, hold.bandwidthKbps());
             if (holdCounts.addTo(leg.getId(), 1) == 0) {
                 heldLegs.put(leg.getId(), leg);
-scheduleSegments(leg);
+                scheduleSegments(leg);
             }
         }
     }
 
     /** Lets a new leg's segments share an earlier batch, so that its flows need not wait for them. */
-private void scheduleSegments(Leg leg) {
-if (legTable.findLeg(leg.getId()) == null) {
-if (newLegs.isEmpty()) {
-pipeline.addEarlyChange(this::putSegments);
-}
-newLegs.add(leg);
-}
-}
+    private void scheduleSegments(Leg leg) {
+        if (legTable.findLeg(leg.getId()) == null) {
+            if (newLegs.isEmpty()) {
+                pipeline.addEarlyChange(this::putSegments);
+            }
+            newLegs.add(leg);
+        }
+    }
 
-private void putSegments() {
-for (Leg leg : newLegs) {
-if (heldLegs.containsKey(leg.getId())) {
-legTable.release(legTable.acquire(leg));
-}
-}
-newLegs.clear();
-}
+    private void putSegments() {
+        for (Leg leg : newLegs) {
+            if (heldLegs.containsKey(leg.getId())) {
+                legTable.release(legTable.acquire(leg));
+            }
+        }
+        newLegs.clear();
+    }
 
-private LegOffer findOffer(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
+    private LegOffer findOffer(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         if (holds.size() >= MAX_HOLD_COUNT) {
             return createRejection(true);
         }

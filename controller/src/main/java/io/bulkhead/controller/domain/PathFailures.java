@@ -21,7 +21,7 @@ final class PathFailures {
     private final PathResources resources;
     private final IngressTable flows;
     private final UpdatePipeline pipeline;
-private final ReportBuffer reports;
+    private final ReportBuffer reports;
     private final List<FlowPath> brokenPaths = new ArrayList<>();
 
     /** By ingress switch, until it has been read: the restored flows that have a standby. */
@@ -34,7 +34,7 @@ private final ReportBuffer reports;
         interior = context.interior;
         dataPlane = context.dataPlane;
         pipeline = context.pipeline;
-reports = context.reports;
+        reports = context.reports;
         routes = context.routes;
         legs = context.legs;
         this.resources = resources;
@@ -140,8 +140,8 @@ reports = context.reports;
             } else {
                 flows.markChanged(flow);
                 if (!isRolledBack && !flow.request.getDelegated()) {
-reports.addBrokenPath(flow.key, broken.version);
-}
+                    reports.addBrokenPath(flow.key, broken.version);
+                }
             }
         }
         brokenPaths.clear();

@@ -1,7 +1,7 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.openflow.DataPlane.HopCounter;
+import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.ReserveReply;
@@ -21,7 +21,7 @@ final class ReportBuffer {
 
     private final List<ReserveReply> replies = new ArrayList<>();
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
-private final LongArrayList removedFlows = new LongArrayList();
+    private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
     private RouteCounters.@Nullable Builder counters;
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
@@ -62,10 +62,11 @@ private final LongArrayList removedFlows = new LongArrayList();
     }
 
     void addBrokenPath(long flowKey, long version) {
-brokenPaths.add(BrokenPath.newBuilder().setFlowKey(flowKey).setVersion(version).build());
-}
+        brokenPaths.add(
+                BrokenPath.newBuilder().setFlowKey(flowKey).setVersion(version).build());
+    }
 
-void addUnconfirmedRoute(int routeLabel) {
+    void addUnconfirmedRoute(int routeLabel) {
         unconfirmedRoutes.add(routeLabel);
     }
 
@@ -79,7 +80,8 @@ void addUnconfirmedRoute(int routeLabel) {
 
     /** Returns whether an update at the parent waits for any of the events, apart from probes. */
     boolean hasAwaitedEvents() {
-        return !(replies.isEmpty() && brokenPaths.isEmpty()
+        return !(replies.isEmpty()
+                && brokenPaths.isEmpty()
                 && removedFlows.isEmpty()
                 && failedRoutes.isEmpty()
                 && unconfirmedRoutes.isEmpty()
@@ -95,7 +97,10 @@ void addUnconfirmedRoute(int routeLabel) {
     }
 
     void drainTo(Report.Builder report) {
-        report.addAllReplies(replies).addAllBrokenPaths(brokenPaths).addAllIngresses(statuses.values()).setUnblockedBandwidths(unblockedBandwidths);
+        report.addAllReplies(replies)
+                .addAllBrokenPaths(brokenPaths)
+                .addAllIngresses(statuses.values())
+                .setUnblockedBandwidths(unblockedBandwidths);
         if (counters != null) {
             report.addCounters(counters);
         }
@@ -111,7 +116,7 @@ void addUnconfirmedRoute(int routeLabel) {
             return;
         }
         replies.clear();
-brokenPaths.clear();
+        brokenPaths.clear();
         removedFlows.clear();
         probeNonces.clear();
         counters = null;

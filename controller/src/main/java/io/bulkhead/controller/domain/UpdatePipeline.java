@@ -115,8 +115,6 @@ final class UpdatePipeline {
         open.isAwaited = true;
     }
 
-    
-
     /**
      * Notes requests for legs. While many arrive, more changes are sure to follow them, and the last flow of the storm
      * gains more from the CPU time of a batch than the first flows gain from the batch.

@@ -162,8 +162,8 @@ final class Committer {
         if (flow.isDeleteRequested && flow.state != FlowState.DELETED) {
             flow.isRemoved = true;
             flow.paths.forEach(this::retire);
-flow.brokenPaths.forEach(this::retire);
-flow.brokenPaths = List.of();
+            flow.brokenPaths.forEach(this::retire);
+            flow.brokenPaths = List.of();
             flow.offeredPaths.forEach(this::retire);
             flow.paths = List.of();
             flow.offeredPaths = List.of();
@@ -185,37 +185,37 @@ flow.brokenPaths = List.of();
     }
 
     /** Starts the repair of a path whose reservation must stay until a status omits it. */
-void onPathBroken(Flow flow, long version, long nowNs) {
-Path path = Path.findVersion(flow.paths, version);
-if (path != null && !flow.isDeleteRequested && !flow.isAwaitingIngress && flow.brokenPaths.size() < 2) {
-flow.paths = flow.paths.stream().filter(other -> other != path).toList();
-flow.brokenPaths = flow.brokenPaths.isEmpty() ? List.of(path) : List.of(flow.brokenPaths.get(0), path);
-failures.onPathLost(flow.owner, nowNs);
-}
-}
+    void onPathBroken(Flow flow, long version, long nowNs) {
+        Path path = Path.findVersion(flow.paths, version);
+        if (path != null && !flow.isDeleteRequested && !flow.isAwaitingIngress && flow.brokenPaths.size() < 2) {
+            flow.paths = flow.paths.stream().filter(other -> other != path).toList();
+            flow.brokenPaths = flow.brokenPaths.isEmpty() ? List.of(path) : List.of(flow.brokenPaths.get(0), path);
+            failures.onPathLost(flow.owner, nowNs);
+        }
+    }
 
-/** A new leader of the ingress may have missed the failure, and is told of it when its session opens. */
-private void releaseBrokenPaths(Flow flow, IngressStatus status) {
-List<Path> listedPaths = new ArrayList<>(0);
-for (Path path : flow.brokenPaths) {
-if (status.getPathsList().stream().limit(2).anyMatch(live -> live.getVersion() == path.version)) {
-listedPaths.add(path);
-} else {
-routes.releasePath(path);
-}
-}
-flow.brokenPaths = List.copyOf(listedPaths);
-}
+    /** A new leader of the ingress may have missed the failure, and is told of it when its session opens. */
+    private void releaseBrokenPaths(Flow flow, IngressStatus status) {
+        List<Path> listedPaths = new ArrayList<>(0);
+        for (Path path : flow.brokenPaths) {
+            if (status.getPathsList().stream().limit(2).anyMatch(live -> live.getVersion() == path.version)) {
+                listedPaths.add(path);
+            } else {
+                routes.releasePath(path);
+            }
+        }
+        flow.brokenPaths = List.copyOf(listedPaths);
+    }
 
-/** Brings the flow's paths in line with what its ingress has. */
+    /** Brings the flow's paths in line with what its ingress has. */
     void onStatus(Flow flow, IngressStatus status, long nowNs) {
         if (flow.isDeleteRequested || status.getUnconfirmed()) {
             return;
         }
         if (!flow.brokenPaths.isEmpty()) {
-releaseBrokenPaths(flow, status);
-}
-boolean answersOffer = flow.isAwaitingIngress && status.getEpoch() >= flow.epoch;
+            releaseBrokenPaths(flow, status);
+        }
+        boolean answersOffer = flow.isAwaitingIngress && status.getEpoch() >= flow.epoch;
         List<Path> livePaths = resolvePaths(flow, status, answersOffer);
         long revision = resolveRevision(flow, status, livePaths);
         boolean isChanged = !livePaths.equals(flow.paths) || revision != flow.pathsRevision;

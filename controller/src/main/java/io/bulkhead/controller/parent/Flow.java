@@ -112,8 +112,8 @@ final class Flow {
     /** The paths that the outstanding offer replaces. Not logged. */
     List<Path> replacedPaths = List.of();
 
-/** Paths that the ingress has called broken, but may still have entries for. Not logged. */
-List<Path> brokenPaths = List.of();
+    /** Paths that the ingress has called broken, but may still have entries for. Not logged. */
+    List<Path> brokenPaths = List.of();
 
     // For FlowDamper.
     long dampedRevision = -1;

@@ -50,14 +50,14 @@ final class FlowDamper {
     }
 
     /** A status follows, so over the limit the report can be ignored. */
-void handleBrokenPath(Flow direction, long version, long nowNs) {
-if (!isDamped(direction.owner, nowNs)) {
-chargeFlow(direction.owner, nowNs);
-committer.onPathBroken(direction, version, nowNs);
-}
-}
+    void handleBrokenPath(Flow direction, long version, long nowNs) {
+        if (!isDamped(direction.owner, nowNs)) {
+            chargeFlow(direction.owner, nowNs);
+            committer.onPathBroken(direction, version, nowNs);
+        }
+    }
 
-void applyDeferredStatuses(long nowNs) {
+    void applyDeferredStatuses(long nowNs) {
         deferredFlows.drainDue(nowNs, direction -> {
             IngressStatus status = direction.deferredStatus;
             if (status != null) {

@@ -89,12 +89,12 @@ final class ReportHandler {
                 report.getIngressesList(),
                 chunk -> Prefetcher.loadStatuses(chunk, flows),
                 status -> handleIngressStatus(child, status, nowNs));
-for (BrokenPath broken : report.getBrokenPathsList()) {
-Flow flow = flows.findByKey(broken.getFlowKey());
-if (flow != null && flow.source.getDomain() == child.number) {
-damper.handleBrokenPath(flow, broken.getVersion(), nowNs);
-}
-}
+        for (BrokenPath broken : report.getBrokenPathsList()) {
+            Flow flow = flows.findByKey(broken.getFlowKey());
+            if (flow != null && flow.source.getDomain() == child.number) {
+                damper.handleBrokenPath(flow, broken.getVersion(), nowNs);
+            }
+        }
         for (int index = 0; index < report.getRemovedFlowsCount(); index++) {
             Flow flow = flows.findByKey(report.getRemovedFlows(index));
             if (flow != null && flow.source.getDomain() == child.number) {

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.protocol.BrokenPath;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.SOURCE;
@@ -10,6 +9,7 @@ import static io.bulkhead.controller.domain.DomainFixture.createMatch;
 import static io.bulkhead.controller.domain.DomainFixture.createPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
@@ -120,7 +120,9 @@ class IngressTest {
         domain.setBranchUp(domain.traceActiveBranch(KEY), false);
         domain.controller.step();
         assertThat(domain.getRule(KEY).active().version()).isEqualTo(2);
-assertThat(domain.collect(Report::getBrokenPathsList)).extracting(BrokenPath::getVersion).containsExactly(1L);
+        assertThat(domain.collect(Report::getBrokenPathsList))
+                .extracting(BrokenPath::getVersion)
+                .containsExactly(1L);
 
         domain.runUntilIdle(false, true);
         assertThat(getVersions()).containsExactly(1L, 2L);
