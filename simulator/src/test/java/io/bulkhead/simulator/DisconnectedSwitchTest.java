@@ -12,6 +12,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Switch;
@@ -55,6 +56,27 @@ class DisconnectedSwitchTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void switchKeepsItsOldPathIfTheMoveThatItMissedHasFailed(boolean hasFailover) {
+        FlowSpec flow = createFlow(1, 1_000);
+
+        assertThat(missMoveAndCut(flow, flow.toBuilder().addExcludeDomains("b").build(), List.of("c"), hasFailover))
+                .isEqualTo("d");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void switchKeepsItsOldStandbyIfItsOldActivePathHasFailedToo(boolean hasFailover) {
+        FlowSpec.Builder flow = createFlow(1, 1_000).toBuilder()
+                .setSource(getEndpointId("a", 1))
+                .setDestination(getEndpointId("e", 0));
+        FlowSpec diverse = flow.clone().addDiversity(Diversity.DOMAIN).build();
+        FlowSpec moved = flow.addExcludeDomains("b").addExcludeDomains("c").build();
+
+        assertThat(missMoveAndCut(diverse, moved, List.of("b", "d"), hasFailover))
+                .isEqualTo("c");
+    }
+
+    /** Returns the transit domain of the flow's active path once its ingress switch is back. */
+    private String missMoveAndCut(FlowSpec flow, FlowSpec moved, List<String> cutDomains, boolean hasFailover) {
         Queue<Runnable> moveActions = new ArrayDeque<>();
         DomainWrapper wrapper = wrapDataPlanes(dataPlane -> new ForwardingDataPlane(dataPlane) {
             @Override
@@ -68,14 +90,14 @@ class DisconnectedSwitchTest {
         });
         Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), wrapper);
         Fabric fabric = simulation.fabric();
-        FlowSpec flow = createFlow(1, 1_000);
         installFlow(simulation, flow);
         Host ingress = fabric.getEndpointSwitch(flow.getSource()).getHost();
 
         moveActions.add(() -> ingress.setIsolated(true));
-        simulation.getOperator().putFlow(flow.toBuilder().addExcludeDomains("b").build());
+        simulation.getOperator().putFlow(moved);
         scheduler.runFor(SECOND_NS);
-        fabric.setLinkCut(fabric.getNetwork().getSrlgLinks("c").get(0).id(), true, 0);
+        cutDomains.forEach(id ->
+                fabric.setLinkCut(fabric.getNetwork().getSrlgLinks(id).get(0).id(), true, 0));
         scheduler.runFor(5 * SECOND_NS);
         failOverIf(hasFailover, simulation);
         ingress.closeConnections();
@@ -83,7 +105,12 @@ class DisconnectedSwitchTest {
         simulation.quiescence().waitUntilResolved();
 
         assertThat(moveActions).isEmpty();
-        assertThat(getActiveWires(simulation, flow).get(1).to().getDomain()).isEqualTo("d");
+        return getActiveWires(simulation, flow).stream()
+                .filter(wire -> !wire.link().srlgs().isEmpty())
+                .findFirst()
+                .orElseThrow()
+                .to()
+                .getDomain();
     }
 
     /** Switches 0, 1 and 2 are in a row. Flows from the first two compete for the last link. */

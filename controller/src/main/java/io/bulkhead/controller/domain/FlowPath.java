@@ -27,6 +27,9 @@ final class FlowPath {
     /** It has failed, so that no entry may select it, even one of a batch that is still in the log. */
     boolean isBroken;
 
+    /** If a move has replaced it: the version that was active then, which is its own unless it was the standby. */
+    long activeVersionBeforeMove;
+
     /** The data plane was given it, so it is in no batch that has yet to reach the switch. */
     boolean wasProgrammed;
 
@@ -72,6 +75,7 @@ final class FlowPath {
                 .setRouteLabel(getRouteLabel())
                 .setBandwidthKbps(bandwidthKbps)
                 .setExitMeterId(exitMeterId)
+                .setActiveVersionBeforeMove(activeVersionBeforeMove)
                 .build();
     }
 

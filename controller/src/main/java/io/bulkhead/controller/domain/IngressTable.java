@@ -153,6 +153,7 @@ final class IngressTable {
         for (FlowPath path : flow.paths) {
             if (!paths.contains(path)) {
                 resources.retirePath(path);
+                path.activeVersionBeforeMove = flow.paths.get(0).version;
                 flow.replacedRevision = flow.pathsRevision;
             }
         }

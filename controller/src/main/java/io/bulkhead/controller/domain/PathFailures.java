@@ -58,17 +58,17 @@ final class PathFailures {
         removeBrokenPaths(false);
     }
 
-    /** Keeps the old path of each flow whose switch missed a move to paths that have failed since. */
+    /** Keeps the surviving old paths of each flow whose switch missed a move to paths that have failed since. */
     void resumeReplacedPaths(int switchNumber, LongSet activeVersions) {
         for (IngressFlow flow : flows.getFlows()) {
             if (!flow.paths.isEmpty() || flow.getIngressSwitch() != switchNumber) {
                 continue;
             }
-            List<FlowPath> activePaths = flow.replacedPaths.stream()
-                    .filter(path -> activeVersions.contains(path.version))
-                    .limit(1)
+            List<FlowPath> oldPaths = flow.replacedPaths.stream()
+                    .filter(path -> activeVersions.contains(path.activeVersionBeforeMove))
+                    .limit(2)
                     .toList();
-            if (rollBackMove(flow, activePaths, flow.replacedRevision)) {
+            if (rollBackMove(flow, oldPaths, flow.replacedRevision)) {
                 flow.programmedRevision = flow.pathsRevision;
                 flows.programEntries(flow, flow.paths);
                 flows.markChanged(flow);

@@ -69,6 +69,7 @@ final class PathResources {
             Route route = routeLabel == DataPlane.NO_LABEL ? null : routes.acquire(routeLabel, leg);
             InstalledLeg installed = legs.acquire(leg);
             FlowPath path = new FlowPath(flow, stored.getVersion(), installed, route, stored.getBandwidthKbps(), 0);
+            path.activeVersionBeforeMove = stored.getActiveVersionBeforeMove();
             watchReplacedPath(path);
             if (route != null) {
                 routes.release(route);
