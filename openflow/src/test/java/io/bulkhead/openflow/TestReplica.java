@@ -139,7 +139,7 @@ final class TestReplica implements DataPlane.Listener {
         Connection(OpenFlowSwitch device) {
             this.device = device;
             session = driver.openSession(this);
-            switchSide = device.connect(message -> domain.events.add(() -> deliverReply(message)));
+            switchSide = device.connect(message -> domain.events.add(() -> deliverReply(Messages.decode(message))));
         }
 
         void pause() {

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends the packets of the flows whose source is in one partition, in slots. Flows with the same source switch and
- * destination domain share a slot: they use the same table entries, so forwarding them together avoids cache misses.
+ * Sends the packets of the flows whose source is in one partition, in slots. Flows with the same source and
+ * destination domains share a slot: they use the same switches and entries, so forwarding them together avoids cache misses.
  */
 final class TrafficSource {
     private static final Logger LOG = LoggerFactory.getLogger(TrafficSource.class);
@@ -76,10 +76,10 @@ final class TrafficSource {
             return;
         }
         List<List<Sender>> period = traffic.isSampled() ? sampledSlots : slots;
-        long sourceSwitch = wiring.getSwitchOfEndpoint(headers.source());
+        long sourceDomain = wiring.getDomainOfSwitch(wiring.getSwitchOfEndpoint(headers.source()));
         int destinationDomain = wiring.getDomainOfSwitch(wiring.getSwitchOfEndpoint(headers.destination()));
         List<Sender> slot =
-                period.get(Math.floorMod(HashCommon.mix(sourceSwitch << 32 | destinationDomain), period.size()));
+                period.get(Math.floorMod(HashCommon.mix(sourceDomain << 32 | destinationDomain), period.size()));
         Sender sender = new Sender(traffic.flowIndex(), headers, headers.createFrame(wiring.getNetwork()), slot);
         slot.add(sender);
         sendersByFlow.put(sender.flowIndex, sender);

@@ -44,7 +44,7 @@ public final class ControlConnection {
     private void connect() {
         Endpoint.Pair<byte[], List<byte[]>> ends = Endpoint.connect(scheduler, node.getHost(), replica);
         ControllerSession switchSide =
-                node.core.connect(message -> ends.client().send(Wire.encodeMessage(message)));
+                node.core.connect(message -> ends.client().send(message));
         SwitchSession driverSide = driver.openSession(new SwitchChannel() {
             @Override
             public void send(List<byte[]> messages) {

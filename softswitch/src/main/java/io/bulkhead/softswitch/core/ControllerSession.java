@@ -32,17 +32,17 @@ public final class ControllerSession {
     }
 
     void send(OFMessage message) {
-        sender.send(message);
+        sender.send(Messages.encode(message));
     }
 
     void sendEncoded(byte[] message) {
-        sender.sendEncoded(message);
+        sender.send(message);
     }
 
     /** Sends a packet-in, port status or flow-removed message if the controller subscribes to {@code reason}. */
-    void sendAsynchronous(OFMessage message, int reason) {
-        if (hasReceivedHello && (getAsyncMask(message.getType()) >>> reason & 1) != 0) {
-            send(message);
+    void sendAsynchronous(OFType type, int reason, byte[] message) {
+        if (hasReceivedHello && (getAsyncMask(type) >>> reason & 1) != 0) {
+            sender.send(message);
         }
     }
 

@@ -2,9 +2,11 @@ package io.bulkhead.softswitch.core;
 
 import static io.bulkhead.softswitch.pipeline.Messages.FACTORY;
 
+import io.bulkhead.softswitch.pipeline.Bytes;
 import io.bulkhead.softswitch.pipeline.FlowEntry;
 import io.bulkhead.softswitch.pipeline.FlowTable;
 import io.bulkhead.softswitch.pipeline.Group;
+import io.bulkhead.softswitch.pipeline.Messages;
 import io.bulkhead.softswitch.pipeline.Meter;
 import io.bulkhead.softswitch.pipeline.MeterTable;
 import io.bulkhead.softswitch.pipeline.OpenFlowException;
@@ -15,29 +17,22 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.projectfloodlight.openflow.protocol.OFAggregateStatsRequest;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
-import org.projectfloodlight.openflow.protocol.OFFlowMod;
-import org.projectfloodlight.openflow.protocol.OFFlowStatsEntry;
-import org.projectfloodlight.openflow.protocol.OFFlowStatsRequest;
 import org.projectfloodlight.openflow.protocol.OFGroupStatsEntry;
 import org.projectfloodlight.openflow.protocol.OFGroupStatsRequest;
-import org.projectfloodlight.openflow.protocol.OFMeterConfigStatsRequest;
-import org.projectfloodlight.openflow.protocol.OFMeterStatsRequest;
 import org.projectfloodlight.openflow.protocol.OFPortStatsRequest;
 import org.projectfloodlight.openflow.protocol.OFStatsReply;
 import org.projectfloodlight.openflow.protocol.OFStatsReplyFlags;
 import org.projectfloodlight.openflow.protocol.OFStatsRequest;
 import org.projectfloodlight.openflow.protocol.OFTableStatsEntry;
-import org.projectfloodlight.openflow.protocol.OFVersion;
 import org.projectfloodlight.openflow.protocol.Writeable;
 import org.projectfloodlight.openflow.protocol.ver13.OFStatsReplyFlagsSerializerVer13;
 import org.projectfloodlight.openflow.protocol.ver13.OFStatsTypeSerializerVer13;
-import org.projectfloodlight.openflow.protocol.ver13.OFTypeSerializerVer13;
 import org.projectfloodlight.openflow.types.OFGroup;
 import org.projectfloodlight.openflow.types.OFPort;
 import org.projectfloodlight.openflow.types.TableId;
@@ -45,6 +40,7 @@ import org.projectfloodlight.openflow.types.U64;
 
 /** Answers one multipart request from a switch's state at {@code nowNs}. */
 record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, long nowNs) {
+    private static final int TYPE_OFFSET = 8;
     private static final int HEADER_LENGTH = 16;
 
     /** A message has a 16-bit length. */
@@ -53,12 +49,54 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
     private static final long DROP_BAND_TYPE = 1 << 1;
     private static final long ALL_METER_FLAGS = 0b1111;
 
-    void sendReplies(OFStatsRequest<?> request, ControllerSession session) throws OpenFlowException {
-        if (request instanceof OFMeterStatsRequest meterRequest) {
-            sendMeterStatistics(meterRequest, session);
-            return;
+    /** Flow entries and meters are numerous, so their replies are written without openflowj's objects. */
+    void sendReplies(byte[] request, ControllerSession session) throws OpenFlowException {
+        Bytes.checkLength(request, HEADER_LENGTH);
+        switch (Bytes.readU16(request, TYPE_OFFSET)) {
+            case OFStatsTypeSerializerVer13.FLOW_VAL ->
+                sendItems(
+                        request,
+                        session,
+                        tables.selectEntries(request),
+                        FlowEntry::getStatisticsLength,
+                        (entry, part) -> entry.writeStatistics(part, nowNs));
+            case OFStatsTypeSerializerVer13.METER_VAL ->
+                sendItems(
+                        request,
+                        session,
+                        selectMeters(request),
+                        meter -> Meter.STATISTICS_LENGTH,
+                        (meter, part) -> meter.writeStatistics(part, nowNs));
+            case OFStatsTypeSerializerVer13.METER_CONFIG_VAL ->
+                sendItems(request, session, selectMeters(request), meter -> Meter.CONFIG_LENGTH, Meter::writeConfig);
+            default -> sendParts(request, session);
         }
-        List<OFStatsReply.Builder> parts = buildParts(request);
+    }
+
+    private static <T> void sendItems(
+            byte[] request,
+            ControllerSession session,
+            List<T> items,
+            ToIntFunction<T> getLength,
+            BiConsumer<T, ByteBuffer> writeItem) {
+        List<List<T>> parts = divideItems(items, getLength);
+        for (int index = 0; index < parts.size(); index++) {
+            int length = HEADER_LENGTH;
+            for (T item : parts.get(index)) {
+                length += getLength.applyAsInt(item);
+            }
+            ByteBuffer part = Messages.startMessage(Messages.MULTIPART_REPLY, length, Messages.getXid(request));
+            part.put(request, TYPE_OFFSET, Short.BYTES);
+            part.putShort(index < parts.size() - 1 ? OFStatsReplyFlagsSerializerVer13.REPLY_MORE_VAL : 0)
+                    .position(HEADER_LENGTH);
+            parts.get(index).forEach(item -> writeItem.accept(item, part));
+            session.sendEncoded(Messages.finishMessage(part));
+        }
+    }
+
+    private void sendParts(byte[] encoded, ControllerSession session) throws OpenFlowException {
+        OFStatsRequest<?> request = (OFStatsRequest<?>) Messages.decodeRequest(encoded);
+        List<OFStatsReply.Builder> parts = buildParts(request, encoded);
         for (int index = 0; index < parts.size(); index++) {
             Set<OFStatsReplyFlags> flags = index < parts.size() - 1 ? Set.of(OFStatsReplyFlags.REPLY_MORE) : Set.of();
             session.send(
@@ -66,30 +104,11 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
         }
     }
 
-    /** Controllers poll meters several times a second, so this reply is encoded without openflowj's objects. */
-    private void sendMeterStatistics(OFMeterStatsRequest request, ControllerSession session) {
-        List<Meter> meters = tables.getMeters().selectMeters(request.getMeterId());
-        int index = 0;
-        do {
-            int count = Math.min(meters.size() - index, MAX_BODY_LENGTH / Meter.STATISTICS_LENGTH);
-            ByteBuffer part = ByteBuffer.allocate(HEADER_LENGTH + count * Meter.STATISTICS_LENGTH);
-            part.put((byte) OFVersion.OF_13.getWireVersion()).put(OFTypeSerializerVer13.STATS_REPLY_VAL);
-            part.putShort((short) part.capacity()).putInt((int) request.getXid());
-            part.putShort(OFStatsTypeSerializerVer13.METER_VAL);
-            part.putShort(index + count < meters.size() ? OFStatsReplyFlagsSerializerVer13.REPLY_MORE_VAL : 0);
-            part.position(HEADER_LENGTH);
-            while (part.hasRemaining()) {
-                meters.get(index++).writeStatistics(part, nowNs);
-            }
-            session.sendEncoded(part.array());
-        } while (index < meters.size());
-    }
-
-    private List<OFStatsReply.Builder> buildParts(OFStatsRequest<?> request) throws OpenFlowException {
+    private List<OFStatsReply.Builder> buildParts(OFStatsRequest<?> request, byte[] encoded) throws OpenFlowException {
         return switch (request.getStatsType()) {
             case DESC -> List.of(describeSwitch());
-            case FLOW -> describeEntries((OFFlowStatsRequest) request);
-            case AGGREGATE -> List.of(aggregateEntries((OFAggregateStatsRequest) request));
+
+            case AGGREGATE -> List.of(aggregateEntries(tables.selectEntries(encoded)));
             case TABLE -> List.of(FACTORY.buildTableStatsReply().setEntries(describeTables()));
             case PORT_DESC ->
                 split(
@@ -105,11 +124,6 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
                 split(
                         tables.getGroups().selectGroups(OFGroup.ALL).stream().map(Group::getDescription),
                         part -> FACTORY.buildGroupDescStatsReply().setEntries(part));
-            case METER_CONFIG ->
-                split(
-                        selectMeters(((OFMeterConfigStatsRequest) request).getMeterId())
-                                .map(Meter::getConfig),
-                        part -> FACTORY.buildMeterConfigStatsReply().setEntries(part));
             case METER_FEATURES -> List.of(describeMeterFeatures());
             default -> throw new OpenFlowException(OFBadRequestCode.BAD_STAT);
         };
@@ -132,37 +146,7 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
                         .build());
     }
 
-    private List<OFStatsReply.Builder> describeEntries(OFFlowStatsRequest request) throws OpenFlowException {
-        SwitchTables.Filter filter = new SwitchTables.Filter(
-                request.getCookie(), request.getCookieMask(), request.getOutPort(), request.getOutGroup());
-        return split(
-                tables.selectEntries(request.getTableId(), request.getMatch(), filter),
-                FlowEntry::getEncodedLength,
-                part -> FACTORY.buildFlowStatsReply()
-                        .setEntries(part.stream().map(this::describeEntry).toList()));
-    }
-
-    private OFFlowStatsEntry describeEntry(FlowEntry entry) {
-        OFFlowMod definition = entry.getDefinition();
-        long durationNs = nowNs - entry.getCreatedNs();
-        return FACTORY.buildFlowStatsEntry()
-                .setTableId(definition.getTableId())
-                .setPriority(definition.getPriority())
-                .setCookie(definition.getCookie())
-                .setFlags(definition.getFlags())
-                .setMatch(definition.getMatch())
-                .setInstructions(definition.getInstructions())
-                .setDurationSec(durationNs / 1_000_000_000)
-                .setDurationNsec(durationNs % 1_000_000_000)
-                .setPacketCount(U64.of(entry.getPacketCount()))
-                .setByteCount(U64.of(entry.getByteCount()))
-                .build();
-    }
-
-    private OFStatsReply.Builder aggregateEntries(OFAggregateStatsRequest request) throws OpenFlowException {
-        SwitchTables.Filter filter = new SwitchTables.Filter(
-                request.getCookie(), request.getCookieMask(), request.getOutPort(), request.getOutGroup());
-        List<FlowEntry> entries = tables.selectEntries(request.getTableId(), request.getMatch(), filter);
+    private static OFStatsReply.Builder aggregateEntries(List<FlowEntry> entries) {
         return FACTORY.buildAggregateStatsReply()
                 .setFlowCount(entries.size())
                 .setPacketCount(U64.of(
@@ -187,7 +171,7 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
                 .build();
     }
 
-    private List<OFStatsReply.Builder> describeGroupCounters(OFGroup groupId) throws OpenFlowException {
+    private List<OFStatsReply.Builder> describeGroupCounters(OFGroup groupId) {
         List<OFGroupStatsEntry> entries = new ArrayList<>();
         for (Group group : tables.getGroups().selectGroups(groupId)) {
             entries.add(group.getStatistics(tables.countReferences(group), nowNs));
@@ -205,8 +189,9 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
                 .orElseThrow(() -> new OpenFlowException(OFBadRequestCode.BAD_PORT)));
     }
 
-    private Stream<Meter> selectMeters(long meterId) {
-        return tables.getMeters().selectMeters(meterId).stream();
+    private List<Meter> selectMeters(byte[] request) throws OpenFlowException {
+        Bytes.checkLength(request, HEADER_LENGTH + Long.BYTES);
+        return tables.getMeters().selectMeters(Bytes.readU32(request, HEADER_LENGTH));
     }
 
     private static <T extends Writeable> List<OFStatsReply.Builder> split(
@@ -216,25 +201,26 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
             item.writeTo(buffer.clear());
             return buffer.readableBytes();
         };
-        return split(items.toList(), measureLength, buildPart);
+        return divideItems(items.toList(), measureLength).stream()
+                .map(buildPart)
+                .toList();
     }
 
     /** Returns at least one part, even for no items. */
-    private static <T> List<OFStatsReply.Builder> split(
-            List<T> items, ToIntFunction<T> getLength, Function<List<T>, OFStatsReply.Builder> buildPart) {
-        List<OFStatsReply.Builder> parts = new ArrayList<>();
+    private static <T> List<List<T>> divideItems(List<T> items, ToIntFunction<T> getLength) {
+        List<List<T>> parts = new ArrayList<>();
         int startIndex = 0;
         int bodyLength = 0;
         for (int index = 0; index < items.size(); index++) {
             int length = getLength.applyAsInt(items.get(index));
             if (bodyLength + length > MAX_BODY_LENGTH) {
-                parts.add(buildPart.apply(items.subList(startIndex, index)));
+                parts.add(items.subList(startIndex, index));
                 startIndex = index;
                 bodyLength = 0;
             }
             bodyLength += length;
         }
-        parts.add(buildPart.apply(items.subList(startIndex, items.size())));
+        parts.add(items.subList(startIndex, items.size()));
         return parts;
     }
 }

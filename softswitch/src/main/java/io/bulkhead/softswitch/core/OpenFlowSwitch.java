@@ -2,6 +2,7 @@ package io.bulkhead.softswitch.core;
 
 import static io.bulkhead.softswitch.pipeline.Messages.FACTORY;
 
+import io.bulkhead.softswitch.pipeline.Bytes;
 import io.bulkhead.softswitch.pipeline.DropReason;
 import io.bulkhead.softswitch.pipeline.FlowEntry;
 import io.bulkhead.softswitch.pipeline.Frame;
@@ -10,7 +11,6 @@ import io.bulkhead.softswitch.pipeline.OpenFlowException;
 import io.bulkhead.softswitch.pipeline.Pipeline;
 import io.bulkhead.softswitch.pipeline.SwitchTables;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,18 +21,12 @@ import org.projectfloodlight.openflow.protocol.OFAsyncSet;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFCapabilities;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
-import org.projectfloodlight.openflow.protocol.OFEchoRequest;
 import org.projectfloodlight.openflow.protocol.OFFlowRemovedReason;
 import org.projectfloodlight.openflow.protocol.OFHelloFailedCode;
 import org.projectfloodlight.openflow.protocol.OFMessage;
-import org.projectfloodlight.openflow.protocol.OFPacketOut;
 import org.projectfloodlight.openflow.protocol.OFRoleRequest;
 import org.projectfloodlight.openflow.protocol.OFSetConfig;
-import org.projectfloodlight.openflow.protocol.OFStatsRequest;
-import org.projectfloodlight.openflow.protocol.OFType;
-import org.projectfloodlight.openflow.protocol.OFVersion;
 import org.projectfloodlight.openflow.types.DatapathId;
-import org.projectfloodlight.openflow.types.OFBufferId;
 import org.projectfloodlight.openflow.types.OFPort;
 
 /**
@@ -43,12 +37,17 @@ public final class OpenFlowSwitch {
     /** The result of {@link #getNextDeadlineNs} while no message waits. */
     public static final long NO_DEADLINE = Long.MAX_VALUE;
 
-    private static final int XID_OFFSET = 4;
+    // The layout of a packet-out.
+    private static final int BUFFER_OFFSET = 8;
+    private static final int IN_PORT_OFFSET = 12;
+    private static final int ACTIONS_LENGTH_OFFSET = 16;
+    private static final int ACTIONS_OFFSET = 24;
+
     private static final int DEFAULT_MISS_SEND_LENGTH = 128;
     private static final int ALL_PORTS = OFPort.ALL.getPortNumber();
 
     @SuppressWarnings("ArrayRecordComponent") // Requests are never compared.
-    private record Request(ControllerSession session, OFMessage message, byte[] encoded) {}
+    private record Request(ControllerSession session, byte[] message) {}
 
     private final long datapathId;
     private final SwitchLimits limits;
@@ -86,6 +85,11 @@ public final class OpenFlowSwitch {
             throw new IllegalArgumentException("datapath " + datapathId + " has no port " + number);
         }
         return port;
+    }
+
+    /** Reads what every frame needs of this switch, so that a caller can overlap the cache misses of many switches. */
+    public int sumFields() {
+        return tables.getEntryCount() + portsByNumber.size();
     }
 
     public SwitchTables getTables() {
@@ -137,31 +141,28 @@ public final class OpenFlowSwitch {
         pipeline = new Pipeline(tables, new Datapath());
     }
 
-    public void receiveMessage(ControllerSession session, OFMessage message, long nowNs) {
-        receiveRequest(new Request(session, message, Messages.encode(message)), nowNs);
-    }
-
-    /** Takes ownership of {@code encoded}, one message in wire format with at least its 8-byte header. */
-    public void receiveMessage(ControllerSession session, byte[] encoded, long nowNs) {
+    /** Takes ownership of {@code message}, which is in wire format and has at least its 8-byte header. */
+    public void receiveMessage(ControllerSession session, byte[] message, long nowNs) {
         if (!session.isOpen) {
             return;
         }
-        int version = Byte.toUnsignedInt(encoded[0]);
-        boolean isHello = encoded[1] == 0;
-        if (isHello && version >= OFVersion.OF_13.getWireVersion()) {
+        int version = Bytes.readU8(message, 0);
+        int type = Messages.getType(message);
+        if (type == Messages.HELLO && version >= Messages.VERSION) {
             // Negotiation selects the lower version, so the body of a newer HELLO does not matter.
             session.hasReceivedHello = true;
-        } else if (version != OFVersion.OF_13.getWireVersion()) {
-            rejectMessage(session, encoded, isHello ? OFHelloFailedCode.INCOMPATIBLE : OFBadRequestCode.BAD_VERSION);
+        } else if (version != Messages.VERSION) {
+            Enum<?> code = type == Messages.HELLO ? OFHelloFailedCode.INCOMPATIBLE : OFBadRequestCode.BAD_VERSION;
+            session.send(new OpenFlowException(code).toErrorMessage(message));
+        } else if (limits.getChangeIntervalNs() == 0 || type == Messages.ECHO_REQUEST) {
+            // An echo overtakes delayed changes, so that a busy switch does not look dead.
+            executeRequest(session, message, nowNs);
         } else {
-            OFMessage message;
-            try {
-                message = Messages.decode(encoded);
-            } catch (IllegalArgumentException e) {
-                rejectMessage(session, encoded, OFBadRequestCode.BAD_TYPE);
-                return;
+            if (delayedRequests.isEmpty()) {
+                nextChangeNs = Math.max(nextChangeNs, nowNs);
             }
-            receiveRequest(new Request(session, message, encoded), nowNs);
+            delayedRequests.add(new Request(session, message));
+            advanceTime(nowNs);
         }
     }
 
@@ -183,73 +184,54 @@ public final class OpenFlowSwitch {
                 }
                 nextChangeNs += limits.getChangeIntervalNs();
             }
-            executeRequest(delayedRequests.remove(), nowNs);
+            Request request = delayedRequests.remove();
+            executeRequest(request.session, request.message, nowNs);
         }
     }
 
-    private static void rejectMessage(ControllerSession session, byte[] encoded, Enum<?> code) {
-        long xid = Integer.toUnsignedLong(ByteBuffer.wrap(encoded).getInt(XID_OFFSET));
-        session.send(new OpenFlowException(code).toErrorMessage(xid, encoded));
+    private static boolean isTableChange(byte[] message) {
+        int type = Messages.getType(message);
+        return type == Messages.FLOW_MOD || type == Messages.GROUP_MOD || type == Messages.METER_MOD;
     }
 
-    private static boolean isTableChange(OFMessage message) {
-        OFType type = message.getType();
-        return type == OFType.FLOW_MOD || type == OFType.GROUP_MOD || type == OFType.METER_MOD;
-    }
-
-    private void receiveRequest(Request request, long nowNs) {
-        if (!request.session.isOpen) {
-            return;
-        }
-        // An echo overtakes delayed changes, so that a busy switch does not look dead.
-        if (limits.getChangeIntervalNs() == 0 || request.message.getType() == OFType.ECHO_REQUEST) {
-            executeRequest(request, nowNs);
-            return;
-        }
-        if (delayedRequests.isEmpty()) {
-            nextChangeNs = Math.max(nextChangeNs, nowNs);
-        }
-        delayedRequests.add(request);
-        advanceTime(nowNs);
-    }
-
-    private void executeRequest(Request request, long nowNs) {
+    private void executeRequest(ControllerSession session, byte[] request, long nowNs) {
         try {
-            dispatchRequest(request, nowNs);
+            switch (Messages.getType(request)) {
+                case Messages.FLOW_MOD, Messages.GROUP_MOD, Messages.METER_MOD -> {
+                    checkWriteAccess(session);
+                    tables.applyChange(request, nowNs);
+                    output.onTableChange(request, nowNs);
+                }
+                case Messages.PACKET_OUT -> {
+                    checkWriteAccess(session);
+                    executePacketOut(request, nowNs);
+                }
+                // Messages execute in order, so everything before a barrier is complete.
+                case Messages.BARRIER_REQUEST ->
+                    session.sendEncoded(Messages.startMessage(
+                                    Messages.BARRIER_REPLY, Messages.HEADER_LENGTH, Messages.getXid(request))
+                            .array());
+                case Messages.ECHO_REQUEST ->
+                    session.sendEncoded(
+                            Messages.startMessage(Messages.ECHO_REPLY, request.length, Messages.getXid(request))
+                                    .put(request, Messages.HEADER_LENGTH, request.length - Messages.HEADER_LENGTH)
+                                    .array());
+                case Messages.MULTIPART_REQUEST ->
+                    new MultipartReplies(datapathId, ports, tables, nowNs).sendReplies(request, session);
+                default -> executeSessionRequest(session, Messages.decodeRequest(request));
+            }
         } catch (OpenFlowException e) {
-            request.session.send(e.toErrorMessage(request.message.getXid(), request.encoded));
+            session.send(e.toErrorMessage(request));
         }
     }
 
-    private void dispatchRequest(Request request, long nowNs) throws OpenFlowException {
-        ControllerSession session = request.session;
-        OFMessage message = request.message;
+    private void executeSessionRequest(ControllerSession session, OFMessage message) throws OpenFlowException {
         long xid = message.getXid();
         switch (message.getType()) {
-            case FLOW_MOD, GROUP_MOD, METER_MOD -> {
-                checkWriteAccess(session);
-                tables.applyChange(message, request.encoded, nowNs);
-                output.onTableChange(request.encoded, nowNs);
-            }
-            case PACKET_OUT -> {
-                checkWriteAccess(session);
-                executePacketOut((OFPacketOut) message, nowNs);
-            }
             case SET_CONFIG -> {
                 checkWriteAccess(session);
                 missSendLength = ((OFSetConfig) message).getMissSendLen();
             }
-            // Messages execute in order, so everything before a barrier is complete.
-            case BARRIER_REQUEST ->
-                session.send(FACTORY.buildBarrierReply().setXid(xid).build());
-            case STATS_REQUEST ->
-                new MultipartReplies(datapathId, ports, tables, nowNs)
-                        .sendReplies((OFStatsRequest<?>) message, session);
-            case ECHO_REQUEST ->
-                session.send(FACTORY.buildEchoReply()
-                        .setXid(xid)
-                        .setData(((OFEchoRequest) message).getData())
-                        .build());
             case FEATURES_REQUEST -> session.send(describeFeatures(xid));
             case ROLE_REQUEST -> controllers.changeRole(session, (OFRoleRequest) message);
             case GET_CONFIG_REQUEST ->
@@ -259,7 +241,7 @@ public final class OpenFlowSwitch {
                         .build());
             case SET_ASYNC -> session.asyncConfig = (OFAsyncSet) message;
             case GET_ASYNC_REQUEST -> session.send(session.describeAsyncConfig(xid));
-            case HELLO -> session.hasReceivedHello = true;
+
             case ECHO_REPLY, ERROR -> {}
             case EXPERIMENTER -> throw new OpenFlowException(OFBadRequestCode.BAD_EXPERIMENTER);
             default -> throw new OpenFlowException(OFBadRequestCode.BAD_TYPE);
@@ -285,19 +267,23 @@ public final class OpenFlowSwitch {
                 .build();
     }
 
-    private void executePacketOut(OFPacketOut packetOut, long nowNs) throws OpenFlowException {
-        if (!packetOut.getBufferId().equals(OFBufferId.NO_BUFFER)) {
+    private void executePacketOut(byte[] packetOut, long nowNs) throws OpenFlowException {
+        Bytes.checkLength(packetOut, ACTIONS_OFFSET);
+        int frameOffset = ACTIONS_OFFSET + Bytes.readU16(packetOut, ACTIONS_LENGTH_OFFSET);
+        Bytes.checkLength(packetOut, frameOffset);
+        if (Bytes.readInt(packetOut, BUFFER_OFFSET) != Messages.NO_BUFFER) {
             throw new OpenFlowException(OFBadRequestCode.BUFFER_UNKNOWN);
         }
-        OFPort inPort = packetOut.getInPort();
-        if (!inPort.equals(OFPort.CONTROLLER) && !portsByNumber.containsKey(inPort.getPortNumber())) {
+        int inPort = Bytes.readInt(packetOut, IN_PORT_OFFSET);
+        if (inPort != OFPort.CONTROLLER.getPortNumber() && !portsByNumber.containsKey(inPort)) {
             throw new OpenFlowException(OFBadRequestCode.BAD_PORT);
         }
-        byte[] data = packetOut.getData();
-        if (data.length < Frame.ETHERNET_HEADER_LENGTH || data.length > Frame.MAX_LENGTH) {
+        int frameLength = packetOut.length - frameOffset;
+        if (frameLength < Frame.ETHERNET_HEADER_LENGTH || frameLength > Frame.MAX_LENGTH) {
             throw new OpenFlowException(OFBadRequestCode.BAD_PACKET);
         }
-        pipeline.injectFrame(new Frame(data), inPort.getPortNumber(), packetOut.getActions(), nowNs);
+        pipeline.injectFrame(
+                new Frame(packetOut, frameOffset, frameLength), inPort, packetOut, ACTIONS_OFFSET, frameOffset, nowNs);
     }
 
     private void reportRemoval(FlowEntry entry, OFFlowRemovedReason reason, long nowNs) {

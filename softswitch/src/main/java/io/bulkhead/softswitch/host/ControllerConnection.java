@@ -4,6 +4,7 @@ import io.bulkhead.softswitch.core.ControllerSession;
 import io.bulkhead.softswitch.core.MessageSender;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.link.Condition;
+import io.bulkhead.softswitch.pipeline.Messages;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,8 +14,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.projectfloodlight.openflow.protocol.OFMessage;
-import org.projectfloodlight.openflow.protocol.OFType;
 
 /** The connection of one switch to one controller, which is dialled again whenever it closes. */
 @SuppressWarnings("FutureReturnValueIgnored") // Writes report to exceptionCaught; closes need no handling.
@@ -118,16 +117,11 @@ final class ControllerConnection {
         }
 
         @Override
-        public void send(OFMessage message) {
+        public void send(byte[] message) {
             // Packet-ins are the only unbounded output that does not stop when reading does.
-            if (message.getType() != OFType.PACKET_IN || target.isWritable()) {
-                message.writeTo(getOutput());
+            if (Messages.getType(message) != Messages.PACKET_IN || target.isWritable()) {
+                getOutput().writeBytes(message);
             }
-        }
-
-        @Override
-        public void sendEncoded(byte[] message) {
-            getOutput().writeBytes(message);
         }
 
         private ByteBuf getOutput() {

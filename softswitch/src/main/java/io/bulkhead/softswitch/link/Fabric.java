@@ -8,7 +8,7 @@ import io.bulkhead.softswitch.core.Port;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.pipeline.DropReason;
 import io.bulkhead.softswitch.pipeline.Frame;
-import java.util.PriorityQueue;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,26 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Indexes are those of {@link Wiring}.
  */
 public final class Fabric {
-    private abstract static class Event implements Comparable<Event> {
-        final long dueNs;
-
-        Event(long dueNs) {
-            this.dueNs = dueNs;
-        }
-
-        abstract void execute();
-
-        @Override
-        public final int compareTo(Event other) {
-            return Long.compare(dueNs, other.dueNs);
-        }
-    }
-
     private final Wiring wiring;
     private final Uplink uplink;
     private final FabricObserver observer;
     private final LivenessDetector liveness;
-    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final EventQueue<Runnable> tasks = new EventQueue<>();
+    private final ArrivalQueue arrivals = new ArrivalQueue();
 
     // Elements of other partitions are null.
     private final @Nullable SwitchNode[] nodes;
@@ -112,27 +98,25 @@ public final class Fabric {
 
     public long getNextDeadlineNs() {
         // The next hello round is always scheduled.
-        return events.element().dueNs;
+        return Math.min(tasks.getFirstDueNs(), arrivals.getFirstDueNs());
     }
 
     /** Executes every event that is due by {@code targetNs}, in time order. */
     public void advanceTime(long targetNs) {
-        while (getNextDeadlineNs() <= targetNs) {
-            Event event = events.remove();
-            nowNs = Math.max(nowNs, event.dueNs);
-            event.execute();
+        for (long dueNs = getNextDeadlineNs(); dueNs <= targetNs; dueNs = getNextDeadlineNs()) {
+            nowNs = Math.max(nowNs, dueNs);
+            if (dueNs == tasks.getFirstDueNs()) {
+                tasks.removeFirst().run();
+            } else {
+                receiveFrame(arrivals.removeFirst());
+            }
         }
         nowNs = Math.max(nowNs, targetNs);
     }
 
     /** Runs {@code task} at {@code dueNs}, or at the fabric's current time if that is later. */
     public void schedule(long dueNs, Runnable task) {
-        events.add(new Event(dueNs) {
-            @Override
-            void execute() {
-                task.run();
-            }
-        });
+        tasks.addEvent(dueNs, task);
     }
 
     public boolean hasSwitch(int switchIndex) {
@@ -150,15 +134,11 @@ public final class Fabric {
         scheduleDeadline(node);
     }
 
-    /** Sends {@code frame} from an endpoint into its access port. */
+    /** Sends {@code frame} from an endpoint into its access port, where it arrives in the next event. */
     public void sendFromEndpoint(int endpointIndex, Frame frame) {
         SwitchNode node = getNode(wiring.getSwitchOfEndpoint(endpointIndex));
-        Port port = accessPorts[endpointIndex];
-        if (port != null && node.isPowered) {
-            node.openFlowSwitch.receiveFrame(port, frame, nowNs);
-        } else {
-            observer.onDropped(frame, DropReason.LINK_DOWN);
-        }
+        arrivals.addImmediateArrival(
+                new Arrival(node, Objects.requireNonNull(accessPorts[endpointIndex]), null, frame));
     }
 
     /** Sends {@code frame} into a link, as if the switch at {@code linkEnd} had output it. */
@@ -228,16 +208,15 @@ public final class Fabric {
     }
 
     private void scheduleArrival(LinkEnd receiver, Frame frame, long arrivalNs) {
-        events.add(new Event(arrivalNs) {
-            @Override
-            void execute() {
-                if (receiver.isOperating()) {
-                    receiver.node.openFlowSwitch.receiveFrame(receiver.port, frame, nowNs);
-                } else {
-                    observer.onDropped(frame, DropReason.LINK_DOWN);
-                }
-            }
-        });
+        arrivals.addArrival(arrivalNs, new Arrival(receiver.node, receiver.port, receiver, frame));
+    }
+
+    private void receiveFrame(Arrival arrival) {
+        if (arrival.canBeReceived()) {
+            arrival.node.openFlowSwitch.receiveFrame(arrival.port, arrival.frame, nowNs);
+        } else {
+            observer.onDropped(arrival.frame, DropReason.LINK_DOWN);
+        }
     }
 
     private void scheduleDeadline(SwitchNode node) {

@@ -1,15 +1,6 @@
 package io.bulkhead.softswitch.pipeline;
 
-import java.util.List;
 import org.projectfloodlight.openflow.protocol.OFBadActionCode;
-import org.projectfloodlight.openflow.protocol.action.OFAction;
-import org.projectfloodlight.openflow.protocol.action.OFActionGroup;
-import org.projectfloodlight.openflow.protocol.action.OFActionOutput;
-import org.projectfloodlight.openflow.protocol.action.OFActionPopMpls;
-import org.projectfloodlight.openflow.protocol.action.OFActionPushMpls;
-import org.projectfloodlight.openflow.protocol.action.OFActionSetField;
-import org.projectfloodlight.openflow.protocol.action.OFActionSetMplsTtl;
-import org.projectfloodlight.openflow.protocol.oxm.OFOxm;
 import org.projectfloodlight.openflow.types.OFPort;
 
 /**
@@ -31,6 +22,15 @@ final class Actions {
     static final int OPCODE_LIMIT = 32;
 
     static final long[] NONE = {};
+
+    // Action types in wire format.
+    private static final int OFPAT_OUTPUT = 0;
+    private static final int OFPAT_SET_MPLS_TTL = 15;
+    private static final int OFPAT_DEC_MPLS_TTL = 16;
+    private static final int OFPAT_PUSH_MPLS = 19;
+    private static final int OFPAT_POP_MPLS = 20;
+    private static final int OFPAT_GROUP = 22;
+    private static final int OFPAT_SET_FIELD = 25;
 
     private static final int OPCODE_SHIFT = 56;
     private static final HeaderField[] HEADER_FIELDS = HeaderField.values();
@@ -62,34 +62,46 @@ final class Actions {
         return false;
     }
 
-    /** Only a packet-out may output to the TABLE port; anywhere else it would recurse. */
-    static long[] compile(List<OFAction> actions, GroupTable groups, boolean isPacketOut) throws OpenFlowException {
-        long[] compiled = new long[actions.size()];
-        for (int index = 0; index < compiled.length; index++) {
-            OFAction action = actions.get(index);
-            compiled[index] = switch (action.getType()) {
-                case OUTPUT -> compileOutput(((OFActionOutput) action).getPort(), isPacketOut);
-                case GROUP -> compileGroup(((OFActionGroup) action).getGroup().getGroupNumber(), groups);
-                case SET_FIELD -> compileSetField(((OFActionSetField) action).getField());
-                case PUSH_MPLS ->
-                    compilePush(((OFActionPushMpls) action).getEthertype().getValue());
-                case POP_MPLS ->
-                    encode(POP_MPLS, ((OFActionPopMpls) action).getEthertype().getValue());
-                case SET_MPLS_TTL -> encode(SET_MPLS_TTL, ((OFActionSetMplsTtl) action).getMplsTtl());
-                case DEC_MPLS_TTL -> encode(DECREMENT_MPLS_TTL, 0);
-                default -> throw new OpenFlowException(OFBadActionCode.BAD_TYPE);
-            };
+    /**
+     * Compiles the actions in a message from {@code startOffset} to {@code endOffset}. Only a packet-out may output to the
+     * TABLE port; anywhere else it would recurse.
+     */
+    static long[] compile(byte[] message, int startOffset, int endOffset, GroupTable groups) throws OpenFlowException {
+        int count = 0;
+        for (int offset = startOffset; offset < endOffset; count++) {
+            offset += Bytes.readItemLength(message, offset, endOffset, OFBadActionCode.BAD_LEN);
+        }
+        long[] compiled = new long[count];
+        int offset = startOffset;
+        for (int index = 0; index < count; index++) {
+            compiled[index] = compileAction(message, offset, groups);
+            offset += Bytes.readU16(message, offset + 2);
         }
         return compiled;
     }
 
-    private static long compileOutput(OFPort port, boolean isPacketOut) throws OpenFlowException {
-        int number = port.getPortNumber();
+    private static long compileAction(byte[] message, int offset, GroupTable groups) throws OpenFlowException {
+        int argumentOffset = offset + 4;
+        return switch (Bytes.readU16(message, offset)) {
+            case OFPAT_OUTPUT ->
+                compileOutput(Bytes.readInt(message, argumentOffset), Messages.getType(message) == Messages.PACKET_OUT);
+            case OFPAT_GROUP -> compileGroup(Bytes.readInt(message, argumentOffset), groups);
+            case OFPAT_SET_FIELD ->
+                compileSetField(message, argumentOffset, offset + Bytes.readU16(message, offset + 2));
+            case OFPAT_PUSH_MPLS -> compilePush(Bytes.readU16(message, argumentOffset));
+            case OFPAT_POP_MPLS -> encode(POP_MPLS, Bytes.readU16(message, argumentOffset));
+            case OFPAT_SET_MPLS_TTL -> encode(SET_MPLS_TTL, Bytes.readU8(message, argumentOffset));
+            case OFPAT_DEC_MPLS_TTL -> encode(DECREMENT_MPLS_TTL, 0);
+            default -> throw new OpenFlowException(OFBadActionCode.BAD_TYPE);
+        };
+    }
+
+    private static long compileOutput(int number, boolean isPacketOut) throws OpenFlowException {
         boolean isValid = (number != 0 && Integer.compareUnsigned(number, OFPort.MAX.getPortNumber()) <= 0)
-                || port.equals(OFPort.IN_PORT)
-                || port.equals(OFPort.CONTROLLER)
-                || port.equals(OFPort.ALL)
-                || (port.equals(OFPort.TABLE) && isPacketOut);
+                || number == OFPort.IN_PORT.getPortNumber()
+                || number == OFPort.CONTROLLER.getPortNumber()
+                || number == OFPort.ALL.getPortNumber()
+                || (number == OFPort.TABLE.getPortNumber() && isPacketOut);
         if (!isValid) {
             throw new OpenFlowException(OFBadActionCode.BAD_OUT_PORT);
         }
@@ -110,28 +122,28 @@ final class Actions {
         return encode(PUSH_MPLS, ethType);
     }
 
-    private static long compileSetField(OFOxm<?> oxm) throws OpenFlowException {
-        return switch (oxm.getMatchField().id) {
-            case MPLS_LABEL -> encode(SET_MPLS_LABEL, getArgument(oxm, Field.MPLS_LABEL));
-            case MPLS_TC -> encode(SET_MPLS_TC, getArgument(oxm, Field.MPLS_TC));
-            case ETH_DST -> encodeSetField(HeaderField.ETH_DST, getArgument(oxm, Field.ETH_DST));
-            case ETH_SRC -> encodeSetField(HeaderField.ETH_SRC, getArgument(oxm, Field.ETH_SRC));
-            case ARP_OP -> encodeSetField(HeaderField.ARP_OP, getArgument(oxm, Field.ARP_OP));
-            case ARP_SHA -> encodeSetField(HeaderField.ARP_SHA, getArgument(oxm, Field.ETH_SRC));
-            case ARP_THA -> encodeSetField(HeaderField.ARP_THA, getArgument(oxm, Field.ETH_DST));
-            case ARP_SPA -> encodeSetField(HeaderField.ARP_SPA, getArgument(oxm, Field.IPV4_SRC));
-            case ARP_TPA -> encodeSetField(HeaderField.ARP_TPA, getArgument(oxm, Field.IPV4_DST));
-            default -> throw new OpenFlowException(OFBadActionCode.BAD_SET_TYPE);
-        };
-    }
-
-    /** {@code type} is a match field with the same type of value as {@code oxm}. */
-    private static long getArgument(OFOxm<?> oxm, Field type) throws OpenFlowException {
-        long value = type.toNumber(oxm.getValue());
-        if (oxm.isMasked() || value > type.maxValue) {
+    private static long compileSetField(byte[] message, int offset, int endOffset) throws OpenFlowException {
+        int header = Bytes.readInt(message, offset);
+        Oxm oxm = Oxm.findField(header);
+        if (oxm == null || (oxm.headerField == null && oxm != Oxm.MPLS_LABEL && oxm != Oxm.MPLS_TC)) {
+            throw new OpenFlowException(OFBadActionCode.BAD_SET_TYPE);
+        }
+        if (Oxm.isMasked(header)) {
             throw new OpenFlowException(OFBadActionCode.BAD_SET_ARGUMENT);
         }
-        return value;
+        if (Oxm.getPayloadLength(header) != oxm.valueLength
+                || offset + Oxm.HEADER_LENGTH + oxm.valueLength > endOffset) {
+            throw new OpenFlowException(OFBadActionCode.BAD_SET_LEN);
+        }
+        long value = Bytes.readUnsigned(message, offset + Oxm.HEADER_LENGTH, oxm.valueLength);
+        if (oxm.headerField != null) {
+            return encodeSetField(oxm.headerField, value);
+        }
+        boolean isLabel = oxm == Oxm.MPLS_LABEL;
+        if (value > (isLabel ? Field.MPLS_LABEL : Field.MPLS_TC).maxValue) {
+            throw new OpenFlowException(OFBadActionCode.BAD_SET_ARGUMENT);
+        }
+        return encode(isLabel ? SET_MPLS_LABEL : SET_MPLS_TC, value);
     }
 
     private static long encodeSetField(HeaderField field, long value) {

@@ -1,52 +1,95 @@
 package io.bulkhead.softswitch.pipeline;
 
+import java.util.Arrays;
 import org.projectfloodlight.openflow.protocol.OFBadMatchCode;
-import org.projectfloodlight.openflow.protocol.OFMatchV3;
-import org.projectfloodlight.openflow.protocol.match.Match;
-import org.projectfloodlight.openflow.protocol.match.MatchFields;
-import org.projectfloodlight.openflow.protocol.oxm.OFOxm;
-import org.projectfloodlight.openflow.types.IpProtocol;
 
 /** A validated OpenFlow match, as a key and a mask. */
 final class FlowMatch {
+    /** A match starts with its type and its length. */
+    static final int HEADER_LENGTH = 4;
+
+    private static final int OXM_TYPE = 1;
+    private static final long IPV4_FIELDS = toSet(Oxm.IP_PROTO, Oxm.IPV4_SRC, Oxm.IPV4_DST);
+    private static final long ARP_FIELDS = toSet(Oxm.ARP_OP, Oxm.ARP_SPA, Oxm.ARP_TPA);
+    private static final long MPLS_FIELDS = toSet(Oxm.MPLS_LABEL, Oxm.MPLS_TC, Oxm.MPLS_BOS);
+    private static final long TCP_FIELDS = toSet(Oxm.TCP_SRC, Oxm.TCP_DST);
+    private static final long UDP_FIELDS = toSet(Oxm.UDP_SRC, Oxm.UDP_DST);
+
     final long[] key = new long[Field.KEY_WORD_COUNT];
     final Mask mask;
 
-    FlowMatch(Match match) throws OpenFlowException {
-        long[] maskWords = new long[Field.KEY_WORD_COUNT];
-        Iterable<OFOxm<?>> oxms = ((OFMatchV3) match).getOxmList();
-        // openflowj iterates in the order of the specification, in which a field follows its prerequisites.
-        for (OFOxm<?> oxm : oxms) {
-            MatchFields id = oxm.getMatchField().id;
-            Field field = Field.of(id);
-            if (field == null) {
-                throw new OpenFlowException(OFBadMatchCode.BAD_FIELD);
-            }
-            if (!hasPrerequisite(id)) {
-                throw new OpenFlowException(OFBadMatchCode.BAD_PREREQ);
-            }
-            long value = field.toNumber(oxm.getValue());
-            long bits = oxm.isMasked() ? field.toNumber(oxm.getMask()) & field.maxValue : field.maxValue;
-            if ((value & ~bits) != 0) {
-                throw new OpenFlowException(oxm.isMasked() ? OFBadMatchCode.BAD_WILDCARDS : OFBadMatchCode.BAD_VALUE);
-            }
-            key[field.word] |= value << field.shift;
-            maskWords[field.word] |= bits << field.shift;
+    /** The offset in the message of what follows the match and its padding. */
+    final int endOffset;
+
+    /** Bit n is set if the match has the field of number n. */
+    private long presentFields;
+
+    FlowMatch(byte[] message, int matchOffset) throws OpenFlowException {
+        Bytes.checkLength(message, matchOffset + HEADER_LENGTH);
+        if (Bytes.readU16(message, matchOffset) != OXM_TYPE) {
+            throw new OpenFlowException(OFBadMatchCode.BAD_TYPE);
         }
+        int length = Bytes.readU16(message, matchOffset + 2);
+        endOffset = matchOffset + Bytes.alignLength(length);
+        if (length < HEADER_LENGTH || endOffset > message.length) {
+            throw new OpenFlowException(OFBadMatchCode.BAD_LEN);
+        }
+        long[] maskWords = new long[Field.KEY_WORD_COUNT];
+        int offset = matchOffset + HEADER_LENGTH;
+        while (offset < matchOffset + length) {
+            offset = readField(message, offset, matchOffset + length, maskWords);
+        }
+        checkPrerequisites();
         mask = new Mask(maskWords);
     }
 
-    private boolean hasPrerequisite(MatchFields id) {
+    /** Returns the offset of the next field. */
+    private int readField(byte[] message, int offset, int limit, long[] maskWords) throws OpenFlowException {
+        int valueOffset = offset + Oxm.HEADER_LENGTH;
+        if (valueOffset > limit) {
+            throw new OpenFlowException(OFBadMatchCode.BAD_LEN);
+        }
+        int header = Bytes.readInt(message, offset);
+        Oxm oxm = Oxm.findField(header);
+        if (oxm == null || oxm.keyField == null) {
+            throw new OpenFlowException(OFBadMatchCode.BAD_FIELD);
+        }
+        boolean isMasked = Oxm.isMasked(header);
+        int payloadLength = isMasked ? 2 * oxm.valueLength : oxm.valueLength;
+        if (Oxm.getPayloadLength(header) != payloadLength || valueOffset + payloadLength > limit) {
+            throw new OpenFlowException(OFBadMatchCode.BAD_LEN);
+        }
+        if ((presentFields & 1L << oxm.number) != 0) {
+            throw new OpenFlowException(OFBadMatchCode.DUP_FIELD);
+        }
+        presentFields |= 1L << oxm.number;
+        Field field = oxm.keyField;
+        long value = Bytes.readUnsigned(message, valueOffset, oxm.valueLength);
+        long bits = field.maxValue
+                & (isMasked ? Bytes.readUnsigned(message, valueOffset + oxm.valueLength, oxm.valueLength) : -1);
+        if ((value & ~bits) != 0) {
+            throw new OpenFlowException(isMasked ? OFBadMatchCode.BAD_WILDCARDS : OFBadMatchCode.BAD_VALUE);
+        }
+        key[field.word] |= value << field.shift;
+        maskWords[field.word] |= bits << field.shift;
+        return valueOffset + payloadLength;
+    }
+
+    private void checkPrerequisites() throws OpenFlowException {
         long ethType = Field.ETH_TYPE.getValue(key);
         long protocol = Field.IP_PROTO.getValue(key);
-        return switch (id) {
-            case MPLS_LABEL, MPLS_TC, MPLS_BOS ->
-                ethType == Frame.ETH_TYPE_MPLS || ethType == Frame.ETH_TYPE_MPLS_MULTICAST;
-            case IP_PROTO, IPV4_SRC, IPV4_DST -> ethType == Frame.ETH_TYPE_IPV4;
-            case ARP_OP, ARP_SPA, ARP_TPA -> ethType == Frame.ETH_TYPE_ARP;
-            case TCP_SRC, TCP_DST -> protocol == IpProtocol.TCP.getIpProtocolNumber();
-            case UDP_SRC, UDP_DST -> protocol == IpProtocol.UDP.getIpProtocolNumber();
-            default -> true;
-        };
+        boolean isMpls = ethType == Frame.ETH_TYPE_MPLS || ethType == Frame.ETH_TYPE_MPLS_MULTICAST;
+        long forbiddenFields = (ethType == Frame.ETH_TYPE_IPV4 ? 0 : IPV4_FIELDS)
+                | (ethType == Frame.ETH_TYPE_ARP ? 0 : ARP_FIELDS)
+                | (isMpls ? 0 : MPLS_FIELDS)
+                | (protocol == Frame.PROTOCOL_TCP ? 0 : TCP_FIELDS)
+                | (protocol == Frame.PROTOCOL_UDP ? 0 : UDP_FIELDS);
+        if ((presentFields & forbiddenFields) != 0) {
+            throw new OpenFlowException(OFBadMatchCode.BAD_PREREQ);
+        }
+    }
+
+    private static long toSet(Oxm... fields) {
+        return Arrays.stream(fields).mapToLong(field -> 1L << field.number).sum();
     }
 }

@@ -12,13 +12,14 @@ public final class FlowTable {
     private static final int MIN_BUCKET_COUNT = 4;
 
     private final int id;
-    private Tuple[] tuples = {};
+    Tuple[] tuples = {};
 
     /** The number of entries of each tuple. */
     private int[] tupleSizes = {};
 
     /** Each chain is in descending priority. The length is a power of two. */
-    private @Nullable FlowEntry[] buckets = new FlowEntry[MIN_BUCKET_COUNT];
+    @Nullable
+    FlowEntry[] buckets = new FlowEntry[MIN_BUCKET_COUNT];
 
     private int entryCount;
     long lookupCount;
@@ -68,7 +69,7 @@ public final class FlowTable {
         FlowEntry entry = buckets[getBucketIndex(match.mask.computeHash(match.key))];
         for (; entry != null; entry = entry.next) {
             if (entry.priority == priority
-                    && Arrays.equals(entry.key, match.key)
+                    && entry.matches(match.key)
                     && entry.tuple.mask().equals(match.mask)) {
                 return entry;
             }
@@ -76,16 +77,22 @@ public final class FlowTable {
         return null;
     }
 
-    /** Visits the entries that are at least as specific as {@code match}. */
-    void forEachCovered(FlowMatch match, Consumer<FlowEntry> visitor) {
+    void forEachEntry(Consumer<FlowEntry> visitor) {
         for (FlowEntry head : buckets) {
             for (FlowEntry entry = head; entry != null; entry = entry.next) {
-                if (match.mask.matches(entry.key, match.key)
-                        && entry.tuple.mask().intersect(match.mask).equals(match.mask)) {
-                    visitor.accept(entry);
-                }
+                visitor.accept(entry);
             }
         }
+    }
+
+    /** Visits the entries that are at least as specific as {@code match}. */
+    void forEachCovered(FlowMatch match, Consumer<FlowEntry> visitor) {
+        forEachEntry(entry -> {
+            if (match.mask.matches(entry.copyKey(), match.key)
+                    && entry.tuple.mask().intersect(match.mask).equals(match.mask)) {
+                visitor.accept(entry);
+            }
+        });
     }
 
     /** Returns whether some frame would match both {@code match} and an entry of that {@code priority}. */
@@ -93,7 +100,7 @@ public final class FlowTable {
         for (FlowEntry head : buckets) {
             for (FlowEntry entry = head; entry != null; entry = entry.next) {
                 if (entry.priority == priority
-                        && entry.tuple.mask().intersect(match.mask).matches(entry.key, match.key)) {
+                        && entry.tuple.mask().intersect(match.mask).matches(entry.copyKey(), match.key)) {
                     return true;
                 }
             }
@@ -130,7 +137,7 @@ public final class FlowTable {
         }
     }
 
-    private int getBucketIndex(long hash) {
+    int getBucketIndex(long hash) {
         return (int) hash & (buckets.length - 1);
     }
 

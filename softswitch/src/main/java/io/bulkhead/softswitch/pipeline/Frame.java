@@ -3,6 +3,7 @@ package io.bulkhead.softswitch.pipeline;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ public final class Frame {
     public static final int ETH_TYPE_MPLS = 0x8847;
     static final int ETH_TYPE_MPLS_MULTICAST = 0x8848;
     static final int ETH_TYPE_ARP = 0x0806;
+    static final int PROTOCOL_TCP = 6;
+    static final int PROTOCOL_UDP = 17;
 
     private static final int ETH_TYPE_OFFSET = 12;
     private static final int LABEL_LENGTH = 4;
@@ -22,8 +25,7 @@ public final class Frame {
     private static final int BOTTOM_OF_STACK = 0x100;
     private static final int IPV4_HEADER_LENGTH = 20;
     private static final int ARP_LENGTH = 28;
-    private static final int PROTOCOL_TCP = 6;
-    private static final int PROTOCOL_UDP = 17;
+
     private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -38,11 +40,15 @@ public final class Frame {
 
     /** Copies {@code bytes}, which start at the destination address and have no frame check sequence. */
     public Frame(byte[] bytes) {
-        if (bytes.length < ETHERNET_HEADER_LENGTH) {
-            throw new IllegalArgumentException("frame length is " + bytes.length + "; expected at least 14");
+        this(bytes, 0, bytes.length);
+    }
+
+    public Frame(byte[] bytes, int offset, int length) {
+        if (length < ETHERNET_HEADER_LENGTH) {
+            throw new IllegalArgumentException("frame length is " + length + "; expected at least 14");
         }
-        buffer = new byte[HEADROOM + bytes.length];
-        System.arraycopy(bytes, 0, buffer, HEADROOM, bytes.length);
+        buffer = new byte[HEADROOM + length];
+        System.arraycopy(bytes, offset, buffer, HEADROOM, length);
     }
 
     public int getLength() {
@@ -51,6 +57,10 @@ public final class Frame {
 
     public byte[] toByteArray() {
         return Arrays.copyOfRange(buffer, start, buffer.length);
+    }
+
+    public void writeTo(ByteBuffer output) {
+        output.put(buffer, start, getLength());
     }
 
     /** Returns the port on which the frame entered its current switch. */
@@ -78,10 +88,10 @@ public final class Frame {
 
     /** Resets the state that belongs to one pass through one switch. */
     void enterSwitch(int port) {
+        isKeyStale |= port != inPort || metadata != 0;
         inPort = port;
         metadata = 0;
         cookie = 0;
-        isKeyStale = true;
     }
 
     public Frame copy() {

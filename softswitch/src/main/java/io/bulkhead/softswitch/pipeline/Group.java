@@ -28,6 +28,9 @@ public final class Group {
         }
     }
 
+    /** After the 16-byte headers of a group-mod and of its first bucket. */
+    private static final int FIRST_ACTION_OFFSET = 32;
+
     final List<Bucket> buckets = new ArrayList<>();
     long packetCount;
     long byteCount;
@@ -50,8 +53,18 @@ public final class Group {
                 throw new OpenFlowException(OFGroupModFailedCode.WATCH_UNSUPPORTED);
             }
             OFPort watchPort = type == OFGroupType.FF ? bucket.getWatchPort() : OFPort.ANY;
-            buckets.add(new Bucket(Actions.compile(bucket.getActions(), groups, false), watchPort));
+            buckets.add(new Bucket(compileActions(bucket, groups), watchPort));
         }
+    }
+
+    private static long[] compileActions(OFBucket bucket, GroupTable groups) throws OpenFlowException {
+        byte[] message = Messages.encode(Messages.FACTORY
+                .buildGroupAdd()
+                .setGroup(OFGroup.ANY)
+                .setGroupType(OFGroupType.ALL)
+                .setBuckets(List.of(bucket))
+                .build());
+        return Actions.compile(message, FIRST_ACTION_OFFSET, message.length, groups);
     }
 
     public int getId() {

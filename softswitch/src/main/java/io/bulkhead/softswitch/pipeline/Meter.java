@@ -1,19 +1,28 @@
 package io.bulkhead.softswitch.pipeline;
 
 import java.nio.ByteBuffer;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Set;
-import org.projectfloodlight.openflow.protocol.OFMeterConfig;
-import org.projectfloodlight.openflow.protocol.OFMeterFlags;
-import org.projectfloodlight.openflow.protocol.OFMeterMod;
 import org.projectfloodlight.openflow.protocol.OFMeterModFailedCode;
-import org.projectfloodlight.openflow.protocol.meterband.OFMeterBand;
-import org.projectfloodlight.openflow.protocol.meterband.OFMeterBandDrop;
 
 /** A token bucket with one drop band. Tokens are kilobits or packets; without the BURST flag it holds one second. */
 public final class Meter {
     public static final int STATISTICS_LENGTH = 56;
+    public static final int CONFIG_LENGTH = 24;
+
+    // The layout of a meter-mod.
+    static final int COMMAND_OFFSET = 8;
+    static final int FLAGS_OFFSET = 10;
+    static final int ID_OFFSET = 12;
+    static final int BAND_OFFSET = 16;
+    private static final int RATE_OFFSET = 20;
+    private static final int BURST_SIZE_OFFSET = 24;
+    private static final int BAND_LENGTH = 16;
+    private static final int DROP_BAND = 1;
+
+    // Flags.
+    private static final int KBPS = 1;
+    private static final int PKTPS = 2;
+    private static final int BURST = 4;
+    private static final int ALL_FLAGS = 15;
 
     private static final int STATISTICS_PADDING_LENGTH = 6;
     private static final double NS_PER_SECOND = 1e9;
@@ -21,8 +30,7 @@ public final class Meter {
 
     private final long id;
     private final long createdNs;
-    private Set<OFMeterFlags> flags = Set.of();
-    private boolean countsPackets;
+    private int flags;
     private long rate;
     private long burstSize;
     private double capacity;
@@ -36,45 +44,47 @@ public final class Meter {
     /** The number of flow entries that use this meter. */
     int entryCount;
 
-    Meter(OFMeterMod meterMod, long nowNs) throws OpenFlowException {
-        id = meterMod.getMeterId();
+    Meter(byte[] meterMod, long nowNs) throws OpenFlowException {
+        id = Bytes.readU32(meterMod, ID_OFFSET);
         createdNs = nowNs;
         refilledNs = nowNs;
         configure(meterMod, nowNs);
     }
 
     /** Keeps the counters and the tokens already used, so that a modification neither drops nor admits a burst. */
-    void configure(OFMeterMod meterMod, long nowNs) throws OpenFlowException {
-        OFMeterBandDrop band = getOnlyBand(meterMod.getMeters());
-        Set<OFMeterFlags> newFlags = meterMod.getFlags();
-        if (newFlags.contains(OFMeterFlags.KBPS) && newFlags.contains(OFMeterFlags.PKTPS)) {
+    void configure(byte[] meterMod, long nowNs) throws OpenFlowException {
+        checkBand(meterMod);
+        int newFlags = Bytes.readU16(meterMod, FLAGS_OFFSET);
+        long newRate = Bytes.readU32(meterMod, RATE_OFFSET);
+        long newBurstSize = Bytes.readU32(meterMod, BURST_SIZE_OFFSET);
+        if ((newFlags & (KBPS | PKTPS)) == (KBPS | PKTPS) || newFlags > ALL_FLAGS) {
             throw new OpenFlowException(OFMeterModFailedCode.BAD_FLAGS);
         }
-        if (band.getRate() == 0) {
+        if (newRate == 0) {
             throw new OpenFlowException(OFMeterModFailedCode.BAD_RATE);
         }
-        boolean hasBurst = newFlags.contains(OFMeterFlags.BURST);
-        if (hasBurst && band.getBurstSize() == 0) {
+        boolean hasBurst = (newFlags & BURST) != 0;
+        if (hasBurst && newBurstSize == 0) {
             throw new OpenFlowException(OFMeterModFailedCode.BAD_BURST);
         }
         refill(nowNs);
-        flags = newFlags.isEmpty() ? Set.of() : EnumSet.copyOf(newFlags);
-        countsPackets = flags.contains(OFMeterFlags.PKTPS);
-        rate = band.getRate();
-        burstSize = band.getBurstSize();
+        flags = newFlags;
+        rate = newRate;
+        burstSize = newBurstSize;
         double newCapacity = (double) (hasBurst ? burstSize : rate);
         tokens = Math.min(newCapacity, tokens + Math.max(0, newCapacity - capacity));
         capacity = newCapacity;
     }
 
-    private static OFMeterBandDrop getOnlyBand(List<OFMeterBand> bands) throws OpenFlowException {
-        if (bands.size() > 1) {
+    private static void checkBand(byte[] meterMod) throws OpenFlowException {
+        if (meterMod.length > BAND_OFFSET + BAND_LENGTH) {
             throw new OpenFlowException(OFMeterModFailedCode.OUT_OF_BANDS);
         }
-        if (bands.isEmpty() || !(bands.get(0) instanceof OFMeterBandDrop band)) {
+        if (meterMod.length < BAND_OFFSET + BAND_LENGTH
+                || Bytes.readU16(meterMod, BAND_OFFSET) != DROP_BAND
+                || Bytes.readU16(meterMod, BAND_OFFSET + 2) != BAND_LENGTH) {
             throw new OpenFlowException(OFMeterModFailedCode.BAD_BAND);
         }
-        return band;
     }
 
     /** Counts a frame of {@code length} bytes, and returns whether it conforms to the rate. */
@@ -82,7 +92,7 @@ public final class Meter {
         refill(nowNs);
         packetCount++;
         byteCount += length;
-        double cost = countsPackets ? 1 : length * KILOBITS_PER_BYTE;
+        double cost = (flags & PKTPS) != 0 ? 1 : length * KILOBITS_PER_BYTE;
         if (tokens < cost) {
             droppedPacketCount++;
             droppedByteCount += length;
@@ -103,14 +113,14 @@ public final class Meter {
         return rate;
     }
 
-    public OFMeterConfig getConfig() {
-        OFMeterBand band = Messages.FACTORY.meterBands().drop(rate, burstSize);
-        return Messages.FACTORY
-                .buildMeterConfig()
-                .setMeterId(id)
-                .setFlags(flags)
-                .setEntries(List.of(band))
-                .build();
+    /** Writes an ofp_meter_config with one ofp_meter_band_drop. */
+    public void writeConfig(ByteBuffer output) {
+        output.putShort((short) CONFIG_LENGTH).putShort((short) flags).putInt((int) id);
+        output.putShort((short) DROP_BAND)
+                .putShort((short) BAND_LENGTH)
+                .putInt((int) rate)
+                .putInt((int) burstSize)
+                .putInt(0);
     }
 
     /** Writes an ofp_meter_stats with one ofp_meter_band_stats. */
@@ -118,8 +128,13 @@ public final class Meter {
         output.putInt((int) id).putShort((short) STATISTICS_LENGTH);
         output.position(output.position() + STATISTICS_PADDING_LENGTH);
         output.putInt(entryCount).putLong(packetCount).putLong(byteCount);
-        output.putInt((int) ((nowNs - createdNs) / 1_000_000_000)).putInt((int) ((nowNs - createdNs) % 1_000_000_000));
+        Messages.writeDuration(output, nowNs - createdNs);
         output.putLong(droppedPacketCount).putLong(droppedByteCount);
+    }
+
+    /** Reads each cache line of this object, for {@link Prefetcher}. */
+    long sumFields() {
+        return entryCount + refilledNs + droppedByteCount;
     }
 
     long getId() {

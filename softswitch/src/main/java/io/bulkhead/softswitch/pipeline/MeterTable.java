@@ -3,7 +3,6 @@ package io.bulkhead.softswitch.pipeline;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.projectfloodlight.openflow.protocol.OFMeterMod;
 import org.projectfloodlight.openflow.protocol.OFMeterModFailedCode;
 
 /** The meters of one switch. */
@@ -36,8 +35,7 @@ public final class MeterTable {
         return meter;
     }
 
-    void add(OFMeterMod meterMod, long nowNs) throws OpenFlowException {
-        long meterId = meterMod.getMeterId();
+    void add(long meterId, byte[] meterMod, long nowNs) throws OpenFlowException {
         if (meterId == 0 || meterId > MAX_METER_ID) {
             throw new OpenFlowException(OFMeterModFailedCode.INVALID_METER);
         }

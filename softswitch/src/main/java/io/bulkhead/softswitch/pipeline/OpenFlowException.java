@@ -30,10 +30,12 @@ public final class OpenFlowException extends Exception {
         this.code = code;
     }
 
-    public OFErrorMsg toErrorMessage(long xid, byte[] request) {
+    public OFErrorMsg toErrorMessage(byte[] request) {
         OFErrorCauseData cause = OFErrorCauseData.of(
                 Arrays.copyOf(request, Math.min(request.length, MAX_CAUSE_LENGTH)), OFVersion.OF_13);
-        return createBuilder(cause).setXid(xid).build();
+        return createBuilder(cause)
+                .setXid(Integer.toUnsignedLong(Messages.getXid(request)))
+                .build();
     }
 
     private OFErrorMsg.Builder createBuilder(OFErrorCauseData cause) {

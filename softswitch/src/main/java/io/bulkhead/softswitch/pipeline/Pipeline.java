@@ -3,7 +3,6 @@ package io.bulkhead.softswitch.pipeline;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.projectfloodlight.openflow.protocol.action.OFAction;
 import org.projectfloodlight.openflow.types.OFPort;
 
 /** Forwards frames through one switch's tables. A live switch and an offline trace differ only in their Context. */
@@ -57,9 +56,10 @@ public final class Pipeline {
         finishFrame(frame);
     }
 
-    /** Executes the actions of a packet-out. */
-    public void injectFrame(Frame frame, int inPort, List<OFAction> actions, long nowNs) throws OpenFlowException {
-        long[] compiled = Actions.compile(actions, tables.getGroups(), true);
+    /** Executes the actions that {@code packetOut} has from {@code startOffset} to {@code endOffset}. */
+    public void injectFrame(Frame frame, int inPort, byte[] packetOut, int startOffset, int endOffset, long nowNs)
+            throws OpenFlowException {
+        long[] compiled = Actions.compile(packetOut, startOffset, endOffset, tables.getGroups());
         startFrame(frame, inPort);
         executeActions(compiled, frame, null, true, nowNs);
         finishFrame(frame);

@@ -6,21 +6,11 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
-import org.projectfloodlight.openflow.protocol.OFFlowMod;
-import org.projectfloodlight.openflow.protocol.OFFlowModCommand;
 import org.projectfloodlight.openflow.protocol.OFFlowModFailedCode;
-import org.projectfloodlight.openflow.protocol.OFFlowModFlags;
 import org.projectfloodlight.openflow.protocol.OFFlowRemovedReason;
 import org.projectfloodlight.openflow.protocol.OFGroupMod;
 import org.projectfloodlight.openflow.protocol.OFGroupModCommand;
-import org.projectfloodlight.openflow.protocol.OFMessage;
-import org.projectfloodlight.openflow.protocol.OFMeterMod;
-import org.projectfloodlight.openflow.protocol.match.Match;
-import org.projectfloodlight.openflow.types.OFBufferId;
-import org.projectfloodlight.openflow.types.OFGroup;
-import org.projectfloodlight.openflow.types.OFPort;
-import org.projectfloodlight.openflow.types.TableId;
-import org.projectfloodlight.openflow.types.U64;
+import org.projectfloodlight.openflow.protocol.OFMeterModFailedCode;
 
 /** The flow, group and meter tables of one switch, and the messages that change them. */
 public final class SwitchTables {
@@ -34,15 +24,23 @@ public final class SwitchTables {
         void onEntryRemoved(FlowEntry entry, OFFlowRemovedReason reason, long nowNs);
     }
 
-    /** The conditions other than the match by which a request selects entries. */
-    public record Filter(U64 cookie, U64 cookieMask, OFPort outPort, OFGroup outGroup) {
-        boolean accepts(FlowEntry entry) {
-            return ((entry.cookie ^ cookie.getValue()) & cookieMask.getValue()) == 0
-                    && (outPort.equals(OFPort.ANY) || entry.hasAction(Actions.encodeOutput(outPort.getPortNumber())))
-                    && (outGroup.equals(OFGroup.ANY)
-                            || entry.hasAction(Actions.encodeGroup(outGroup.getGroupNumber())));
-        }
-    }
+    private static final int ALL_TABLES = 0xFF;
+
+    // The commands of a meter-mod.
+    private static final int ADD_METER = 0;
+    private static final int MODIFY_METER = 1;
+    private static final int DELETE_METER = 2;
+
+    // The layout of a request for flow or aggregate statistics.
+    private static final int REQUEST_TABLE_OFFSET = 16;
+    private static final int REQUEST_OUT_PORT_OFFSET = 20;
+    private static final int REQUEST_OUT_GROUP_OFFSET = 24;
+    private static final int REQUEST_COOKIE_OFFSET = 32;
+    private static final int REQUEST_COOKIE_MASK_OFFSET = 40;
+    private static final int REQUEST_MATCH_OFFSET = 48;
+
+    /** The tables from 0 to the last that has ever had an entry. */
+    FlowTable[] usedTables = {};
 
     private final FlowTable[] flowTables = new FlowTable[TABLE_COUNT];
     private final GroupTable groups = new GroupTable();
@@ -75,103 +73,110 @@ public final class SwitchTables {
         return entryCount;
     }
 
-    /** Executes a flow-mod, group-mod or meter-mod. {@code encoded} is its wire format, which an entry may retain. */
-    public void applyChange(OFMessage change, byte[] encoded, long nowNs) throws OpenFlowException {
-        switch (change.getType()) {
-            case FLOW_MOD -> applyFlowMod((OFFlowMod) change, encoded, nowNs);
-            case GROUP_MOD -> applyGroupMod((OFGroupMod) change, nowNs);
-            case METER_MOD -> applyMeterMod((OFMeterMod) change, nowNs);
+    /** Executes a flow-mod, group-mod or meter-mod in wire format, which an entry may retain. */
+    public void applyChange(byte[] change, long nowNs) throws OpenFlowException {
+        switch (Messages.getType(change)) {
+            case Messages.FLOW_MOD -> applyFlowMod(new FlowMod(change), nowNs);
+            case Messages.GROUP_MOD -> applyGroupMod((OFGroupMod) Messages.decodeRequest(change), nowNs);
+            case Messages.METER_MOD -> applyMeterMod(change, nowNs);
             default -> throw new OpenFlowException(OFBadRequestCode.BAD_TYPE);
         }
     }
 
-    /** Returns the entries of {@code tableId}, or of all tables, that are at least as specific as {@code match}. */
-    public List<FlowEntry> selectEntries(TableId tableId, Match match, Filter filter) throws OpenFlowException {
-        FlowMatch compiled = new FlowMatch(match);
+    /** Returns the entries that a request for flow or aggregate statistics selects. */
+    public List<FlowEntry> selectEntries(byte[] request) throws OpenFlowException {
+        FlowMatch match = new FlowMatch(request, REQUEST_MATCH_OFFSET);
+        EntryFilter filter = new EntryFilter(
+                Bytes.readLong(request, REQUEST_COOKIE_OFFSET),
+                Bytes.readLong(request, REQUEST_COOKIE_MASK_OFFSET),
+                Bytes.readInt(request, REQUEST_OUT_PORT_OFFSET),
+                Bytes.readInt(request, REQUEST_OUT_GROUP_OFFSET));
         List<FlowEntry> selected = new ArrayList<>();
-        for (FlowTable table : selectTables(tableId, OFBadRequestCode.BAD_TABLE_ID)) {
-            table.forEachCovered(compiled, selected::add);
+        for (FlowTable table :
+                selectTables(Bytes.readU8(request, REQUEST_TABLE_OFFSET), OFBadRequestCode.BAD_TABLE_ID)) {
+            table.forEachCovered(match, selected::add);
         }
         selected.removeIf(entry -> !filter.accepts(entry));
         return selected;
     }
 
     /** Returns the number of flow entries and groups that forward to {@code group}. */
-    public int countReferences(Group group) throws OpenFlowException {
+    public int countReferences(Group group) {
         long action = Actions.encodeGroup(group.getId());
         return findEntries(entry -> entry.hasAction(action)).size() + groups.countReferringGroups(group);
     }
 
-    private List<FlowTable> selectTables(TableId tableId, Enum<?> errorCode) throws OpenFlowException {
-        if (tableId.equals(TableId.ALL)) {
-            return Arrays.asList(flowTables);
+    private List<FlowTable> selectTables(int tableId, Enum<?> errorCode) throws OpenFlowException {
+        if (tableId == ALL_TABLES) {
+            return Arrays.asList(usedTables);
         }
-        if (tableId.getValue() >= TABLE_COUNT) {
+        if (tableId >= TABLE_COUNT) {
             throw new OpenFlowException(errorCode);
         }
-        return List.of(flowTables[tableId.getValue()]);
+        return List.of(flowTables[tableId]);
     }
 
-    private List<FlowEntry> findEntries(Predicate<FlowEntry> condition) throws OpenFlowException {
-        Filter all = new Filter(U64.ZERO, U64.ZERO, OFPort.ANY, OFGroup.ANY);
-        return selectEntries(TableId.ALL, Messages.FACTORY.matchWildcardAll(), all).stream()
-                .filter(condition)
-                .toList();
+    private List<FlowEntry> findEntries(Predicate<FlowEntry> condition) {
+        List<FlowEntry> entries = new ArrayList<>();
+        for (FlowTable table : usedTables) {
+            table.forEachEntry(entries::add);
+        }
+        entries.removeIf(condition.negate());
+        return entries;
     }
 
-    private void applyFlowMod(OFFlowMod flowMod, byte[] encoded, long nowNs) throws OpenFlowException {
-        OFFlowModCommand command = flowMod.getCommand();
-        if (command == OFFlowModCommand.DELETE || command == OFFlowModCommand.DELETE_STRICT) {
-            for (FlowEntry entry : selectTargets(flowMod, flowMod.getOutPort(), flowMod.getOutGroup())) {
-                removeEntry(entry, OFFlowRemovedReason.DELETE, nowNs);
+    private void applyFlowMod(FlowMod flowMod, long nowNs) throws OpenFlowException {
+        switch (flowMod.getCommand()) {
+            case FlowMod.ADD -> addEntry(flowMod, nowNs);
+            case FlowMod.MODIFY, FlowMod.MODIFY_STRICT -> modifyEntries(flowMod, nowNs);
+            case FlowMod.DELETE, FlowMod.DELETE_STRICT -> {
+                for (FlowEntry entry : selectTargets(flowMod)) {
+                    removeEntry(entry, OFFlowRemovedReason.DELETE, nowNs);
+                }
             }
-            return;
-        }
-        if (flowMod.getTableId().getValue() >= TABLE_COUNT) {
-            throw new OpenFlowException(OFFlowModFailedCode.BAD_TABLE_ID);
-        }
-        if (!flowMod.getBufferId().equals(OFBufferId.NO_BUFFER)) {
-            throw new OpenFlowException(OFBadRequestCode.BUFFER_UNKNOWN);
-        }
-        if (command == OFFlowModCommand.ADD) {
-            addEntry(flowMod, encoded, nowNs);
-        } else {
-            modifyEntries(flowMod, encoded, nowNs);
+            default -> throw new OpenFlowException(OFFlowModFailedCode.BAD_COMMAND);
         }
     }
 
-    private List<FlowEntry> selectTargets(OFFlowMod flowMod, OFPort outPort, OFGroup outGroup)
-            throws OpenFlowException {
-        OFFlowModCommand command = flowMod.getCommand();
-        boolean isStrict = command == OFFlowModCommand.MODIFY_STRICT || command == OFFlowModCommand.DELETE_STRICT;
-        FlowMatch match = new FlowMatch(flowMod.getMatch());
+    private List<FlowEntry> selectTargets(FlowMod flowMod) throws OpenFlowException {
+        boolean isStrict =
+                flowMod.getCommand() == FlowMod.MODIFY_STRICT || flowMod.getCommand() == FlowMod.DELETE_STRICT;
         List<FlowEntry> targets = new ArrayList<>(2);
         for (FlowTable table : selectTables(flowMod.getTableId(), OFFlowModFailedCode.BAD_TABLE_ID)) {
             if (!isStrict) {
-                table.forEachCovered(match, targets::add);
+                table.forEachCovered(flowMod.match, targets::add);
                 continue;
             }
-            FlowEntry entry = table.findExact(match, flowMod.getPriority());
+            FlowEntry entry = table.findExact(flowMod.match, flowMod.getPriority());
             if (entry != null) {
                 targets.add(entry);
             }
         }
-        Filter filter = new Filter(flowMod.getCookie(), flowMod.getCookieMask(), outPort, outGroup);
+        EntryFilter filter = flowMod.createFilter();
         targets.removeIf(entry -> !filter.accepts(entry));
         return targets;
     }
 
-    private void addEntry(OFFlowMod flowMod, byte[] encoded, long nowNs) throws OpenFlowException {
-        if (flowMod.getIdleTimeout() != 0 || flowMod.getHardTimeout() != 0) {
+    private FlowEntry compileEntry(FlowMod flowMod, long nowNs) throws OpenFlowException {
+        if (flowMod.getTableId() >= TABLE_COUNT) {
+            throw new OpenFlowException(OFFlowModFailedCode.BAD_TABLE_ID);
+        }
+        if (flowMod.hasBuffer()) {
+            throw new OpenFlowException(OFBadRequestCode.BUFFER_UNKNOWN);
+        }
+        return new FlowEntry(flowMod, this, nowNs);
+    }
+
+    private void addEntry(FlowMod flowMod, long nowNs) throws OpenFlowException {
+        if (flowMod.hasTimeout()) {
             throw new OpenFlowException(OFFlowModFailedCode.BAD_TIMEOUT);
         }
-        FlowMatch match = new FlowMatch(flowMod.getMatch());
-        FlowEntry entry = new FlowEntry(flowMod, encoded, match, this, nowNs);
+        FlowEntry entry = compileEntry(flowMod, nowNs);
         FlowTable table = flowTables[entry.getTableId()];
-        if (flowMod.getFlags().contains(OFFlowModFlags.CHECK_OVERLAP) && table.hasOverlap(match, entry.priority)) {
+        if (flowMod.hasFlag(FlowMod.CHECK_OVERLAP) && table.hasOverlap(flowMod.match, entry.priority)) {
             throw new OpenFlowException(OFFlowModFailedCode.OVERLAP);
         }
-        FlowEntry replaced = table.findExact(match, entry.priority);
+        FlowEntry replaced = table.findExact(flowMod.match, entry.priority);
         if (replaced == null && entryCount >= maxEntryCount) {
             throw new OpenFlowException(OFFlowModFailedCode.TABLE_FULL);
         }
@@ -179,21 +184,21 @@ public final class SwitchTables {
     }
 
     /** Changes only the instructions; the cookie, flags and duration of each entry stay. */
-    private void modifyEntries(OFFlowMod flowMod, byte[] encoded, long nowNs) throws OpenFlowException {
+    private void modifyEntries(FlowMod flowMod, long nowNs) throws OpenFlowException {
         // Compiling the request validates its instructions even if it selects no entry.
-        FlowEntry request = new FlowEntry(flowMod, encoded, new FlowMatch(flowMod.getMatch()), this, nowNs);
-        for (FlowEntry target : selectTargets(flowMod, OFPort.ANY, OFGroup.ANY)) {
-            OFFlowMod definition = target.getDefinition()
-                    .createBuilder()
-                    .setInstructions(request.getDefinition().getInstructions())
-                    .build();
-            FlowMatch match = new FlowMatch(definition.getMatch());
-            FlowEntry entry = new FlowEntry(definition, Messages.encode(definition), match, this, target.createdNs);
-            putEntry(entry, target, flowMod);
+        compileEntry(flowMod, nowNs);
+        for (FlowEntry target : selectTargets(flowMod)) {
+            putEntry(
+                    compileEntry(target.parseDefinition().replaceInstructions(flowMod), target.createdNs),
+                    target,
+                    flowMod);
         }
     }
 
-    private void putEntry(FlowEntry entry, @Nullable FlowEntry replaced, OFFlowMod cause) {
+    private void putEntry(FlowEntry entry, @Nullable FlowEntry replaced, FlowMod cause) {
+        if (entry.getTableId() >= usedTables.length) {
+            usedTables = Arrays.copyOf(flowTables, entry.getTableId() + 1);
+        }
         // Adding first keeps the tuple alive when its only entry is replaced.
         flowTables[entry.getTableId()].add(entry);
         entryCount++;
@@ -202,7 +207,7 @@ public final class SwitchTables {
         }
         if (replaced != null) {
             detachEntry(replaced);
-            if (!cause.getFlags().contains(OFFlowModFlags.RESET_COUNTS)) {
+            if (!cause.hasFlag(FlowMod.RESET_COUNTS)) {
                 entry.packetCount = replaced.packetCount;
                 entry.byteCount = replaced.byteCount;
             }
@@ -236,19 +241,22 @@ public final class SwitchTables {
         }
     }
 
-    private void applyMeterMod(OFMeterMod meterMod, long nowNs) throws OpenFlowException {
-        switch (meterMod.getCommand()) {
-            case ADD -> meters.add(meterMod, nowNs);
-            case MODIFY -> meters.getMeter(meterMod.getMeterId()).configure(meterMod, nowNs);
-            case DELETE -> {
-                for (Meter meter : meters.selectMeters(meterMod.getMeterId())) {
+    private void applyMeterMod(byte[] meterMod, long nowNs) throws OpenFlowException {
+        Bytes.checkLength(meterMod, Meter.BAND_OFFSET);
+        long meterId = Bytes.readU32(meterMod, Meter.ID_OFFSET);
+        switch (Bytes.readU16(meterMod, Meter.COMMAND_OFFSET)) {
+            case ADD_METER -> meters.add(meterId, meterMod, nowNs);
+            case MODIFY_METER -> meters.getMeter(meterId).configure(meterMod, nowNs);
+            case DELETE_METER -> {
+                for (Meter meter : meters.selectMeters(meterId)) {
                     removeMeter(meter, nowNs);
                 }
             }
+            default -> throw new OpenFlowException(OFMeterModFailedCode.BAD_COMMAND);
         }
     }
 
-    private void removeMeter(Meter meter, long nowNs) throws OpenFlowException {
+    private void removeMeter(Meter meter, long nowNs) {
         meters.remove(meter);
         if (meter.entryCount > 0) {
             for (FlowEntry entry : findEntries(candidate -> candidate.meter == meter)) {

@@ -16,6 +16,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.bulkhead.softswitch.core.SwitchFixture.Controller;
 import io.bulkhead.softswitch.pipeline.Messages;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -53,6 +55,7 @@ import org.projectfloodlight.openflow.protocol.errormsg.OFGroupModFailedErrorMsg
 import org.projectfloodlight.openflow.protocol.errormsg.OFRoleRequestFailedErrorMsg;
 import org.projectfloodlight.openflow.protocol.match.Match;
 import org.projectfloodlight.openflow.protocol.match.MatchField;
+import org.projectfloodlight.openflow.protocol.ver13.OFTypeSerializerVer13;
 import org.projectfloodlight.openflow.types.DatapathId;
 import org.projectfloodlight.openflow.types.OFBufferId;
 import org.projectfloodlight.openflow.types.OFGroup;
@@ -311,6 +314,52 @@ final class ControlChannelTest {
         assertThat(first.sendBytes(parseHex(hex)))
                 .extracting(OFMessage::getType, OFMessage::getXid)
                 .containsExactly(tuple(OFType.ERROR, 9L));
+    }
+
+    @Test
+    void acceptsOrRejectsEveryTruncationAndMutationOfARequest() {
+        fixture.install(createPacketMeter(OFMeterModCommand.ADD, 5, 1, 1));
+        List<OFMessage> requests = List.of(
+                buildEntry(
+                                0,
+                                1,
+                                matchLabel(20),
+                                FACTORY.instructions().meter(5),
+                                applyActions(setLabel(21), outputTo(2)),
+                                FACTORY.instructions().writeMetadata(U64.of(1), U64.NO_MASK),
+                                FACTORY.instructions().gotoTable(TableId.of(1)))
+                        .build(),
+                createPacketMeter(OFMeterModCommand.MODIFY, 5, 2, 2),
+                FACTORY.buildPacketOut()
+                        .setBufferId(OFBufferId.NO_BUFFER)
+                        .setInPort(OFPort.CONTROLLER)
+                        .setActions(List.of(outputTo(2)))
+                        .setData(parseHex(UDP_FRAME))
+                        .build(),
+                FACTORY.buildFlowStatsRequest()
+                        .setTableId(TableId.ALL)
+                        .setMatch(matchLabel(20))
+                        .build(),
+                FACTORY.buildMeterStatsRequest().setMeterId(5).build());
+        List<byte[]> replies = new ArrayList<>();
+        ControllerSession session = fixture.device.connect(replies::add);
+        replies.clear();
+
+        for (OFMessage request : requests) {
+            byte[] valid = Messages.encode(request);
+            for (int offset = Messages.HEADER_LENGTH; offset < valid.length; offset++) {
+                fixture.device.receiveMessage(session, Arrays.copyOf(valid, offset), 0);
+                for (int value : new int[] {0, 1, 4, 8, 24, 0x7F, 0xFF}) {
+                    byte[] mutated = valid.clone();
+                    mutated[offset] = (byte) value;
+                    fixture.device.receiveMessage(session, mutated, 0);
+                }
+            }
+        }
+
+        assertThat(replies)
+                .extracting(Messages::getType)
+                .containsOnly((int) OFTypeSerializerVer13.ERROR_VAL, Messages.MULTIPART_REPLY);
     }
 
     @Test

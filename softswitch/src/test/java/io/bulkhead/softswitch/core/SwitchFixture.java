@@ -22,8 +22,7 @@ final class SwitchFixture implements SwitchOutput {
 
     final class Controller {
         private final List<OFMessage> received = new ArrayList<>();
-        final ControllerSession session =
-                device.connect(message -> received.add(Messages.decode(Messages.encode(message))));
+        final ControllerSession session = device.connect(message -> received.add(Messages.decode(message)));
 
         Controller() {
             send(FACTORY.buildHello().build());

@@ -14,6 +14,7 @@ import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.pipeline.DropReason;
 import io.bulkhead.softswitch.pipeline.Frame;
+import io.bulkhead.softswitch.pipeline.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -140,12 +141,15 @@ final class FabricTest {
         for (int index = 0; index < 2; index++) {
             OpenFlowSwitch device = getSwitch(index);
             ControllerSession session = device.connect(message -> {
-                if (message.getType() == OFType.PORT_STATUS) {
-                    portStatuses.add(message);
+                if (Messages.decode(message).getType() == OFType.PORT_STATUS) {
+                    portStatuses.add(Messages.decode(message));
                 }
             });
-            device.receiveMessage(session, FACTORY.buildHello().build(), 0);
-            device.receiveMessage(session, index == 0 ? createForwardingEntry(2, 1) : createForwardingEntry(1, 2), 0);
+            device.receiveMessage(session, Messages.encode(FACTORY.buildHello().build()), 0);
+            device.receiveMessage(
+                    session,
+                    Messages.encode(index == 0 ? createForwardingEntry(2, 1) : createForwardingEntry(1, 2)),
+                    0);
         }
     }
 

@@ -10,6 +10,7 @@ import io.bulkhead.softswitch.pipeline.SwitchTables;
 import io.bulkhead.softswitch.pipeline.Tuple;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,8 +18,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFFlowRemovedReason;
-import org.projectfloodlight.openflow.protocol.OFMessage;
-import org.projectfloodlight.openflow.protocol.OFType;
 import org.projectfloodlight.openflow.types.OFGroup;
 
 /**
@@ -59,14 +58,16 @@ final class SwitchHistory implements SwitchTables.Listener {
             }
             return;
         }
-        OFMessage message = Messages.decode(change.message());
+        byte[] message = change.message();
         try {
-            tables.applyChange(message, change.message(), changeNs);
+            tables.applyChange(message, changeNs);
         } catch (OpenFlowException e) {
             throw new IllegalArgumentException(
-                    "switch index " + change.switchIndex() + " recorded the invalid " + message, e);
+                    "switch index " + change.switchIndex() + " recorded the invalid change "
+                            + HexFormat.of().formatHex(message),
+                    e);
         }
-        if (message.getType() == OFType.GROUP_MOD) {
+        if (Messages.getType(message) == Messages.GROUP_MOD) {
             groupsByTime.put(changeNs, tables.getGroups().selectGroups(OFGroup.ALL));
         }
     }

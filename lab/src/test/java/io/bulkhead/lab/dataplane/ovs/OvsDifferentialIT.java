@@ -19,7 +19,6 @@ import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.link.Wiring;
 import io.bulkhead.softswitch.pipeline.Frame;
-import io.bulkhead.softswitch.pipeline.Messages;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -247,7 +246,7 @@ class OvsDifferentialIT {
 
     private static DrivenSwitch.Wire connectSoftwareSwitch(OpenFlowSwitch device) {
         List<byte[]> replies = new ArrayList<>();
-        ControllerSession session = device.connect(message -> replies.add(Messages.encode(message)));
+        ControllerSession session = device.connect(replies::add);
         return new DrivenSwitch.Wire() {
             @Override
             public void sendMessage(byte[] message) {
