@@ -8,13 +8,12 @@ import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Difference;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
+import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.Wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFErrorMsg;
-import org.projectfloodlight.openflow.protocol.OFPortReason;
-import org.projectfloodlight.openflow.protocol.OFPortStatus;
 import org.projectfloodlight.openflow.protocol.OFRoleReply;
 import org.projectfloodlight.openflow.types.U64;
 
@@ -154,7 +153,7 @@ final class ManagedSwitch implements SessionHandler {
                 monitor.reportCounters(message);
                 onReadReply(message);
             }
-            case Wire.PORT_STATUS -> onPortStatus((OFPortStatus) Wire.decodeMessage(message));
+            case Wire.PORT_STATUS -> onPortStatus(PortState.readStatus(message));
             case Wire.ROLE_REPLY -> onRoleReply((OFRoleReply) Wire.decodeMessage(message));
             case Wire.ERROR -> onError((OFErrorMsg) Wire.decodeMessage(message));
             default -> {}
@@ -232,7 +231,7 @@ final class ManagedSwitch implements SessionHandler {
             read = null;
             term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(currentRead.entries));
             writeDifference(tables.compareWith(currentRead.entries, currentRead.meters));
-            monitor.reportPorts(currentRead.ports);
+            monitor.reportPorts(currentRead.upPorts);
         }
     }
 
@@ -266,12 +265,11 @@ final class ManagedSwitch implements SessionHandler {
         }
     }
 
-    private void onPortStatus(OFPortStatus status) {
-        boolean isDeleted = status.getReason() == OFPortReason.DELETE;
+    private void onPortStatus(PortState port) {
         if (read != null) {
-            read.updatePort(status.getDesc(), isDeleted);
+            read.updatePort(port);
         }
-        monitor.reportPort(status.getDesc(), isDeleted);
+        monitor.reportPort(port);
     }
 
     private void onError(OFErrorMsg error) {

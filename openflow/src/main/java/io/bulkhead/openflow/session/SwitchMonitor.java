@@ -8,15 +8,12 @@ import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.MeterStatistics;
 import io.bulkhead.openflow.wire.PacketMessages;
+import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.Wire;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import org.projectfloodlight.openflow.protocol.OFPortConfig;
-import org.projectfloodlight.openflow.protocol.OFPortDesc;
-import org.projectfloodlight.openflow.protocol.OFPortState;
 
 /** Passes what one switch observes to the listener: port states, frames for the controller, and counters. */
 final class SwitchMonitor {
@@ -43,22 +40,15 @@ final class SwitchMonitor {
     }
 
     /** Reports every port of the inventory. One that the switch lacks is down. */
-    void reportPorts(List<OFPortDesc> ports) {
-        IntSet upPorts = new IntOpenHashSet();
-        for (OFPortDesc port : ports) {
-            if (isUp(port)) {
-                upPorts.add(port.getPortNo().getPortNumber());
-            }
-        }
+    void reportPorts(IntSet upPorts) {
         for (int port : layout.getPorts()) {
             listener.onPortStatus(layout.getEntry().getNumber(), port, upPorts.contains(port));
         }
     }
 
-    void reportPort(OFPortDesc port, boolean isDeleted) {
-        int portNumber = port.getPortNo().getPortNumber();
-        if (layout.getPorts().contains(portNumber)) {
-            listener.onPortStatus(layout.getEntry().getNumber(), portNumber, !isDeleted && isUp(port));
+    void reportPort(PortState port) {
+        if (layout.getPorts().contains(port.number())) {
+            listener.onPortStatus(layout.getEntry().getNumber(), port.number(), port.isUp());
         }
     }
 
@@ -118,12 +108,5 @@ final class SwitchMonitor {
     private void cancelCounterRead() {
         counterXid = SwitchSession.NO_XID;
         counters = new ArrayList<>();
-    }
-
-    /** A switch clears LIVE when BFD fails on a port that still has a signal. */
-    private static boolean isUp(OFPortDesc port) {
-        return !port.getConfig().contains(OFPortConfig.PORT_DOWN)
-                && !port.getState().contains(OFPortState.LINK_DOWN)
-                && port.getState().contains(OFPortState.LIVE);
     }
 }

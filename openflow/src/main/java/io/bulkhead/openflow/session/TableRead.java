@@ -2,11 +2,12 @@ package io.bulkhead.openflow.session;
 
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
+import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.Wire;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import org.projectfloodlight.openflow.protocol.OFPortDesc;
-import org.projectfloodlight.openflow.protocol.OFPortDescStatsReply;
 
 /** One read of a switch's flow entries, meters and ports. Its results count only when all three are complete. */
 final class TableRead {
@@ -15,7 +16,9 @@ final class TableRead {
 
     final List<byte[]> entries = new ArrayList<>();
     final List<byte[]> meters = new ArrayList<>();
-    final List<OFPortDesc> ports = new ArrayList<>();
+
+    /** The switch's messages are in order, so a port's last description or status is the newest. */
+    final IntSet upPorts = new IntOpenHashSet();
 
     private final long flowXid;
     private final long meterXid;
@@ -38,17 +41,17 @@ final class TableRead {
         } else if (xid == meterXid) {
             MeterMods.readMeters(reply, meters::add);
             hasMeters = Wire.isLastPart(reply);
-        } else if (xid == portXid && Wire.decodeMessage(reply) instanceof OFPortDescStatsReply part) {
-            ports.addAll(part.getEntries());
+        } else if (xid == portXid) {
+            PortState.readPorts(reply, this::updatePort);
             hasPorts = Wire.isLastPart(reply);
         }
     }
 
-    /** Applies a port status that arrived after the port's description, so that the result is never older. */
-    void updatePort(OFPortDesc port, boolean isDeleted) {
-        boolean wasRead = ports.removeIf(other -> other.getPortNo().equals(port.getPortNo()));
-        if (!isDeleted && (wasRead || hasPorts)) {
-            ports.add(port);
+    void updatePort(PortState port) {
+        if (port.isUp()) {
+            upPorts.add(port.number());
+        } else {
+            upPorts.remove(port.number());
         }
     }
 
@@ -57,6 +60,6 @@ final class TableRead {
     }
 
     boolean isOversized() {
-        return entries.size() + meters.size() + ports.size() > MAX_ITEM_COUNT;
+        return entries.size() + meters.size() + upPorts.size() > MAX_ITEM_COUNT;
     }
 }
