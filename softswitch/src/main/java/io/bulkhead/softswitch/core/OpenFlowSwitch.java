@@ -87,11 +87,6 @@ public final class OpenFlowSwitch {
         return port;
     }
 
-    /** Reads what every frame needs of this switch, so that a caller can overlap the cache misses of many switches. */
-    public int sumFields() {
-        return tables.getEntryCount() + portsByNumber.size();
-    }
-
     public SwitchTables getTables() {
         return tables;
     }

@@ -8,7 +8,6 @@ import io.bulkhead.softswitch.core.Port;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.pipeline.DropReason;
 import io.bulkhead.softswitch.pipeline.Frame;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +23,7 @@ public final class Fabric {
     private final Uplink uplink;
     private final FabricObserver observer;
     private final LivenessDetector liveness;
-    private final EventQueue<Runnable> tasks = new EventQueue<>();
-    private final ArrivalQueue arrivals = new ArrivalQueue();
+    private final EventQueue<Runnable> events = new EventQueue<>();
 
     // Elements of other partitions are null.
     private final @Nullable SwitchNode[] nodes;
@@ -97,26 +95,22 @@ public final class Fabric {
     }
 
     public long getNextDeadlineNs() {
-        // The next hello round is always scheduled.
-        return Math.min(tasks.getFirstDueNs(), arrivals.getFirstDueNs());
+
+        return events.getFirstDueNs();
     }
 
     /** Executes every event that is due by {@code targetNs}, in time order. */
     public void advanceTime(long targetNs) {
-        for (long dueNs = getNextDeadlineNs(); dueNs <= targetNs; dueNs = getNextDeadlineNs()) {
-            nowNs = Math.max(nowNs, dueNs);
-            if (dueNs == tasks.getFirstDueNs()) {
-                tasks.removeFirst().run();
-            } else {
-                receiveFrame(arrivals.removeFirst());
-            }
+        while (events.getFirstDueNs() <= targetNs) {
+            nowNs = Math.max(nowNs, events.getFirstDueNs());
+            events.removeFirst().run();
         }
         nowNs = Math.max(nowNs, targetNs);
     }
 
     /** Runs {@code task} at {@code dueNs}, or at the fabric's current time if that is later. */
     public void schedule(long dueNs, Runnable task) {
-        tasks.addEvent(dueNs, task);
+        events.addEvent(dueNs, task);
     }
 
     public boolean hasSwitch(int switchIndex) {
@@ -134,11 +128,15 @@ public final class Fabric {
         scheduleDeadline(node);
     }
 
-    /** Sends {@code frame} from an endpoint into its access port, where it arrives in the next event. */
+    /** Sends {@code frame} from an endpoint into its access port. */
     public void sendFromEndpoint(int endpointIndex, Frame frame) {
         SwitchNode node = getNode(wiring.getSwitchOfEndpoint(endpointIndex));
-        arrivals.addImmediateArrival(
-                new Arrival(node, Objects.requireNonNull(accessPorts[endpointIndex]), null, frame));
+        Port port = accessPorts[endpointIndex];
+        if (port != null && node.isPowered) {
+            node.openFlowSwitch.receiveFrame(port, frame, nowNs);
+        } else {
+            observer.onDropped(frame, DropReason.LINK_DOWN);
+        }
     }
 
     /** Sends {@code frame} into a link, as if the switch at {@code linkEnd} had output it. */
@@ -208,15 +206,13 @@ public final class Fabric {
     }
 
     private void scheduleArrival(LinkEnd receiver, Frame frame, long arrivalNs) {
-        arrivals.addArrival(arrivalNs, new Arrival(receiver.node, receiver.port, receiver, frame));
-    }
-
-    private void receiveFrame(Arrival arrival) {
-        if (arrival.canBeReceived()) {
-            arrival.node.openFlowSwitch.receiveFrame(arrival.port, arrival.frame, nowNs);
-        } else {
-            observer.onDropped(arrival.frame, DropReason.LINK_DOWN);
-        }
+        events.addEvent(arrivalNs, () -> {
+            if (receiver.isOperating()) {
+                receiver.node.openFlowSwitch.receiveFrame(receiver.port, frame, nowNs);
+            } else {
+                observer.onDropped(frame, DropReason.LINK_DOWN);
+            }
+        });
     }
 
     private void scheduleDeadline(SwitchNode node) {

@@ -151,11 +151,6 @@ public final class FlowEntry {
         return new long[] {key0, key1, key2, key3, key4, key5};
     }
 
-    /** Reads each cache line of this object, for {@link Prefetcher}. */
-    long sumFields() {
-        return priority + key5 + byteCount + (next == null ? 0 : 1);
-    }
-
     public int getPriority() {
         return priority;
     }

@@ -12,14 +12,13 @@ public final class FlowTable {
     private static final int MIN_BUCKET_COUNT = 4;
 
     private final int id;
-    Tuple[] tuples = {};
+    private Tuple[] tuples = {};
 
     /** The number of entries of each tuple. */
     private int[] tupleSizes = {};
 
     /** Each chain is in descending priority. The length is a power of two. */
-    @Nullable
-    FlowEntry[] buckets = new FlowEntry[MIN_BUCKET_COUNT];
+    private @Nullable FlowEntry[] buckets = new FlowEntry[MIN_BUCKET_COUNT];
 
     private int entryCount;
     long lookupCount;
@@ -137,7 +136,7 @@ public final class FlowTable {
         }
     }
 
-    int getBucketIndex(long hash) {
+    private int getBucketIndex(long hash) {
         return (int) hash & (buckets.length - 1);
     }
 

@@ -88,7 +88,7 @@ public final class Frame {
 
     /** Resets the state that belongs to one pass through one switch. */
     void enterSwitch(int port) {
-        isKeyStale |= port != inPort || metadata != 0;
+        isKeyStale = true;
         inPort = port;
         metadata = 0;
         cookie = 0;

@@ -132,11 +132,6 @@ public final class Meter {
         output.putLong(droppedPacketCount).putLong(droppedByteCount);
     }
 
-    /** Reads each cache line of this object, for {@link Prefetcher}. */
-    long sumFields() {
-        return entryCount + refilledNs + droppedByteCount;
-    }
-
     long getId() {
         return id;
     }

@@ -40,7 +40,7 @@ public final class SwitchTables {
     private static final int REQUEST_MATCH_OFFSET = 48;
 
     /** The tables from 0 to the last that has ever had an entry. */
-    FlowTable[] usedTables = {};
+    private FlowTable[] usedTables = {};
 
     private final FlowTable[] flowTables = new FlowTable[TABLE_COUNT];
     private final GroupTable groups = new GroupTable();

@@ -21,10 +21,6 @@ public record Tuple(Mask mask, long ethTypeBits) {
         return INSTANCES.intern(this);
     }
 
-    boolean examinesMetadata() {
-        return mask.word4() != 0;
-    }
-
     /** Returns false if no entry of this tuple can match {@code key}. */
     public boolean canMatch(long[] key) {
         return (key[1] & mask.word1() & ETH_TYPE_MASK) == ethTypeBits;
