@@ -1,5 +1,7 @@
 package io.bulkhead.simulator;
 
+import static io.bulkhead.simulator.ContainmentFixture.PROBE_BIT;
+import static io.bulkhead.simulator.ContainmentFixture.TRAFFIC_CLASS_OFFSET;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,17 +27,29 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.mockito.MockedConstruction;
+import org.mockito.Mockito;
 
-/** The nine behaviors of a compromised domain b. Where a defence can be removed from outside, both cases run. */
+/** The nine behaviors of a compromised domain b. Each runs with its defence, and without it to show the damage. */
 class BehaviorTest {
     private static final FlowSpec FLOW = createFlow(1, "a", "e");
     private static final int FAST_US = 500;
     private static final int SLOW_US = 40_000;
 
-    /** The byte of an MPLS frame that has the traffic class, and the bit that marks a probe. */
-    private static final int TRAFFIC_CLASS_OFFSET = 16;
-
-    private static final int PROBE_BIT = 2;
+    /** Starts a simulation in whose parent {@code className.methodName} always returns {@code result}. */
+    private static ContainmentFixture startWithoutDefence(
+            Network network, String className, String methodName, Object result) throws ClassNotFoundException {
+        MockedConstruction<?> construction = Mockito.mockConstruction(
+                Class.forName("io.bulkhead.controller.parent." + className),
+                Mockito.withSettings()
+                        .stubOnly()
+                        .defaultAnswer(call -> call.getMethod().getName().equals(methodName)
+                                ? result
+                                : Mockito.RETURNS_DEFAULTS.answer(call)));
+        try (construction) {
+            return new ContainmentFixture(network);
+        }
+    }
 
     private static void removeCounters(ContainmentFixture fixture) {
         for (String id : List.of("a", "b", "c", "e")) {
@@ -77,6 +91,35 @@ class BehaviorTest {
         assertQuarantined(fixture, "b", "phantom_port");
         assertQuarantined(fixture, "e", "phantom_port");
         assertThat(fixture.isRoutedThrough(FLOW, "c")).isTrue();
+    }
+
+    /** The ports between b and e are up, but lead nowhere. Probes are removed in both cases. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void phantomLinkAttractsFlowOnlyWithoutCorroboration(boolean hasCorroboration) {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(FAST_US, 1));
+        FlowSpec crossing = createFlow(2, "b", "e");
+        fixture.installFlow(crossing);
+        Wire phantom = TestNetworks.getActiveWires(fixture.simulation, crossing).get(1);
+        Report.Builder claim = Report.newBuilder()
+                .addPorts(PortStatus.newBuilder()
+                        .setPort(fixture.getFirstPort(crossing))
+                        .setSentToken(1)
+                        .setReceivedToken(1));
+        fixture.simulation.getOperator().deleteFlow(crossing.getId());
+        fixture.simulation.fabric().setFrameFilter((wire, frame) -> !wire.link().equals(phantom.link()));
+        removeCounters(fixture);
+        forgeProbeArrivals(fixture);
+
+        fixture.compromiseDomain("b").sendReport(claim);
+        if (!hasCorroboration) {
+            fixture.liar.getScript("e").sendReport(claim);
+        }
+        fixture.runForMs(200);
+        fixture.putFlow(FLOW, 1_000);
+
+        assertThat(fixture.isRoutedThrough(FLOW, hasCorroboration ? "c" : "b")).isTrue();
+        assertThat(fixture.deliversPacket(FLOW)).isEqualTo(hasCorroboration);
     }
 
     @ParameterizedTest
@@ -156,28 +199,37 @@ class BehaviorTest {
         }
         fixture.runForMs(1_000);
         fixture.compromiseDomain("b");
-        fixture.simulation
-                .fabric()
-                .setFrameFilter((wire, frame) -> !wire.from().getDomain().equals("b")
-                        || (frame.toByteArray()[TRAFFIC_CLASS_OFFSET] & PROBE_BIT) != 0);
+        fixture.dropData(wire -> wire.from().getDomain().equals("b"));
         fixture.runForMs(3_000);
 
         assertThat(fixture.deliversPacket(FLOW)).isEqualTo(hasCounters);
     }
 
-    @Test
-    void churnIsQuarantinedAndMovesNoFlow() {
-        ContainmentFixture fixture = new ContainmentFixture(createDiamond(SLOW_US, 1));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void churnDiscardsCachesOfEverySearchOnlyWithoutRateLimits(boolean hasLimits) throws ClassNotFoundException {
+        Network network = createDiamond(SLOW_US, 1);
+        ContainmentFixture fixture = hasLimits
+                ? new ContainmentFixture(network)
+                : startWithoutDefence(network, "TokenBucket", "tryAcquire", true);
         fixture.installFlow(FLOW);
         Script liar = fixture.compromiseDomain("b");
-        for (int count = 0; count < 2_000; count++) {
-            liar.sendReport(
-                    Report.newBuilder().setCosts(liar.helloReport.getCosts()).addFailedRoutes(count));
+        for (int port = 2; port < 102; port++) {
+            for (int count = 0; count < 100; count++) {
+                liar.sendReport(Report.newBuilder()
+                        .setCosts(liar.helloReport.getCosts())
+                        .addFailedRoutes(count));
+            }
+            fixture.putFlow(
+                    createFlow(port, "a", "e").toBuilder().setBandwidthKbps(10).build(), 10);
         }
-        fixture.runForMs(1_000);
 
-        assertQuarantined(fixture, "b", "churn");
+        assertThat(fixture.getParentMetric("bulkhead_topology_views_total"))
+                .isBetween(hasLimits ? 1L : 60L, hasLimits ? 20L : 1_000L);
         assertThat(fixture.isRoutedThrough(FLOW, "c")).isTrue();
+        if (hasLimits) {
+            assertQuarantined(fixture, "b", "churn");
+        }
     }
 
     @Test
@@ -204,14 +256,18 @@ class BehaviorTest {
                 .hasMessageContaining(FLOW.getId());
     }
 
-    @Test
-    void stallDelaysFlowByOneTimeout() {
-        ContainmentFixture fixture = new ContainmentFixture(createDiamond(FAST_US, 1));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void stallHoldsFlowBeyondOneTimeoutOnlyWithoutDeadlines(boolean hasDeadlines) throws ClassNotFoundException {
+        Network network = createDiamond(FAST_US, 1);
+        ContainmentFixture fixture = hasDeadlines
+                ? new ContainmentFixture(network)
+                : startWithoutDefence(network, "Deadlines", "getCongestionNs", Long.MAX_VALUE / 2);
         fixture.compromiseDomain("b").reportFilter =
                 report -> report.toBuilder().clearReplies().build();
-        fixture.putFlow(FLOW, 1_300);
+        fixture.putFlow(FLOW, hasDeadlines ? 1_300 : 20_000);
 
-        assertThat(fixture.isRoutedThrough(FLOW, "c")).isTrue();
+        assertThat(fixture.deliversPacket(FLOW)).isEqualTo(hasDeadlines);
     }
 
     @ParameterizedTest

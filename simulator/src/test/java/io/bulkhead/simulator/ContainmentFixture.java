@@ -15,14 +15,25 @@ import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.softswitch.pipeline.Frame;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /** A simulation with scripted domains. Its checker fails a test in which a flow that crosses no liar is disturbed. */
 final class ContainmentFixture {
+    /** The byte of an MPLS frame that has the traffic class, and the bit that marks a probe. */
+    static final int TRAFFIC_CLASS_OFFSET = 16;
+
+    static final int PROBE_BIT = 2;
+
+    private static final int LABEL_OFFSET = 14;
+
     final ScriptedLiar liar = new ScriptedLiar();
     final Scheduler scheduler = new Scheduler(1, null);
     final Simulation simulation;
@@ -94,6 +105,18 @@ final class ContainmentFixture {
                             .forEach(side -> side.setTargetUs(1_000_000).setLimitUs(1_000_000)));
             return relaxed.build();
         };
+    }
+
+    /** Drops every frame on the matching wires, except probes. */
+    void dropData(Predicate<Wire> isLossy) {
+        simulation
+                .fabric()
+                .setFrameFilter((wire, frame) ->
+                        !isLossy.test(wire) || (frame.toByteArray()[TRAFFIC_CLASS_OFFSET] & PROBE_BIT) != 0);
+    }
+
+    static int getTopLabel(Frame frame) {
+        return ByteBuffer.wrap(frame.toByteArray()).getInt(LABEL_OFFSET) >>> 12;
     }
 
     void runForMs(long durationMs) {

@@ -5,8 +5,10 @@ import io.bulkhead.lab.judge.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -24,10 +26,19 @@ final class JudgeCommand implements Callable<Integer> {
     @Parameters(index = "1", paramLabel = "EVIDENCE", description = "The output directory of lab run.")
     private Path evidenceDirectory;
 
+    @Option(
+            names = "--outside",
+            paramLabel = "DOMAIN",
+            description = "Also print the reroute times of the flows that have no path in this domain.")
+    private @Nullable String outsideDomain;
+
     @Override
     public Integer call() throws IOException {
         Report report = Judge.judgeRun(workloadDirectory, evidenceDirectory);
         spec.commandLine().getOut().println(report.format());
+        if (outsideDomain != null) {
+            spec.commandLine().getOut().println(report.formatReroutesOutside(outsideDomain));
+        }
         return report.hasViolations() ? 1 : 0;
     }
 }

@@ -62,6 +62,7 @@ final class AbstractNetwork {
     private BitSet drainedDomains = new BitSet();
     private BitSet barredDomains = new BitSet();
     private @Nullable TopologyView view;
+    private long viewCount;
 
     AbstractNetwork(BoundaryTopology topology, Children children, TrustRegistry trust, RetryQueue retries, long nowNs) {
         this.topology = topology;
@@ -84,9 +85,14 @@ final class AbstractNetwork {
         return costs[domain];
     }
 
+    long getViewCount() {
+        return viewCount;
+    }
+
     TopologyView getView() {
         if (view == null || !barredDomains.equals(trust.getBarred())) {
             barredDomains = trust.getBarred();
+            viewCount++;
             view = createView(new BitSet(), Map.of()).withoutTransit(barredDomains);
         }
         return view;

@@ -41,6 +41,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final ReportHandler reports;
     private final Map<Connection<ParentMessage>, Peer> peers = new LinkedHashMap<>();
     private final long electedNs;
+    private long warmUpEndNs;
     private boolean hasUnwelcomedPeers;
 
     ChildSessions(
@@ -62,6 +63,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         this.synchronizer = synchronizer;
         this.reports = reports;
         this.electedNs = electedNs;
+        warmUpEndNs = electedNs + Timing.FAILOVER_GRACE_NS;
     }
 
     @Override
@@ -116,6 +118,14 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         Session session = new Session(connection, hello.getChildTerm(), nowNs);
         peer.hasSaidHello = true;
         child.session = session;
+        // A child that stays away may delay the others' flows by one deadline at most.
+        if (2
+                        * children.getAll().stream()
+                                .filter(other -> other.session != null)
+                                .count()
+                > children.getAll().size()) {
+            warmUpEndNs = Math.min(warmUpEndNs, nowNs + Timing.STEP_TIMEOUT_NS);
+        }
         LOG.info("Session with domain {} opened in its term {}", child.id, hello.getChildTerm());
         synchronizer.synchronize(child, session, hello, nowNs);
         reports.handleReport(child, session, hello.getReport(), nowNs);
@@ -140,8 +150,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     /** Returns whether a new leader should still wait for its children, rather than plan around them. */
     boolean isWarmingUp(long nowNs) {
-        return nowNs - electedNs < Timing.FAILOVER_GRACE_NS
-                && children.getAll().stream().anyMatch(child -> child.session == null);
+        return nowNs < warmUpEndNs && children.getAll().stream().anyMatch(child -> child.session == null);
     }
 
     void checkLags(Deadlines deadlines, long nowNs) {

@@ -31,6 +31,9 @@ final class CounterAnalysis {
         final List<RouteLoss> losses = new ArrayList<>();
         final List<SilentObserver> silentObservers = new ArrayList<>();
 
+        /** Routes whose last domain has counted its first packet. */
+        final List<Route> reachedRoutes = new ArrayList<>();
+
         /** By domain; only in a round with an overdue loss. */
         final Int2ObjectMap<TransitTally> tallies = new Int2ObjectOpenHashMap<>();
 
@@ -68,6 +71,7 @@ final class CounterAnalysis {
         boolean isProbed;
 
         boolean wasProbed;
+        boolean isReached;
 
         Watch(Route route) {
             this.route = route;
@@ -148,6 +152,10 @@ final class CounterAnalysis {
         if (needsProbe) {
             meter.idleRoundCount = 0;
             round.idleRoutes.add(watch.route);
+        }
+        if (!watch.isReached && meter.hasLastObserverCounted()) {
+            watch.isReached = true;
+            round.reachedRoutes.add(watch.route);
         }
         int silentIndex = meter.findFirstSilentObserver();
         if (silentIndex > 0) {

@@ -191,6 +191,10 @@ final class Installer {
         }
         verificationsByNonce.remove(nonce);
         verificationsByRoute.remove(verification.route);
+        acceptRoute(verification);
+    }
+
+    private void acceptRoute(Verification verification) {
         verification.route.isVerified = true;
         verification.route.verifiedNs = environment.getTimeNs();
         verifiedUpdates.addAll(verification.waiters);
@@ -216,7 +220,19 @@ final class Installer {
         committer.offerPaths(update);
     }
 
-    /** The route's installed flows stay, since a flood of probes from elsewhere can also cause the timeout. */
+    private void handleTimeout(Verification verification, long nowNs) {
+        Route route = verification.route;
+        if (route.isReached && !route.hasLoss) {
+            // After their last counter, probes share a meter that any other route's source can fill.
+            acceptRoute(verification);
+        } else if (route.isVerified) {
+            verification.waiters.forEach(update -> avoidRoute(update, route, nowNs));
+        } else {
+            failures.failUnverifiedRoute(route, nowNs);
+        }
+    }
+
+    /** Whether the route's installed flows must move is for {@link RouteMonitor} to decide. */
     private void avoidRoute(Update update, Route route, long nowNs) {
         if (update.phase == Update.Phase.VERIFYING) {
             FailureHandler.strikeDomains(update.flow, route, 0, route.links.length, nowNs);
@@ -238,10 +254,8 @@ final class Installer {
             if (!isAwaited || nowNs - verification.startNs > timeoutNs) {
                 verificationsByNonce.remove(nonce);
                 verificationsByRoute.remove(route);
-                if (isAwaited && route.isVerified) {
-                    verification.waiters.forEach(update -> avoidRoute(update, route, nowNs));
-                } else if (isAwaited && route.isInUse()) {
-                    failures.failUnverifiedRoute(route, nowNs);
+                if (isAwaited && route.isInUse()) {
+                    handleTimeout(verification, nowNs);
                 }
             } else if (nowNs >= verification.nextProbeNs + deadlines.getMedianLagNs()) {
                 sendProbe(nonce, verification, nowNs);

@@ -115,6 +115,10 @@ final class LossMeter {
         return -1;
     }
 
+    boolean hasLastObserverCounted() {
+        return earlierCounts[counts.length - 1] > 0;
+    }
+
     /** Returns the packets that the observer counted between the last two rounds, or a negative number if unknown. */
     long getIncrement(int observerIndex) {
         return increments[observerIndex];

@@ -326,6 +326,8 @@ public final class ParentController implements Controller {
         collector.accept("bulkhead_domains_suspect", countDomains(TrustState.SUSPECT));
         collector.accept("bulkhead_domains_quarantined", countDomains(TrustState.QUARANTINED));
         collector.accept("bulkhead_domains_unreachable", countDomains(TrustState.UNREACHABLE));
+        collector.accept("bulkhead_topology_views_total", (double) network.getViewCount());
+        collector.accept("bulkhead_retries_total", (double) retries.getRetryCount());
         collector.accept("bulkhead_reserve_rounds_total", (double) planner.getRoundCount());
         collector.accept("bulkhead_failed_routes_total", (double) failures.getFailedRouteCount());
         collector.accept("bulkhead_lossy_routes_total", (double) monitor.getLossyRouteCount());

@@ -29,6 +29,8 @@ final class RetryQueue {
     private final PriorityQueue<Retry> backoffs = new PriorityQueue<>(BY_DUE_TIME);
     private final PriorityQueue<Retry> refusals = new PriorityQueue<>(BY_DUE_TIME);
 
+    private long retryCount;
+
     /** Counts the changes. The fields below have its value at the latest change of their kind. */
     private long version;
 
@@ -44,6 +46,10 @@ final class RetryQueue {
         this.ledger = ledger;
         endDomainVersions = new long[domainCount];
         capacityVersions = new long[domainCount][Integer.SIZE];
+    }
+
+    long getRetryCount() {
+        return retryCount;
     }
 
     long getVersion() {
@@ -98,6 +104,7 @@ final class RetryQueue {
             }
             if (nowNs >= retry.expiryNs || isWorthwhile(retry)) {
                 flow.retry = null;
+                retryCount++;
                 if (flow.state == FlowState.REFUSED && flow.failedUpdateCount > 1) {
                     flow.cause = ChangeCause.RETRY;
                 }

@@ -86,6 +86,12 @@ final class Route {
     /** When the latest probe that verified it arrived. */
     long verifiedNs = Long.MIN_VALUE;
 
+    /** Its last domain has counted a packet. */
+    boolean isReached;
+
+    /** Packets were missing in the last round of counters. */
+    boolean hasLoss;
+
     /** The index in {@link #domains} of the first that has counted no packet, as of the last round; or -1. */
     int silentObserverIndex = -1;
 

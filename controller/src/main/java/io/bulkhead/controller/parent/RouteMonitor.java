@@ -26,6 +26,9 @@ final class RouteMonitor implements RouteTable.Listener {
     /** Counters wait during a storm, which needs the switches' time, but no domain can prolong that beyond this. */
     private static final long STORM_PAUSE_NS = 1_500 * Timing.MS;
 
+    /** Children send background reports every 30 ms, which {@link Deadlines} takes for this much congestion. */
+    private static final long IDLE_CONGESTION_NS = 120 * Timing.MS;
+
     private enum State {
         PAUSING,
         COLLECTING,
@@ -51,8 +54,8 @@ final class RouteMonitor implements RouteTable.Listener {
     private int routeCount;
     private long previousStartNs;
 
-    /** The last round found a loss on a route that is still in use; and one at a domain that is distrusted. */
-    private boolean hasDoubts;
+    /** Those of the last round that have not failed their route. */
+    private List<CounterAnalysis.RouteLoss> losses = List.of();
 
     private boolean hasDistrustedLoss;
     private long expeditedRoundNumber;
@@ -120,7 +123,7 @@ final class RouteMonitor implements RouteTable.Listener {
             collection.expectPresentCounts();
             closeRound(nowNs);
         } else if (state == State.COLLECTING
-                && (hasDoubts || expeditedRoundNumber > roundNumber)
+                && (!losses.isEmpty() || expeditedRoundNumber > roundNumber)
                 && collection.isComplete()) {
             closeRound(nowNs);
         } else if (state == State.PAUSING
@@ -132,8 +135,8 @@ final class RouteMonitor implements RouteTable.Listener {
     }
 
     private void closeRound(long nowNs) {
-        LossMeter.RoundTimes times =
-                new LossMeter.RoundTimes(stateStartNs, previousStartNs, deadlines.getCongestionNs());
+        LossMeter.RoundTimes times = new LossMeter.RoundTimes(
+                stateStartNs, previousStartNs, Math.max(0, deadlines.getCongestionNs() - IDLE_CONGESTION_NS));
         previousStartNs = stateStartNs;
         enterState(State.ANALYZING, nowNs);
         CounterAnalysis.Round closed = round;
@@ -156,7 +159,7 @@ final class RouteMonitor implements RouteTable.Listener {
             return STORM_PAUSE_NS;
         }
         long quietPauseNs = Math.min(MAX_QUIET_PAUSE_NS, SHORT_PAUSE_NS + routeCount * QUIET_PAUSE_PER_ROUTE_NS);
-        return (hasDoubts ? SHORT_PAUSE_NS : quietPauseNs) + deadlines.getMedianLagNs();
+        return (losses.isEmpty() ? quietPauseNs : SHORT_PAUSE_NS) + deadlines.getMedianLagNs();
     }
 
     private void applyFindings(CounterAnalysis.Round closed) {
@@ -175,7 +178,10 @@ final class RouteMonitor implements RouteTable.Listener {
         failLossyRoutes(closed, found -> found.loss().certainty() == LossMeter.Certainty.CONFIRMED, nowNs);
         failLossyRoutes(closed, found -> found.isOverdue() && spansDistrusted(found), nowNs);
         closed.losses.removeIf(found -> !found.route().isInUse());
-        hasDoubts = !closed.losses.isEmpty();
+        losses.forEach(found -> found.route().hasLoss = false);
+        losses = closed.losses;
+        losses.forEach(found -> found.route().hasLoss = true);
+        closed.reachedRoutes.forEach(route -> route.isReached = true);
         hasDistrustedLoss = closed.losses.stream().anyMatch(this::spansDistrusted);
         for (Route route : closed.idleRoutes) {
             Session source = children.findSession(route.getSourceDomain());

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Measures how long the flows that one cut affects take to forward again, and to be compliant again. */
 final class CutMeasurement {
     private record Recovery(
-            long rerouteUs, long outageUs, boolean isRefused, boolean lostActive, boolean keptStandby) {}
+            FlowHistory flow,
+            long rerouteUs,
+            long outageUs,
+            boolean isRefused,
+            boolean lostActive,
+            boolean keptStandby) {}
 
     private final Run run;
     private final long cutUs;
@@ -59,7 +64,17 @@ final class CutMeasurement {
                 new Durations(recoveries.stream().mapToLong(Recovery::rerouteUs)),
                 new Durations(
                         interrupted.stream().filter(flow -> !flow.isRefused()).mapToLong(Recovery::outageUs)),
-                new Durations(interrupted.stream().filter(Recovery::keptStandby).mapToLong(Recovery::outageUs)));
+                new Durations(interrupted.stream().filter(Recovery::keptStandby).mapToLong(Recovery::outageUs)),
+                domainId -> new Durations(recoveries.stream()
+                        .filter(recovery -> !entersDomain(recovery.flow(), domainId))
+                        .mapToLong(Recovery::rerouteUs)));
+    }
+
+    private boolean entersDomain(FlowHistory flow, String domainId) {
+        int domain = run.network().getNetwork().getDomainIndex(domainId);
+        return flow.getTables().stream()
+                .flatMap(table -> table.getPaths().stream())
+                .anyMatch(path -> path != null && path.entersDomain(run.network(), domain));
     }
 
     private Recovery measureFlow(FlowHistory flow, boolean isRefusalJustified) {
@@ -79,6 +94,7 @@ final class CutMeasurement {
         long refusedUs = findRefusalUs(flow, isRefusalJustified);
         TableState before = flow.getTableAt(cutUs);
         return new Recovery(
+                flow,
                 Durations.between(cutUs, Math.min(compliantUs, refusedUs)),
                 Durations.between(cutUs, forwardingUs),
                 refusedUs < compliantUs,

@@ -1,6 +1,7 @@
 package io.bulkhead.lab.judge;
 
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * How fast a run was. docs/judge.md defines each measure.
@@ -37,9 +38,15 @@ public record Measures(
      *
      * @param outage over the flows whose active path failed, except those that were rightly refused
      * @param outageWithStandby over the flows whose active path failed and whose standby survived
+     * @param rerouteOutsideDomain maps a domain ID to {@code reroute} without the flows that ever had a path in it
      */
     public record Cut(
-            long timeUs, long refusedCount, Durations reroute, Durations outage, Durations outageWithStandby) {}
+            long timeUs,
+            long refusedCount,
+            Durations reroute,
+            Durations outage,
+            Durations outageWithStandby,
+            Function<String, Durations> rerouteOutsideDomain) {}
 
     /**
      * The effect of one compromised domain on the flows that only cross it.

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Formatter;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The verdict on a run, and its measures. */
 public final class Report {
@@ -89,6 +90,14 @@ public final class Report {
                 "%s: scenario %s, %,d violations, %,d undetermined",
                 hasViolations() ? "FAIL" : "PASS", scenario, sum(getViolationCounts()), sum(getUndeterminedCounts()));
         return text.toString();
+    }
+
+    /** Returns a line for each cut, to compare runs in which {@code domainId} is honest and compromised. */
+    public String formatReroutesOutside(String domainId) {
+        return measures.cuts().stream()
+                .map(cut -> "Reroute outside " + domainId + ": "
+                        + cut.rerouteOutsideDomain().apply(domainId).format())
+                .collect(Collectors.joining(System.lineSeparator()));
     }
 
     /** Writes {@code measures.json} to {@code directory}, and {@code restoration.svg} for the first cut. */
