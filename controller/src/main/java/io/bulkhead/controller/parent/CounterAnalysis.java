@@ -75,7 +75,7 @@ final class CounterAnalysis {
 
         Watch(Route route) {
             this.route = route;
-            meter = new LossMeter(route.domains.length);
+            meter = new LossMeter(route.links, route.label);
             meter.idleRoundCount = route.label % IDLE_ROUNDS_PER_PROBE;
         }
     }
@@ -123,14 +123,8 @@ final class CounterAnalysis {
         for (int index = 0; index < count; index++) {
             Watch watch = watchesByLabel.get(counters.getRouteLabels(index));
             int exit = topology.findExit(domain, counters.getPorts(index));
-            if (watch == null || exit < 0 || watch.route.links.length == 0) {
-                continue;
-            }
-            int entryIndex = watch.route.findLinkIndex(exit ^ 1);
-            boolean isExit = watch.route.links[0] == exit;
-            // A route that returns by the link that it left by has two counters under one name.
-            if (isExit != (entryIndex >= 0)) {
-                watch.meter.recordCount(entryIndex + 1, counters.getPacketCounts(index));
+            if (watch != null && exit >= 0) {
+                watch.meter.recordCount(exit, counters.getPacketCounts(index));
             }
         }
     }

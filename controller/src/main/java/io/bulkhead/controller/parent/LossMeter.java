@@ -47,57 +47,68 @@ final class LossMeter {
     /** When a round's counters were requested, and those of the round before; and the time to add to each deadline. */
     record RoundTimes(long startNs, long previousStartNs, long congestionNs) {}
 
-    private static final class Pair {
-        final int fromIndex;
-        final int toIndex;
-        long offsetBound = NO_BOUND;
-        long windowStartCount;
-        int windowRoundCount;
+    // The cells of an observer.
+    private static final int EXIT = 0;
+    private static final int COUNT = 1;
+    private static final int EARLIER_COUNT = 2;
+    private static final int INCREMENT = 3;
+    private static final int OBSERVER_SIZE = 4;
 
-        /** The number of consecutive rounds with a loss, and the upstream count that the first missed, with its time. */
-        int lossRoundCount;
+    // The cells of a pair. The last three describe consecutive rounds with a loss, and the first of them.
+    private static final int OFFSET_BOUND = 0;
+    private static final int WINDOW_START_COUNT = 1;
+    private static final int WINDOW_ROUNDS = 2;
+    private static final int LOSS_ROUNDS = 3;
+    private static final int FIRST_MISSED_COUNT = 4;
+    private static final int FIRST_MISSED_NS = 5;
+    private static final int PAIR_SIZE = 6;
 
-        long firstMissedCount;
-        long firstMissedNs;
+    /**
+     * The observers, and then the pairs: nearest to the source first, and the narrowest first among those. A round visits
+     * every route, so separate objects would make it ten times as many cache misses.
+     */
+    private final long[] cells;
 
-        Pair(int fromIndex, int toIndex) {
-            this.fromIndex = fromIndex;
-            this.toIndex = toIndex;
-        }
-    }
-
-    private final long[] counts;
-
-    /** The last known count of an earlier round. */
-    private final long[] earlierCounts;
-
-    /** Nearest to the source first, and the narrowest first among those. */
-    private final Pair[] pairs;
+    private final int observerCount;
 
     /** The number of rounds since the first observer last counted a packet or a probe was sent. */
     int idleRoundCount;
 
     private int unsettledRoundCount;
 
-    /** By observer: how much its count grew in the latest round, if that and an earlier one had it. */
-    private final long[] increments;
-
-    LossMeter(int observerCount) {
-        counts = new long[observerCount];
-        Arrays.fill(counts, UNKNOWN);
-        earlierCounts = counts.clone();
-        increments = counts.clone();
-        pairs = new Pair[observerCount * (observerCount - 1) / 2];
-        int pairIndex = 0;
-        for (int toIndex = 1; toIndex < observerCount; toIndex++) {
-            for (int fromIndex = toIndex - 1; fromIndex >= 0; fromIndex--) {
-                pairs[pairIndex++] = new Pair(fromIndex, toIndex);
-            }
+    /**
+     * @param links the route's directed boundary links
+     * @param phase differs among routes, so that their bounds do not all expire in the same round
+     */
+    LossMeter(int[] links, int phase) {
+        observerCount = links.length + 1;
+        int firstPair = observerCount * OBSERVER_SIZE;
+        cells = new long[firstPair + observerCount * links.length / 2 * PAIR_SIZE];
+        Arrays.fill(cells, 0, firstPair, UNKNOWN);
+        for (int index = 0; index < observerCount && links.length > 0; index++) {
+            cells[index * OBSERVER_SIZE + EXIT] = index == 0 ? links[0] : links[index - 1] ^ 1;
+        }
+        for (int pair = firstPair; pair < cells.length; pair += PAIR_SIZE) {
+            cells[pair + OFFSET_BOUND] = NO_BOUND;
+            cells[pair + WINDOW_ROUNDS] = -(phase % WINDOW_ROUND_COUNT);
         }
     }
 
-    void recordCount(int observerIndex, long packetCount) {
-        counts[observerIndex] = Math.max(0, Math.min(MAX_COUNT, packetCount));
+    /** Records the count of the observer at the port that the directed link {@code exit} leaves by, if there is one. */
+    void recordCount(int exit, long packetCount) {
+        int observer = -1;
+        for (int candidate = 0; candidate < observerCount * OBSERVER_SIZE; candidate += OBSERVER_SIZE) {
+            if (cells[candidate + EXIT] == exit) {
+                if (observer >= 0) {
+                    // A route that returns by the link that it left by has two counters under one name.
+                    return;
+                }
+                observer = candidate;
+            }
+        }
+        if (observer >= 0) {
+            cells[observer + COUNT] = Math.max(0, Math.min(MAX_COUNT, packetCount));
+        }
     }
 
     /** Open vSwitch restarts a meter's counter when its rate changes, and a small count can hide that by regrowing. */
@@ -107,8 +118,8 @@ final class LossMeter {
 
     /** Returns the first observer after the source that has never counted a packet, or -1. */
     int findFirstSilentObserver() {
-        for (int index = 1; index < counts.length; index++) {
-            if (earlierCounts[index] == 0) {
+        for (int index = 1; index < observerCount; index++) {
+            if (getCell(index, EARLIER_COUNT) == 0) {
                 return index;
             }
         }
@@ -116,47 +127,56 @@ final class LossMeter {
     }
 
     boolean hasLastObserverCounted() {
-        return earlierCounts[counts.length - 1] > 0;
+        return getCell(observerCount - 1, EARLIER_COUNT) > 0;
     }
 
     /** Returns the packets that the observer counted between the last two rounds, or a negative number if unknown. */
     long getIncrement(int observerIndex) {
-        return increments[observerIndex];
+        return getCell(observerIndex, INCREMENT);
     }
 
     /** Ends a round, and returns the first of the losses with the highest certainty. */
     @Nullable
     Loss closeRound(RoundTimes times) {
         Loss firstLoss = null;
-        for (Pair pair : pairs) {
-            Loss loss = compare(pair, times);
-            if (loss != null && (firstLoss == null || loss.certainty().compareTo(firstLoss.certainty()) > 0)) {
-                firstLoss = loss;
+        int pair = observerCount * OBSERVER_SIZE;
+        for (int toIndex = 1; toIndex < observerCount; toIndex++) {
+            for (int fromIndex = toIndex - 1; fromIndex >= 0; fromIndex--, pair += PAIR_SIZE) {
+                Loss loss = compare(pair, fromIndex, toIndex, times);
+                if (loss != null && (firstLoss == null || loss.certainty().compareTo(firstLoss.certainty()) > 0)) {
+                    firstLoss = loss;
+                }
             }
         }
         unsettledRoundCount = Math.max(0, unsettledRoundCount - 1);
-        for (int index = 0; index < counts.length; index++) {
-            increments[index] = earlierCounts[index] == UNKNOWN ? UNKNOWN : counts[index] - earlierCounts[index];
-            if (counts[index] != UNKNOWN) {
-                earlierCounts[index] = counts[index];
-                counts[index] = UNKNOWN;
-            }
+        for (int observer = 0; observer < observerCount * OBSERVER_SIZE; observer += OBSERVER_SIZE) {
+            long count = cells[observer + COUNT];
+            long earlierCount = cells[observer + EARLIER_COUNT];
+            cells[observer + INCREMENT] = earlierCount == UNKNOWN ? UNKNOWN : count - earlierCount;
+            cells[observer + EARLIER_COUNT] = count == UNKNOWN ? earlierCount : count;
+            cells[observer + COUNT] = UNKNOWN;
         }
-        idleRoundCount = increments[0] > 0 ? 0 : idleRoundCount + 1;
+        idleRoundCount = getIncrement(0) > 0 ? 0 : idleRoundCount + 1;
         return firstLoss;
     }
 
-    private boolean isRecreated(int index) {
-        return counts[index] != UNKNOWN && counts[index] < earlierCounts[index];
+    private long getCell(int observerIndex, int field) {
+        return cells[observerIndex * OBSERVER_SIZE + field];
     }
 
-    private @Nullable Loss compare(Pair pair, RoundTimes times) {
-        long upstream = counts[pair.fromIndex];
-        long downstream = counts[pair.toIndex];
-        long earlierUpstream = earlierCounts[pair.fromIndex];
-        long earlierDownstream = earlierCounts[pair.toIndex];
-        if (unsettledRoundCount > 0 || isRecreated(pair.fromIndex) || isRecreated(pair.toIndex)) {
-            pair.offsetBound = NO_BOUND;
+    private static boolean isRecreated(long count, long earlierCount) {
+        return count != UNKNOWN && count < earlierCount;
+    }
+
+    private @Nullable Loss compare(int pair, int fromIndex, int toIndex, RoundTimes times) {
+        long upstream = getCell(fromIndex, COUNT);
+        long downstream = getCell(toIndex, COUNT);
+        long earlierUpstream = getCell(fromIndex, EARLIER_COUNT);
+        long earlierDownstream = getCell(toIndex, EARLIER_COUNT);
+        if (unsettledRoundCount > 0
+                || isRecreated(upstream, earlierUpstream)
+                || isRecreated(downstream, earlierDownstream)) {
+            cells[pair + OFFSET_BOUND] = NO_BOUND;
             return null;
         }
         if (upstream == UNKNOWN
@@ -165,40 +185,49 @@ final class LossMeter {
                 || earlierDownstream == UNKNOWN) {
             return null;
         }
-        if (++pair.windowRoundCount > WINDOW_ROUND_COUNT
-                && (pair.lossRoundCount == 0 || pair.lossRoundCount > WINDOW_ROUND_COUNT)) {
-            pair.offsetBound = NO_BOUND;
-            pair.windowRoundCount = 0;
-        }
-        long lostCount = pair.offsetBound == NO_BOUND ? 0 : earlierUpstream - downstream - pair.offsetBound;
-        if (upstream - earlierDownstream <= pair.offsetBound) {
-            pair.offsetBound = upstream - earlierDownstream;
-            pair.windowStartCount = upstream;
+        long offsetBound = ageOffsetBound(pair);
+        long lostCount = offsetBound == NO_BOUND ? 0 : earlierUpstream - downstream - offsetBound;
+        if (upstream - earlierDownstream <= offsetBound) {
+            offsetBound = upstream - earlierDownstream;
+            cells[pair + OFFSET_BOUND] = offsetBound;
+            cells[pair + WINDOW_START_COUNT] = upstream;
         }
         if (lostCount <= 0) {
-            pair.lossRoundCount = 0;
+            cells[pair + LOSS_ROUNDS] = 0;
             return null;
         }
-        if (pair.lossRoundCount++ == 0 || downstream + pair.offsetBound >= pair.firstMissedCount) {
+        if (cells[pair + LOSS_ROUNDS]++ == 0 || downstream + offsetBound >= cells[pair + FIRST_MISSED_COUNT]) {
             // What was missing has arrived, so it was only late.
-            pair.lossRoundCount = 1;
-            pair.firstMissedCount = earlierUpstream;
-            pair.firstMissedNs = times.previousStartNs();
+            cells[pair + LOSS_ROUNDS] = 1;
+            cells[pair + FIRST_MISSED_COUNT] = earlierUpstream;
+            cells[pair + FIRST_MISSED_NS] = times.previousStartNs();
         }
+        long sentCount = earlierUpstream - cells[pair + WINDOW_START_COUNT];
         return new Loss(
-                pair.fromIndex,
-                pair.toIndex,
+                fromIndex,
+                toIndex,
                 lostCount,
-                earlierUpstream - pair.windowStartCount,
-                getCertainty(pair, lostCount, times));
+                sentCount,
+                getCertainty(pair, toIndex == fromIndex + 1, lostCount, times));
     }
 
-    private static Certainty getCertainty(Pair pair, long lostCount, RoundTimes times) {
-        long missingNs = times.startNs() - pair.firstMissedNs - times.congestionNs();
-        if (pair.lossRoundCount >= 3 && missingNs >= CONFIRMED_NS) {
+    /** Counts a round against the pair's bound, and returns the bound unless it has expired. */
+    private long ageOffsetBound(int pair) {
+        long lossRoundCount = cells[pair + LOSS_ROUNDS];
+        if (++cells[pair + WINDOW_ROUNDS] > WINDOW_ROUND_COUNT
+                && (lossRoundCount == 0 || lossRoundCount > WINDOW_ROUND_COUNT)) {
+            cells[pair + OFFSET_BOUND] = NO_BOUND;
+            cells[pair + WINDOW_ROUNDS] = 0;
+        }
+        return cells[pair + OFFSET_BOUND];
+    }
+
+    private Certainty getCertainty(int pair, boolean isAdjacent, long lostCount, RoundTimes times) {
+        long lossRoundCount = cells[pair + LOSS_ROUNDS];
+        long missingNs = times.startNs() - cells[pair + FIRST_MISSED_NS] - times.congestionNs();
+        if (lossRoundCount >= 3 && missingNs >= CONFIRMED_NS) {
             return lostCount >= MIN_CONFIRMED_COUNT ? Certainty.CONFIRMED : Certainty.OVERDUE;
         }
-        boolean isAdjacent = pair.toIndex == pair.fromIndex + 1;
-        return isAdjacent && pair.lossRoundCount >= 2 && missingNs >= OVERDUE_NS ? Certainty.OVERDUE : Certainty.LATE;
+        return isAdjacent && lossRoundCount >= 2 && missingNs >= OVERDUE_NS ? Certainty.OVERDUE : Certainty.LATE;
     }
 }

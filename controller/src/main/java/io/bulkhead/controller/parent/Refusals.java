@@ -103,7 +103,7 @@ final class Refusals {
         Flow flow = update.flow;
         // A request that lost to the holds of concurrent updates gets another try before its client is told.
         boolean isPremature = flow.cause == ChangeCause.REQUEST
-                && flow.failedUpdateCount < 2
+                && flow.failedUpdateCount == 0
                 && (mayBeTransient(refused) || update.isRestricted);
         if (isPremature) {
             return;

@@ -137,7 +137,7 @@ final class RetryQueue {
         Retry retry = new Retry(flow, shortage, seenVersion, nowNs + addJitter(MIN_REFUSAL_LIFETIME_NS));
         retry.dueNs = nowNs + addJitter(delayNs);
         flow.retry = retry;
-        (shortage == null ? backoffs : refusals).add(retry);
+        (flow.state == FlowState.REFUSED ? refusals : backoffs).add(retry);
     }
 
     /** The jitter keeps two flows from blocking each other with their holds in every retry. */

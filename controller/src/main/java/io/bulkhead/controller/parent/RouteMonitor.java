@@ -24,7 +24,7 @@ final class RouteMonitor implements RouteTable.Listener {
     private static final long QUIET_PAUSE_PER_ROUTE_NS = 5_000;
 
     /** Counters wait during a storm, which needs the switches' time, but no domain can prolong that beyond this. */
-    private static final long STORM_PAUSE_NS = 1_500 * Timing.MS;
+    private static final long STORM_PAUSE_NS = 2_000 * Timing.MS;
 
     /** Children send background reports every 30 ms, which {@link Deadlines} takes for this much congestion. */
     private static final long IDLE_CONGESTION_NS = 120 * Timing.MS;
@@ -58,6 +58,7 @@ final class RouteMonitor implements RouteTable.Listener {
     private List<CounterAnalysis.RouteLoss> losses = List.of();
 
     private boolean hasDistrustedLoss;
+    private boolean isStormRound;
     private long expeditedRoundNumber;
     private long lossyRouteCount;
 
@@ -119,7 +120,11 @@ final class RouteMonitor implements RouteTable.Listener {
     }
 
     void advanceRound(boolean isStorm, long nowNs) {
-        if (state == State.COLLECTING && nowNs - stateStartNs >= COLLECTION_NS + deadlines.getMedianLagNs()) {
+        if (state == State.COLLECTING && isStorm && !isStormRound && !hasDistrustedLoss) {
+            // The storm began after the request, and needs the time that the analysis would take.
+            round.counters.clear();
+            enterState(State.PAUSING, nowNs);
+        } else if (state == State.COLLECTING && nowNs - stateStartNs >= COLLECTION_NS + deadlines.getMedianLagNs()) {
             collection.expectPresentCounts();
             closeRound(nowNs);
         } else if (state == State.COLLECTING
@@ -130,6 +135,7 @@ final class RouteMonitor implements RouteTable.Listener {
                 && nowNs - stateStartNs >= getPauseNs(isStorm)
                 && (routeCount > 0 || !round.removedRoutes.isEmpty())) {
             enterState(State.COLLECTING, nowNs);
+            isStormRound = isStorm;
             collection.requestCounters(++roundNumber);
         }
     }

@@ -11,16 +11,17 @@ import org.junit.jupiter.api.Test;
 
 class LossMeterTest {
     private static final long MISSING = -1;
+    private static final int[] EXITS = {0, 1, 3};
     private static final long ROUND_NS = 200 * Timing.MS;
 
-    private final LossMeter meter = new LossMeter(3);
+    private final LossMeter meter = new LossMeter(new int[] {0, 2}, 0);
     private long nowNs;
     private long congestionNs;
 
     private LossMeter.@Nullable Loss closeRound(long... counts) {
         for (int index = 0; index < counts.length; index++) {
             if (counts[index] != MISSING) {
-                meter.recordCount(index, counts[index]);
+                meter.recordCount(EXITS[index], counts[index]);
             }
         }
         nowNs += ROUND_NS;
