@@ -1,8 +1,6 @@
 package io.bulkhead.lab.process;
 
-import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.lab.dataplane.ProcessLauncher;
-import io.bulkhead.transport.Identity;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
@@ -74,12 +72,10 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
 
     /**
      * In a deployment each process has cores of its own. Here the parent's one controller thread would get the same
-     * share as each of hundreds of other threads, so the numerous processes yield to the few that all flows pass. Three
-     * of the parent's replicas are a quorum, so the first, which is the last to lead, yields too.
+     * share as each of hundreds of other threads, so the numerous processes yield to the few that all flows pass.
      */
     private static int getNiceness(String name) {
-        if ((name.startsWith("controller-parent-")
-                        && !name.equals(ProcessNames.getReplicaName(Identity.PARENT_GROUP, 1)))
+        if (name.startsWith("controller-parent-")
                 || Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_NICENESS) {
             return 0;
         }
