@@ -230,7 +230,7 @@ public final class Agreement {
         if (message == null) {
             return;
         }
-        if (message.hasEntryRequest()) {
+        if (message.hasEntryRequest() && peers.mayRequest(arrival.sender)) {
             serveEntries(message.getEntryRequest(), arrival.sender);
         }
         store.onEntries(message.getEntriesList());
@@ -256,9 +256,7 @@ public final class Agreement {
             byteCount += entry.getByteCount();
             digest = entry.content().getParentDigest();
         }
-        if (byteCount > 0) {
-            peers.send(requester, reply);
-        }
+        peers.sendReply(requester, reply, byteCount);
     }
 
     private void sendStatus(@Nullable Proposal proposal) {

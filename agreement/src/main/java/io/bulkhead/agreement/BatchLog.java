@@ -153,9 +153,7 @@ final class BatchLog {
             replyBytes += batch.getSerializedSize();
             batch = batches.get(batch.getParentDigest());
         }
-        if (replyBytes > 0) {
-            peers.send(requester, reply);
-        }
+        peers.sendReply(requester, reply, replyBytes);
     }
 
     void evictBatches() {

@@ -83,10 +83,10 @@ final class Generation {
                         newMessage().setInputRequest(Digests.newBuilder().addAllDigests(missing)));
             }
         }
-        if (message.hasInputRequest() && isWithinLimit(message.getInputRequest())) {
+        if (message.hasInputRequest() && peers.mayRequest(sender) && isWithinLimit(message.getInputRequest())) {
             serveInputs(message.getInputRequest(), sender);
         }
-        if (message.hasBatchRequest()) {
+        if (message.hasBatchRequest() && peers.mayRequest(sender)) {
             log.serveBatches(message.getBatchRequest(), sender);
         }
     }
@@ -148,9 +148,7 @@ final class Generation {
                 byteCount += input.getSerializedSize();
             }
         }
-        if (byteCount > 0) {
-            peers.send(requester, reply);
-        }
+        peers.sendReply(requester, reply, byteCount);
     }
 
     private static boolean isWithinLimit(Digests digests) {

@@ -13,11 +13,17 @@ final class Peer {
 
     private static final long ROUND_TRIP_DECAY_NS = SECONDS.toNanos(2);
 
+    /** A small request can ask for a large reply. The burst is a whole storm's input, and the rate is 125 MB/s. */
+    private static final long MAX_REPLY_BURST_NS = SECONDS.toNanos(1);
+
+    private static final long REPLY_NS_PER_BYTE = 8;
+
     private final int index;
     private Status status = Status.getDefaultInstance();
     private Status received = Status.getDefaultInstance();
     private long receivedNs;
     private long roundTripNs;
+    private long repliesPaidNs;
     private boolean isConnected;
 
     Peer(int index) {
@@ -67,6 +73,14 @@ final class Peer {
         receivedNs = nowNs;
         isConnected = true;
         return isNewProcess;
+    }
+
+    boolean mayRequest(long nowNs) {
+        return repliesPaidNs - nowNs < MAX_REPLY_BURST_NS;
+    }
+
+    void chargeReply(long byteCount, long nowNs) {
+        repliesPaidNs = Math.max(repliesPaidNs, nowNs) + byteCount * REPLY_NS_PER_BYTE;
     }
 
     void recordDisconnection() {

@@ -93,6 +93,19 @@ final class Peers {
         return stepNs;
     }
 
+    /** Returns false while {@code requester} has had more replies than its share. Its request is then dropped. */
+    boolean mayRequest(int requester) {
+        return getPeer(requester).mayRequest(nowNs);
+    }
+
+    /** Sends nothing if {@code byteCount} is 0. */
+    void sendReply(int requester, ReplicaMessage.Builder reply, long byteCount) {
+        if (byteCount > 0) {
+            getPeer(requester).chargeReply(byteCount, nowNs);
+            send(requester, reply);
+        }
+    }
+
     void send(int replica, ReplicaMessage.Builder message) {
         effects.send(replica, message.build());
     }

@@ -1,0 +1,93 @@
+package io.bulkhead.simulator.agreement;
+
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.agreement.AgreementStatus.Role;
+import io.bulkhead.simulator.agreement.ReplicaGroup.DiskFault;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Crashes and lost disks. The group's checker verifies that no committed append is lost. */
+class RestartTest {
+    private final TestGroup group = new TestGroup(new Scheduler(1, null), ReplicaGroup.NO_LIAR);
+
+    @BeforeEach
+    void writeHistory() {
+        group.runWithLoad(SECOND_NS);
+        group.replicas.copyDisks();
+        group.runWithLoad(SECOND_NS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(DiskFault.class)
+    void restartedLeaderBecomesAWitnessThatCountsTowardQuorums(DiskFault disk) {
+        group.getProcess(1).getHost().kill();
+        assertThat(group.commitInput(1_000)).isLessThan(100);
+        group.replicas.restartReplica(1, disk);
+        waitForRole(1, Role.WITNESS);
+
+        group.getProcess(2).getHost().kill();
+        assertThat(group.commitInput(1_000)).isLessThan(200);
+        assertThat(group.replicas.getChecker().getGenerationCount()).isEqualTo(1);
+    }
+
+    @Test
+    void secondRestartStartsAGenerationThatAllExecute() {
+        group.replicas.restartReplica(0, DiskFault.EMPTY);
+        waitForRole(0, Role.WITNESS);
+        group.replicas.restartReplica(3, DiskFault.OLD);
+        waitForRole(0, Role.FOLLOWER);
+        waitForRole(3, Role.FOLLOWER);
+
+        group.commitInput(200);
+        assertThat(group.replicas.getChecker().getGenerationCount()).isEqualTo(2);
+    }
+
+    @Test
+    void pausedReplicaReplaysWhatItMissed() {
+        group.getProcess(0).getHost().setPaused(true);
+        group.runWithLoad(8 * SECOND_NS);
+        group.getProcess(0).getHost().setPaused(false);
+        group.getProcess(2).getHost().kill();
+        group.commitInput(1_000);
+
+        assertThat(group.getProcess(0).getStatus().role()).isEqualTo(Role.FOLLOWER);
+    }
+
+    @Test
+    void restartedGroupWaitsForAllReplicas() {
+        group.getProcess(3).getHost().kill();
+        List.of(0, 1, 2)
+                .forEach(index -> group.replicas.restartReplica(index, index == 0 ? DiskFault.OLD : DiskFault.KEPT));
+        group.scheduler.runFor(5 * SECOND_NS);
+        assertThat(group.getProcess(1).getStatus().role()).isEqualTo(Role.RECOVERING);
+
+        group.replicas.restartReplica(3, DiskFault.KEPT);
+        group.retryInputs(2_000);
+        assertThat(group.replicas.getProcesses())
+                .noneMatch(process -> process.getStatus().role() == Role.WITNESS);
+    }
+
+    @Test
+    void forcedRecoveryDoesWithoutTheLostReplica() {
+        group.getProcess(3).getHost().kill();
+        group.replicas.restartReplica(0, DiskFault.EMPTY);
+        group.scheduler.runFor(5 * SECOND_NS);
+        assertThat(group.getProcess(0).getStatus().role()).isEqualTo(Role.RECOVERING);
+
+        group.replicas.forceRecovery(0);
+        group.retryInputs(15_000);
+    }
+
+    private void waitForRole(int index, Role role) {
+        group.waitUntil(
+                "replica " + index + " is a " + role,
+                2_000,
+                () -> group.getProcess(index).getStatus().role() == role);
+    }
+}
