@@ -24,7 +24,6 @@ public final class Agreement {
     /** The chain of entries is not compacted while it is smaller. */
     public static final long DEFAULT_MIN_CHAIN_BYTES = 256 << 10;
 
-    private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
     private static final long MAX_STEP_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
     /** A null {@code message} is the end of the sender's connection. */
@@ -35,12 +34,11 @@ public final class Agreement {
     private final Store store;
     private final Recovery recovery;
     private final Generations generations;
+    private final StatusSender statusSender;
     private final long incarnation;
     private final List<Arrival> arrivals = new ArrayList<>();
     private final List<Consumer<Generation>> calls = new ArrayList<>();
     private @Nullable Long originNs;
-    private Status sentStatus = Status.getDefaultInstance();
-    private long heartbeatDueNs;
 
     /**
      * @param self this replica's index, from 0 to 3
@@ -66,6 +64,7 @@ public final class Agreement {
         store = replica.store();
         recovery = new Recovery(replica, disk);
         generations = new Generations(replica, recovery, application);
+        statusSender = new StatusSender(peers, replica.clock());
     }
 
     /** Adds an input that has arrived on a connection whose peer is the input's origin. */
@@ -101,7 +100,7 @@ public final class Agreement {
     }
 
     /** Adds the application's next writes to the store, atomically. Does nothing if {@code generation} has ended. */
-    public void append(long generation, List<Write> writes) {
+    public void append(long generation, EncodedWrites writes) {
         calls.add(current -> {
             Appender appender = current.execution.getAppender();
             if (current.getNumber() == generation && appender != null) {
@@ -183,11 +182,13 @@ public final class Agreement {
         arrivals.forEach(arrival -> handleContents(arrival, current));
         arrivals.clear();
         Proposal proposal = current == null ? null : current.step();
-        if (findAppender() == null) {
-            store.followPeers();
+        Appender appender = findAppender();
+        Position copyFloor = appender == null ? Position.START : appender.findLag();
+        if (copyFloor != null) {
+            store.followPeers(copyFloor);
         }
         store.startWrite();
-        sendStatus(proposal);
+        statusSender.sendStatus(createStatus().setCopying(copyFloor != null).build(), store.getState().getTip(), proposal);
 
         long proposalDelayNs = current == null ? 0 : current.getNextStepNs() - peers.getNowNs();
         return proposalDelayNs > 0 ? Math.min(proposalDelayNs, MAX_STEP_INTERVAL_NS) : MAX_STEP_INTERVAL_NS;
@@ -214,7 +215,7 @@ public final class Agreement {
             peer.recordDisconnection();
         } else if (arrival.message.hasStatus()) {
             if (peer.recordStatus(arrival.message.getStatus(), incarnation, peers.getNowNs())) {
-                heartbeatDueNs = 0;
+                statusSender.requestHeartbeat();
             }
             replica.clock().recordReading(peer);
             recovery.recordAnswer(peer);
@@ -259,23 +260,7 @@ public final class Agreement {
         peers.sendReply(requester, reply, byteCount);
     }
 
-    private void sendStatus(@Nullable Proposal proposal) {
-        Status status = createStatus();
-        if (proposal == null && peers.getNowNs() < heartbeatDueNs && status.equals(sentStatus)) {
-            return;
-        }
-        sentStatus = status;
-        heartbeatDueNs = peers.getNowNs() + HEARTBEAT_INTERVAL_NS;
-        for (Peer peer : peers.getAll()) {
-            Timing timing = peer.createTiming(peers.getNowNs(), replica.clock().getTimeNs());
-            ReplicaMessage.Builder message = ReplicaMessage.newBuilder()
-                    .setGeneration(status.getGeneration())
-                    .setStatus(status.toBuilder().setTiming(timing));
-            peers.send(peer.getIndex(), proposal == null ? message : message.setProposal(proposal));
-        }
-    }
-
-    private Status createStatus() {
+    private Status.Builder createStatus() {
         DiskState state = store.getState();
         Appender appender = findAppender();
         Status.Builder status = Status.newBuilder()
@@ -286,12 +271,12 @@ public final class Agreement {
                 .setGenerationProof(state.getGenerationProof())
                 .setGenerationDurable(store.getDurableState().getGeneration() == state.getGeneration())
                 .setGenerationComplaint(generations.getComplaint())
-                .setTip(store.getDurableState().getTip())
+                .setDurableTip(store.getDurableState().getTip().getStatement())
                 .setEndorsement(appender != null ? appender.endorseLastEntry() : store.endorseTip());
         Generation current = generations.getCurrent();
         if (current != null) {
             current.addToStatus(status);
         }
-        return status.build();
+        return status;
     }
 }

@@ -1,5 +1,8 @@
 package io.bulkhead.agreement;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import org.jspecify.annotations.Nullable;
+
 import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
@@ -20,6 +23,9 @@ import java.util.stream.LongStream;
 final class Appender {
     private static final int MAX_EARLY_ENDORSEMENT_COUNT = 64;
 
+    /** A replica that lags for longer copies the entries, so that a commit waits for only two executions. */
+    private static final long MAX_LAG_NS = MILLISECONDS.toNanos(10);
+
     private final long generation;
     private final Peers peers;
     private final Certifier certifier;
@@ -35,6 +41,7 @@ final class Appender {
 
     private Certificate endorsement = Certificate.getDefaultInstance();
     private Entry lastEntry;
+    private long currentNs;
 
     Appender(long generation, Replica replica, EntryChain base) {
         this.generation = generation;
@@ -46,7 +53,7 @@ final class Appender {
                 .filter(entry -> store.getChain().findEntry(entry.getIndex(), entry.digest()) == null)
                 .forEach(entry -> uncertified.put(entry.getIndex(), entry));
         // Nothing says that the base is on three disks. An empty entry's commit proves it.
-        lastEntry = builder.buildEntry(List.of());
+        lastEntry = builder.buildEntry(new EncodedWrites(List.of()));
         startIndex = lastEntry.getIndex();
         uncertified.put(startIndex, lastEntry);
         for (Peer peer : peers.getAll()) {
@@ -55,7 +62,7 @@ final class Appender {
         }
     }
 
-    void append(List<Write> writes) {
+    void append(EncodedWrites writes) {
         lastEntry = builder.buildEntry(writes);
         uncertified.put(lastEntry.getIndex(), lastEntry);
     }
@@ -92,6 +99,13 @@ final class Appender {
 
     /** Advances the store's tip. Returns the index of an entry that two replicas built differently, or else 0. */
     long certifyEntries() {
+        Map<Long, Entry> copied = uncertified.headMap(getIndexInGeneration(store.getState().getTip().getStatement()), true);
+        for (Entry entry : copied.values()) {
+            if (entry.getIndex() >= store.getChain().getFirstIndex() && store.getChain().findEntry(entry.getIndex(), entry.digest()) == null) {
+                return entry.getIndex();
+            }
+        }
+        copied.clear();
         for (Map.Entry<Peer, NavigableMap<Long, Certificate>> peer : endorsements.entrySet()) {
             int sender = peer.getKey().getIndex();
             NavigableMap<Long, Certificate> reached = peer.getValue().headMap(lastEntry.getIndex(), true);
@@ -106,15 +120,26 @@ final class Appender {
         return 0;
     }
 
+    /** Returns the position after which to copy the peers' entries, or null while this replica builds its own in time. */
+    @Nullable
+    Position findLag() {
+        Position built = new Position(generation, lastEntry.getIndex());
+        if (peers.count(peer -> Position.ofTip(peer.getStatus().getTip()).isAfter(built)) == 0
+                && !Position.ofTip(store.getState().getTip()).isAfter(built)) {
+            currentNs = peers.getNowNs();
+        }
+        return peers.getNowNs() - currentNs > MAX_LAG_NS ? built : null;
+    }
+
     /** Returns how many appends are committed, or a negative number while not even the base is. */
     long countCommittedAppends() {
         LongStream acknowledged = peers.getAll().stream()
                 .map(Peer::getStatus)
                 .filter(status -> status.getGeneration() == generation && !status.getRecovering())
-                .mapToLong(status -> getIndexInGeneration(status.getTip()));
+                .mapToLong(status -> getIndexInGeneration(status.getDurableTip()));
         long index = Math.min(
                 Quorums.findHighestReachedBy(Quorums.QUORUM - 1, acknowledged),
-                getIndexInGeneration(store.getDurableState().getTip()));
+                getIndexInGeneration(store.getDurableState().getTip().getStatement()));
         return Math.min(index, lastEntry.getIndex()) - startIndex;
     }
 
@@ -125,10 +150,6 @@ final class Appender {
             return certifier.verify(theirs, Kind.ENDORSEMENT, Quorums.WEAK_QUORUM, sender) == null;
         }
         Map<Long, Entry> certified = uncertified.headMap(entry.getIndex(), true);
-        if (entry.getIndex() <= getIndexInGeneration(store.getState().getTip())) {
-            certified.clear();
-            return true;
-        }
         Certificate tip = certifier
                 .startTally(own, Quorums.WEAK_QUORUM)
                 .add(entry.equals(lastEntry) ? endorseLastEntry() : certifier.sign(own), peers.getSelf())
@@ -141,11 +162,9 @@ final class Appender {
         return true;
     }
 
-    private long getIndexInGeneration(Certificate tip) {
-        return tip.getStatement().getGeneration() == generation
-                ? Math.max(0, tip.getStatement().getIndex())
-                : 0;
-    }
+    private long getIndexInGeneration(Statement tip) {
+return tip.getGeneration() == generation ? Math.max(0, tip.getIndex()) : 0;
+}
 
     private static Certificate chooseStronger(Certificate first, Certificate second) {
         return first.getSignaturesCount() > second.getSignaturesCount() ? first : second;

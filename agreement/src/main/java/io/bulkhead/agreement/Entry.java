@@ -10,12 +10,20 @@ record Entry(StoreEntry content, ByteString digest) {
     private static final int OVERHEAD_BYTES = 1_024;
 
     static Entry of(StoreEntry content) {
+        return of(content, computeRecordsDigest(content.getRecords()));
+    }
+
+    static ByteString computeRecordsDigest(ByteString records) {
+        return new Digest("bulkhead records").add(records).finish();
+    }
+
+    static Entry of(StoreEntry content, ByteString recordsDigest) {
         ByteString digest = new Digest("bulkhead entry")
                 .add(content.getGeneration())
                 .add(content.getIndex())
                 .add(content.getFirstIndex())
                 .add(content.getParentDigest())
-                .add(content.getRecords())
+                .add(content.getCarriedRecords()).add(recordsDigest)
                 .finish();
         return new Entry(
                 content.toBuilder()
@@ -29,6 +37,6 @@ record Entry(StoreEntry content, ByteString digest) {
     }
 
     long getByteCount() {
-        return OVERHEAD_BYTES + (long) content.getRecords().size();
+        return OVERHEAD_BYTES + (long) content.getCarriedRecords().size() + content.getRecords().size();
     }
 }

@@ -41,23 +41,22 @@ final class EntryBuilder {
     EntryBuilder(long generation, EntryChain base, long minChainBytes) {
         this.generation = generation;
         this.minChainBytes = minChainBytes;
-        base.getEntries().forEach(this::applyEntry);
+        base.getEntries().forEach(entry -> applyEntry(entry, StoreRecord.decode(entry.content().getRecords())));
     }
 
     long getLastIndex() {
         return lastIndex;
     }
 
-    Entry buildEntry(List<Write> writes) {
-        List<StoreRecord> carried = compactChain(StoreRecord.countBytes(writes));
+    Entry buildEntry(EncodedWrites writes) {
+        List<StoreRecord> carried = compactChain(writes.bytes.size());
         Entry entry = Entry.of(StoreEntry.newBuilder()
                 .setGeneration(generation)
                 .setIndex(lastIndex + 1)
                 .setFirstIndex(chain.isEmpty() ? lastIndex + 1 : chain.element().index)
                 .setParentDigest(lastDigest)
-                .setRecords(StoreRecord.encode(carried, writes))
-                .build());
-        applyEntry(entry);
+                .setCarriedRecords(StoreRecord.copyRecords(carried)).setRecords(writes.bytes).build(), writes.digest);
+applyEntry(entry, writes.records);
         return entry;
     }
 
@@ -92,8 +91,9 @@ final class EntryBuilder {
         return carried;
     }
 
-    private void applyEntry(Entry entry) {
-        List<StoreRecord> records = StoreRecord.decode(entry.content().getRecords());
+    private void applyEntry(Entry entry, List<StoreRecord> written) {
+List<StoreRecord> records = StoreRecord.decode(entry.content().getCarriedRecords());
+records.addAll(written);
         for (StoreRecord record : records) {
             Long2ObjectMap<StoreRecord> table = liveRecords.get(record.table);
             StoreRecord superseded = record.isDeletion() ? table.remove(record.key) : table.put(record.key, record);

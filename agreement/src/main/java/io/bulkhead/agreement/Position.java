@@ -1,16 +1,23 @@
 package io.bulkhead.agreement;
 
+import io.bulkhead.agreement.wire.Statement;
+
 import io.bulkhead.agreement.wire.Certificate;
 
 /** Orders locks, whose round is a view, and store tips, whose round is a generation. */
 record Position(long round, long index) {
+    static final Position START = new Position(0, 0);
+
     static Position ofLock(Certificate lock) {
         return new Position(lock.getStatement().getView(), lock.getStatement().getIndex());
     }
 
     static Position ofTip(Certificate tip) {
-        return new Position(
-                tip.getStatement().getGeneration(), tip.getStatement().getIndex());
+        return ofTip(tip.getStatement());
+    }
+
+    static Position ofTip(Statement tip) {
+        return new Position(tip.getGeneration(), tip.getIndex());
     }
 
     static Position ofPromise(Certificate promise) {

@@ -15,6 +15,11 @@ final class Proposer {
     /** The application's timers run only when a batch carries the time. */
     private static final long IDLE_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
+    /** When no batch has had contents for {@link #QUIET_PERIOD_NS}, only retries and clean-ups are due. */
+    private static final long QUIET_INTERVAL_NS = MILLISECONDS.toNanos(50);
+
+    private static final long QUIET_PERIOD_NS = MILLISECONDS.toNanos(40);
+
     /** Each batch costs every replica signatures and messages, whatever its size. */
     private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
@@ -28,6 +33,7 @@ final class Proposer {
     private final Execution execution;
     private Proposal proposal = Proposal.getDefaultInstance();
     private long proposedNs;
+    private long contentsProposedNs;
     private long sentNs;
     private long nextStepNs;
 
@@ -62,12 +68,15 @@ final class Proposer {
         }
         proposal = completeProposal(next);
         proposedNs = nowNs;
+        if (proposal.getBatch().getInputDigestsCount() > 0 || !proposal.getBatch().getLeaderData().isEmpty()) {
+ contentsProposedNs = nowNs;
+}
         sentNs = nowNs;
         return proposal;
     }
 
     private boolean isBatchDue(long nowNs) {
-        long intervalNs = IDLE_INTERVAL_NS;
+        long intervalNs = proposedNs - contentsProposedNs >= QUIET_PERIOD_NS ? QUIET_INTERVAL_NS : IDLE_INTERVAL_NS;
         if (!execution.isReadyForBatch()) {
             intervalNs = MAX_HOLD_NS;
         } else if (pool.hasUnproposed(views.getView()) || execution.hasWork()) {

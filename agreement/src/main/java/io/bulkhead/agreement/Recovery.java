@@ -61,7 +61,7 @@ final class Recovery {
         DiskState own = replica.store().getDurableState();
         List<Status> reached = answers.values().stream()
                 .filter(answer -> answer.getGeneration() <= own.getGeneration()
-                        && !Position.ofTip(answer.getTip()).isAfter(Position.ofTip(own.getTip())))
+                        && !Position.ofTip(answer.getDurableTip()).isAfter(Position.ofTip(own.getTip())))
                 .toList();
         long damagedCount = reached.stream().filter(Status::getDamaged).count() + (isDamaged ? 1 : 0);
         int replicaCount = 1 + reached.size();

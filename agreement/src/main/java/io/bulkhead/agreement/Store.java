@@ -89,13 +89,13 @@ final class Store {
         return tally.add(tipEndorsement, peers.getSelf()).toCertificate();
     }
 
-    /** Copies the entries of the peers whose tips are ahead. */
-    void followPeers() {
+    /** Copies the entries of the peers whose tips are ahead, and after {@code floor}. */
+    void followPeers(Position floor) {
         if (download.replaceFailedSource()) {
             downloadTarget = null;
         }
         while (!download.isWaiting()) {
-            Certificate target = downloadTarget != null && isAhead(downloadTarget) ? downloadTarget : findPeerTip();
+            Certificate target = downloadTarget != null && isAhead(downloadTarget, floor) ? downloadTarget : findPeerTip(floor);
             downloadTarget = target;
             if (target == null) {
                 return;
@@ -124,16 +124,16 @@ final class Store {
         writtenState = null;
     }
 
-    private boolean isAhead(Certificate tip) {
-        return Position.ofTip(tip).isAfter(Position.ofTip(state.getTip()));
+    private boolean isAhead(Certificate tip, Position floor) {
+        return Position.ofTip(tip).isAfter(floor) && Position.ofTip(tip).isAfter(Position.ofTip(state.getTip()));
     }
 
     /** Returns a proven tip that is ahead, and makes its holder the source. It prefers the present source. */
-    private @Nullable Certificate findPeerTip() {
+    private @Nullable Certificate findPeerTip(Position floor) {
         Peer peer = download.getSource();
         for (int attempt = 1; attempt < Quorums.REPLICA_COUNT; attempt++) {
             Certificate claimed = peer.getStatus().getTip();
-            Certificate tip = isAhead(claimed) && peers.isLive(peer) ? proveTip(claimed, peer.getIndex()) : null;
+            Certificate tip = isAhead(claimed, floor) && peers.isLive(peer) ? proveTip(claimed, peer.getIndex()) : null;
             if (tip != null) {
                 download.setSource(peer);
                 return tip;

@@ -42,15 +42,16 @@ final class StoreRecord {
         return decoded;
     }
 
-    /** Encodes copies of {@code carried}, and then {@code writes}. */
-    static ByteString encode(List<StoreRecord> carried, List<Write> writes) {
-        long byteCount = carried.stream().mapToLong(StoreRecord::getByteCount).sum() + countBytes(writes);
-        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(byteCount));
-        for (StoreRecord record : carried) {
-            record.records
-                    .substring(record.offset, record.offset + record.getByteCount())
-                    .copyTo(output);
+    static ByteString copyRecords(List<StoreRecord> records) {
+        ByteBuffer output = ByteBuffer.allocate(records.stream().mapToInt(StoreRecord::getByteCount).sum());
+        for (StoreRecord record : records) {
+            record.records.substring(record.offset, record.offset + record.getByteCount()).copyTo(output);
         }
+        return UnsafeByteOperations.unsafeWrap(output.array());
+    }
+
+    static ByteString encode(List<Write> writes) {
+        ByteBuffer output = ByteBuffer.allocate(Math.toIntExact(countBytes(writes)));
         for (Write write : writes) {
             MessageLite value = write.value();
             output.put((byte) write.table())
@@ -63,7 +64,7 @@ final class StoreRecord {
         return UnsafeByteOperations.unsafeWrap(output.array());
     }
 
-    static long countBytes(List<Write> writes) {
+    private static long countBytes(List<Write> writes) {
         long byteCount = 0;
         for (Write write : writes) {
             MessageLite value = write.value();

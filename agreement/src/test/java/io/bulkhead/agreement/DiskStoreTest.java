@@ -145,7 +145,7 @@ class DiskStoreTest {
             List<StoreEntry> written = store.getContents().entries();
             for (int index = 0; index < count; index++) {
                 Entry entry =
-                        builder.buildEntry(List.of(new Write(0, index % 2, StringValue.of("x".repeat(valueBytes)))));
+                        builder.buildEntry(new EncodedWrites(List.of(new Write(0, index % 2, StringValue.of("x".repeat(valueBytes))))));
                 chain.moveTo(entry.getIndex(), List.of(entry));
                 List<StoreEntry> added = new ArrayList<>(listEntries());
                 added.removeAll(written);

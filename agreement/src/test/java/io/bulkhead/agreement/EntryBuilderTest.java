@@ -60,7 +60,7 @@ class EntryBuilderTest {
     }
 
     private void append(List<Write> writes) {
-        Entry entry = builder.buildEntry(writes);
+        Entry entry = builder.buildEntry(new EncodedWrites(writes));
         chain.moveTo(entry.getIndex(), List.of(entry));
     }
 }

@@ -1,5 +1,7 @@
 package io.bulkhead.node;
 
+import io.bulkhead.agreement.EncodedWrites;
+
 import com.google.common.collect.Queues;
 import io.bulkhead.agreement.Agreement;
 import io.bulkhead.agreement.AgreementStatus;
@@ -20,13 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class AgreementLoop implements Ordering, Executor {
     private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>();
     private final Thread thread = new Thread(this::runLoop, "agreement");
+    private final Executor encoder;
     private @Nullable Agreement agreement;
     private volatile AgreementStatus status = new AgreementStatus(AgreementStatus.Role.RECOVERING, 0, 0, -1, 0, 0, 0);
     private volatile long steppedNs = System.nanoTime();
     private volatile boolean isStopped;
 
-    /** @param onDeath runs when the thread ends for any reason but {@link #stop} */
-    AgreementLoop(Consumer<Throwable> onDeath) {
+    /**
+     * @param encoder serializes the appends, in order
+     * @param onDeath runs when the thread ends for any reason but {@link #stop}
+     */
+    AgreementLoop(Executor encoder, Consumer<Throwable> onDeath) {
+        this.encoder = encoder;
         thread.setDaemon(true);
         thread.setUncaughtExceptionHandler((unused, cause) -> onDeath.accept(cause));
     }
@@ -72,7 +79,10 @@ final class AgreementLoop implements Ordering, Executor {
 
     @Override
     public void append(long generation, List<Write> writes) {
-        execute(() -> getAgreement().append(generation, writes));
+        encoder.execute(() -> {
+            EncodedWrites encoded = new EncodedWrites(writes);
+            execute(() -> getAgreement().append(generation, encoded));
+        });
     }
 
     @Override

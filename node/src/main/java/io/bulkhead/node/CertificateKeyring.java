@@ -35,7 +35,6 @@ final class CertificateKeyring implements Keyring {
         return UnsafeByteOperations.unsafeWrap(signature.array());
     }
 
-    /** The store holds old signatures, so a certificate counts here after its expiry or revocation too. */
     @Override
     public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
         int valueOffset = signature.size() < Short.BYTES
@@ -48,6 +47,7 @@ final class CertificateKeyring implements Keyring {
         return holder != null
                 && holder.identity().isControllerOf(Identity.PARENT_GROUP)
                 && replicaNames.indexOf(holder.identity().name()) == replica
+                && verifier.isCurrent(holder)
                 && holder.hasSigned(digest, signature.substring(valueOffset));
     }
 

@@ -43,7 +43,7 @@ public final class ParentProcess extends ReplicaProcess {
         Credentials credentials = loadCredentials(directory, config);
         DiskStore disk = DiskStore.open(
                 directory.getDataDirectory(), "group=" + config.group() + " replicas=" + String.join(",", names));
-        AgreementLoop agreement = new AgreementLoop(this::fail);
+        AgreementLoop agreement = new AgreementLoop(createThreadPool("encoder", 1), this::fail);
         ReplicaMesh mesh = new ReplicaMesh(names, agreement);
         ReplicaEffects effects = addResource(new ReplicaEffects(mesh, disk, agreement, this::fail));
         addResource(agreement::stop);

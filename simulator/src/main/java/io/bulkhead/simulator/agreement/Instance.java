@@ -1,5 +1,7 @@
 package io.bulkhead.simulator.agreement;
 
+import io.bulkhead.agreement.EncodedWrites;
+
 import static io.bulkhead.simulator.runtime.Scheduler.MICROSECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
@@ -43,7 +45,7 @@ public final class Instance implements Ordering, Effects {
         agreement = new Agreement(
                 process.getIndex(),
                 disk.readContents(),
-                SimulatedKeys.ofReplica(process.getIndex()),
+                group.createKeyring(process.getIndex()),
                 this,
                 recorder,
                 incarnation,
@@ -79,7 +81,7 @@ public final class Instance implements Ordering, Effects {
     public void append(long generation, List<Write> writes) {
         runCall(() -> agreement.append(
                 generation,
-                recorder.markAppend(generation, process.getAdversary().alterWrites(writes))));
+                new EncodedWrites(recorder.markAppend(generation, process.getAdversary().alterWrites(writes)))));
     }
 
     /** No simulated application has a reason for this, apart from an exception. */

@@ -1,5 +1,9 @@
 package io.bulkhead.simulator.agreement;
 
+import com.google.protobuf.ByteString;
+import io.bulkhead.agreement.Keyring;
+import io.bulkhead.agreement.wire.SignedInput;
+
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.agreement.Agreement;
@@ -33,6 +37,7 @@ public final class ReplicaGroup {
     private final ReplicaProcess[] processes = new ReplicaProcess[Quorums.REPLICA_COUNT];
     private final ReplicaDisk[] disks = new ReplicaDisk[Quorums.REPLICA_COUNT];
     private final ReplicaDisk[] oldDisks = new ReplicaDisk[Quorums.REPLICA_COUNT];
+    private final int[] replacementCounts = new int[Quorums.REPLICA_COUNT];
     private Adversary adversary = Adversary.NONE;
     private int startCount;
 
@@ -109,6 +114,36 @@ public final class ReplicaGroup {
 
     public void forceRecovery(int index) {
         processes[index].getInstances().forEach(instance -> instance.call(Agreement::forceRecovery));
+    }
+
+    /** Revokes the replica's key, and starts it with a new one and an empty disk. */
+    public void replaceReplica(int index) {
+        replacementCounts[index]++;
+        restartReplica(index, DiskFault.EMPTY);
+    }
+
+    Keyring createKeyring(int index) {
+        SimulatedKeys own = getKeys(index);
+        return new Keyring() {
+            @Override
+            public ByteString sign(ByteString digest) {
+                return own.sign(digest);
+            }
+
+            @Override
+            public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
+                return signature.equals(getKeys(replica).sign(digest));
+            }
+
+            @Override
+            public boolean isAuthentic(SignedInput input, ByteString digest) {
+                return input.getSignature().equals(new SimulatedKeys(input.getOrigin()).sign(digest));
+            }
+        };
+    }
+
+    private SimulatedKeys getKeys(int index) {
+        return new SimulatedKeys(SimulatedKeys.ofReplica(index).name() + "'".repeat(replacementCounts[index]));
     }
 
     /** Kills the replica if it runs, and starts it again. */

@@ -9,7 +9,7 @@ import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.Role;
 
 /** Signatures without cryptography: the signer's name and the digest. Simulated code signs only with its own name. */
-public record SimulatedKeys(String name) implements Keyring, InputSigner {
+public record SimulatedKeys(String name) implements InputSigner {
     public static SimulatedKeys ofReplica(int index) {
         return new SimulatedKeys(getReplicaIdentity(index).toString());
     }
@@ -18,8 +18,7 @@ public record SimulatedKeys(String name) implements Keyring, InputSigner {
         return new Identity(Role.CONTROLLER, Identity.PARENT_GROUP, "parent-" + index);
     }
 
-    @Override
-    public ByteString sign(ByteString digest) {
+    ByteString sign(ByteString digest) {
         return ByteString.copyFromUtf8(name).concat(digest);
     }
 
@@ -27,15 +26,5 @@ public record SimulatedKeys(String name) implements Keyring, InputSigner {
     public SignedInput signInput(SignedInput.Builder input) {
         input.setOrigin(name);
         return input.setSignature(sign(HashedInput.computeDigest(input))).build();
-    }
-
-    @Override
-    public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
-        return signature.equals(ofReplica(replica).sign(digest));
-    }
-
-    @Override
-    public boolean isAuthentic(SignedInput input, ByteString digest) {
-        return input.getSignature().equals(new SimulatedKeys(input.getOrigin()).sign(digest));
     }
 }

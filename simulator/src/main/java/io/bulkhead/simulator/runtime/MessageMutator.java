@@ -53,6 +53,7 @@ public final class MessageMutator {
             case MESSAGE -> DynamicMessage.getDefaultInstance(field.getMessageType());
             case INT -> Integer.valueOf(0);
             case LONG -> Long.valueOf(0);
+            case ENUM -> field.getEnumType().getValues().get(0);
             case STRING -> "";
             case BYTE_STRING -> ByteString.EMPTY;
             default -> throw new IllegalArgumentException("no default element for field " + field.getFullName());
@@ -64,6 +65,7 @@ public final class MessageMutator {
             case MESSAGE -> mutateMessage((Message) value);
             case INT -> Integer.valueOf((int) mutateNumber((Integer) value));
             case LONG -> Long.valueOf(mutateNumber((Long) value));
+            case DOUBLE -> Double.valueOf((double) mutateNumber(0));
             case BOOLEAN -> Boolean.valueOf(!(Boolean) value);
             case ENUM -> scheduler.drawElement(field.getEnumType().getValues());
             case STRING -> "forged";

@@ -11,10 +11,11 @@ import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Who loses the leadership, how soon, and on what evidence. */
 class DepositionTest {
@@ -92,13 +93,12 @@ class DepositionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void timeStampInTheFutureGetsNoVotes(boolean isWallTime) {
+    @CsvSource({"2000, 0", "0, 3600000"})
+    void timeStampInTheFutureGetsNoVotes(long leadMs, long wallLeadMs) {
         startLiar(
                 LEADER,
-                rewriteBatches((recipient, batch) -> isWallTime
-                        ? batch.setWallTimeMs(batch.getWallTimeMs() + 3_600_000)
-                        : batch.setTimeNs(batch.getTimeNs() + 2 * SECOND_NS)));
+                rewriteBatches((recipient, batch) -> batch.setWallTimeMs(batch.getWallTimeMs() + wallLeadMs)
+                        .setTimeNs(batch.getTimeNs() + leadMs * MILLISECOND_NS)));
 
         assertThat(group.commitInput(1_000)).isLessThan(600);
         assertDeposed("it was late");
@@ -172,7 +172,7 @@ class DepositionTest {
         assertThat(group.replicas.getChecker().getGenerationCount()).isEqualTo(1);
     }
 
-    private Adversary rewriteBatches(BiFunction<Integer, Batch.Builder, Batch.Builder> rewrite) {
+    private Adversary rewriteBatches(BiConsumer<Integer, Batch.Builder> rewrite) {
         return rewriteMessages((recipient, message) -> {
             ReplicaMessage.Builder changed = message.toBuilder();
             // Its vote for the original batch would prove an equivocation.
@@ -180,7 +180,7 @@ class DepositionTest {
             if (!message.hasProposal()) {
                 return message.hasStatus() ? changed.build() : message;
             }
-            rewrite.apply(recipient, changed.getProposalBuilder().getBatchBuilder());
+            rewrite.accept(recipient, changed.getProposalBuilder().getBatchBuilder());
             return new MessageForger(group.scheduler, LEADER).repairProposal(changed.build());
         });
     }

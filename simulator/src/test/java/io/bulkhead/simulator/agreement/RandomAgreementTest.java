@@ -1,5 +1,7 @@
 package io.bulkhead.simulator.agreement;
 
+import java.util.Set;
+
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,9 +75,11 @@ class RandomAgreementTest {
         ReplicaFaults faults = new ReplicaFaults(group.replicas);
         for (int count = 0; count < 8; count++) {
             group.replicas.setAdversary(group.scheduler.drawChance(0.8) ? adversary : Adversary.NONE);
+            group.setLagging(Set.of(group.scheduler.getRandom().nextInt(2 * Quorums.REPLICA_COUNT)));
             faults.injectFault(group.scheduler.drawDuration(5 * MILLISECOND_NS, 1_500 * MILLISECOND_NS));
             group.runWithLoad(group.scheduler.drawDuration(5 * MILLISECOND_NS, 1_500 * MILLISECOND_NS));
         }
+        group.setLagging(Set.of());
         group.waitUntil("the faults have ended", 2_000, () -> !faults.isActive());
         group.replicas.setAdversary(Adversary.NONE);
         group.replicas.restartReplica(group.replicas.getLiarIndex(), ReplicaGroup.DiskFault.KEPT);

@@ -1,5 +1,9 @@
 package io.bulkhead.simulator.agreement;
 
+import java.util.Set;
+
+import io.bulkhead.agreement.Quorums;
+
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +64,17 @@ class RestartTest {
     }
 
     @Test
+    void commitWaitsForOnlyTwoExecutions() {
+        group.setLagging(Set.of(0, 3));
+        for (int count = 0; count < 50; count++) {
+            assertThat(group.commitInput(1_000)).isLessThan(150);
+        }
+
+        group.setLagging(Set.of(1, 2));
+        group.commitInput(200);
+    }
+
+    @Test
     void restartedGroupWaitsForAllReplicas() {
         group.getProcess(3).getHost().kill();
         List.of(0, 1, 2)
@@ -82,6 +97,19 @@ class RestartTest {
 
         group.replicas.forceRecovery(0);
         group.retryInputs(15_000);
+    }
+
+    /** Nothing is appended meanwhile, so the signatures on every disk are revoked. */
+    @Test
+    void everyReplicaCanBeReplacedInTurn() {
+        for (int index = 0; index < Quorums.REPLICA_COUNT; index++) {
+            group.replicas.replaceReplica(index);
+            group.waitUntil("the replacement is ready", 3_000, group.replicas::isReady);
+            group.scheduler.runFor(SECOND_NS);
+        }
+        group.replicas.replaceReplica(0);
+        List.of(1, 2, 3).forEach(index -> group.replicas.restartReplica(index, DiskFault.KEPT));
+        group.retryInputs(3_000);
     }
 
     private void waitForRole(int index, Role role) {

@@ -1,5 +1,8 @@
 package io.bulkhead.simulator.agreement;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +35,7 @@ final class TestGroup {
     final Scheduler scheduler;
     final ReplicaGroup replicas;
     private final Map<Long, Set<Integer>> confirmationsById = new HashMap<>();
+    private final Set<Integer> laggingReplicas = new HashSet<>();
     private long lastId;
 
     TestGroup(Scheduler scheduler, int liarIndex) {
@@ -39,6 +43,12 @@ final class TestGroup {
         replicas = new ReplicaGroup(scheduler, liarIndex, StoringApplication::new);
         replicas.start();
         waitUntil("the group has started", 5_000, replicas::isReady);
+    }
+
+    /** A lagging replica's application holds back its appends. */
+    void setLagging(Set<Integer> indexes) {
+        laggingReplicas.clear();
+        laggingReplicas.addAll(indexes);
     }
 
     ReplicaProcess getProcess(int index) {
@@ -118,6 +128,7 @@ final class TestGroup {
         private final Instance instance;
         private final long[] values = new long[KEY_COUNT];
         private final List<Long> appendedIds = new ArrayList<>();
+        private final Deque<List<Write>> heldAppends = new ArrayDeque<>();
         private long generation;
         private int confirmedCount;
 
@@ -129,6 +140,7 @@ final class TestGroup {
         public void startGeneration(GenerationStart start, StoreContents store) {
             generation = start.generation();
             appendedIds.clear();
+heldAppends.clear();
             confirmedCount = 0;
             Arrays.setAll(values, key -> readValue(store, key));
             assertThat(readValue(store, KEY_COUNT))
@@ -146,14 +158,16 @@ final class TestGroup {
                 int key = KEY_COUNT - 1 - Math.min(Long.numberOfTrailingZeros(id), KEY_COUNT - 1);
                 values[key] = id % 3 == 0 ? 0 : id;
                 appendedIds.add(id);
-                instance.append(
-                        generation,
+                heldAppends.add(
                         List.of(
                                 new Write(0, key, values[key] == 0 ? null : Int64Value.of(id)),
                                 new Write(
                                         0,
                                         KEY_COUNT,
                                         Int64Value.of(Arrays.stream(values).sum()))));
+            }
+            while (!heldAppends.isEmpty() && !laggingReplicas.contains(instance.getProcess().getIndex())) {
+                instance.append(generation, heldAppends.remove());
             }
         }
 
