@@ -8,9 +8,7 @@ import io.bulkhead.agreement.wire.DiskState;
 import io.bulkhead.agreement.wire.Proposal;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.Status;
-import io.bulkhead.agreement.wire.Timing;
 import io.bulkhead.replication.StoreContents;
-import io.bulkhead.replication.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -188,7 +186,10 @@ public final class Agreement {
             store.followPeers(copyFloor);
         }
         store.startWrite();
-        statusSender.sendStatus(createStatus().setCopying(copyFloor != null).build(), store.getState().getTip(), proposal);
+        statusSender.sendStatus(
+                createStatus().setCopying(copyFloor != null).build(),
+                store.getState().getTip(),
+                proposal);
 
         long proposalDelayNs = current == null ? 0 : current.getNextStepNs() - peers.getNowNs();
         return proposalDelayNs > 0 ? Math.min(proposalDelayNs, MAX_STEP_INTERVAL_NS) : MAX_STEP_INTERVAL_NS;

@@ -1,13 +1,11 @@
 package io.bulkhead.agreement;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import org.jspecify.annotations.Nullable;
 
 import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
 import io.bulkhead.replication.StoreContents;
-import io.bulkhead.replication.Write;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The store's side of an executing replica. It endorses each entry that it builds, stores the entry once a peer has
@@ -99,9 +98,11 @@ final class Appender {
 
     /** Advances the store's tip. Returns the index of an entry that two replicas built differently, or else 0. */
     long certifyEntries() {
-        Map<Long, Entry> copied = uncertified.headMap(getIndexInGeneration(store.getState().getTip().getStatement()), true);
+        Map<Long, Entry> copied = uncertified.headMap(
+                getIndexInGeneration(store.getState().getTip().getStatement()), true);
         for (Entry entry : copied.values()) {
-            if (entry.getIndex() >= store.getChain().getFirstIndex() && store.getChain().findEntry(entry.getIndex(), entry.digest()) == null) {
+            if (entry.getIndex() >= store.getChain().getFirstIndex()
+                    && store.getChain().findEntry(entry.getIndex(), entry.digest()) == null) {
                 return entry.getIndex();
             }
         }
@@ -163,8 +164,8 @@ final class Appender {
     }
 
     private long getIndexInGeneration(Statement tip) {
-return tip.getGeneration() == generation ? Math.max(0, tip.getIndex()) : 0;
-}
+        return tip.getGeneration() == generation ? Math.max(0, tip.getIndex()) : 0;
+    }
 
     private static Certificate chooseStronger(Certificate first, Certificate second) {
         return first.getSignaturesCount() > second.getSignaturesCount() ? first : second;

@@ -1,8 +1,8 @@
 package io.bulkhead.agreement;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import io.bulkhead.replication.Write;
+import java.util.List;
 
 /** One append, serialized and hashed. Any thread may do that work, which would otherwise delay the replica's votes. */
 public final class EncodedWrites {

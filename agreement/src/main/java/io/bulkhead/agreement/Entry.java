@@ -23,7 +23,8 @@ record Entry(StoreEntry content, ByteString digest) {
                 .add(content.getIndex())
                 .add(content.getFirstIndex())
                 .add(content.getParentDigest())
-                .add(content.getCarriedRecords()).add(recordsDigest)
+                .add(content.getCarriedRecords())
+                .add(recordsDigest)
                 .finish();
         return new Entry(
                 content.toBuilder()
@@ -37,6 +38,8 @@ record Entry(StoreEntry content, ByteString digest) {
     }
 
     long getByteCount() {
-        return OVERHEAD_BYTES + (long) content.getCarriedRecords().size() + content.getRecords().size();
+        return OVERHEAD_BYTES
+                + (long) content.getCarriedRecords().size()
+                + content.getRecords().size();
     }
 }

@@ -3,7 +3,6 @@ package io.bulkhead.agreement;
 import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.StoreEntry;
 import io.bulkhead.replication.StoreContents;
-import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -41,7 +40,9 @@ final class EntryBuilder {
     EntryBuilder(long generation, EntryChain base, long minChainBytes) {
         this.generation = generation;
         this.minChainBytes = minChainBytes;
-        base.getEntries().forEach(entry -> applyEntry(entry, StoreRecord.decode(entry.content().getRecords())));
+        base.getEntries()
+                .forEach(entry ->
+                        applyEntry(entry, StoreRecord.decode(entry.content().getRecords())));
     }
 
     long getLastIndex() {
@@ -50,13 +51,17 @@ final class EntryBuilder {
 
     Entry buildEntry(EncodedWrites writes) {
         List<StoreRecord> carried = compactChain(writes.bytes.size());
-        Entry entry = Entry.of(StoreEntry.newBuilder()
-                .setGeneration(generation)
-                .setIndex(lastIndex + 1)
-                .setFirstIndex(chain.isEmpty() ? lastIndex + 1 : chain.element().index)
-                .setParentDigest(lastDigest)
-                .setCarriedRecords(StoreRecord.copyRecords(carried)).setRecords(writes.bytes).build(), writes.digest);
-applyEntry(entry, writes.records);
+        Entry entry = Entry.of(
+                StoreEntry.newBuilder()
+                        .setGeneration(generation)
+                        .setIndex(lastIndex + 1)
+                        .setFirstIndex(chain.isEmpty() ? lastIndex + 1 : chain.element().index)
+                        .setParentDigest(lastDigest)
+                        .setCarriedRecords(StoreRecord.copyRecords(carried))
+                        .setRecords(writes.bytes)
+                        .build(),
+                writes.digest);
+        applyEntry(entry, writes.records);
         return entry;
     }
 
@@ -92,8 +97,8 @@ applyEntry(entry, writes.records);
     }
 
     private void applyEntry(Entry entry, List<StoreRecord> written) {
-List<StoreRecord> records = StoreRecord.decode(entry.content().getCarriedRecords());
-records.addAll(written);
+        List<StoreRecord> records = StoreRecord.decode(entry.content().getCarriedRecords());
+        records.addAll(written);
         for (StoreRecord record : records) {
             Long2ObjectMap<StoreRecord> table = liveRecords.get(record.table);
             StoreRecord superseded = record.isDeletion() ? table.remove(record.key) : table.put(record.key, record);

@@ -1,8 +1,7 @@
 package io.bulkhead.agreement;
 
-import io.bulkhead.agreement.wire.Statement;
-
 import io.bulkhead.agreement.wire.Certificate;
+import io.bulkhead.agreement.wire.Statement;
 
 /** Orders locks, whose round is a view, and store tips, whose round is a generation. */
 record Position(long round, long index) {

@@ -68,9 +68,10 @@ final class Proposer {
         }
         proposal = completeProposal(next);
         proposedNs = nowNs;
-        if (proposal.getBatch().getInputDigestsCount() > 0 || !proposal.getBatch().getLeaderData().isEmpty()) {
- contentsProposedNs = nowNs;
-}
+        if (proposal.getBatch().getInputDigestsCount() > 0
+                || !proposal.getBatch().getLeaderData().isEmpty()) {
+            contentsProposedNs = nowNs;
+        }
         sentNs = nowNs;
         return proposal;
     }

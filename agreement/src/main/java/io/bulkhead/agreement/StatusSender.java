@@ -1,15 +1,16 @@
 package io.bulkhead.agreement;
 
-import io.bulkhead.agreement.wire.Certificate;
-import java.util.HashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+
+import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.OrderingStatus;
 import io.bulkhead.agreement.wire.Proposal;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.Status;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Sends this replica's status whenever it changes. Only a heartbeat repeats the certificates that a peer has. */
 final class StatusSender {
@@ -40,7 +41,8 @@ final class StatusSender {
         for (Peer peer : peers.getAll()) {
             boolean needsTip = peer.getStatus().getCopying() && !Objects.equals(tip, sentTips.put(peer, tip));
             if (isDue || needsTip) {
-                Status.Builder sent = status.toBuilder().setTip(tip).setTiming(peer.createTiming(nowNs, clock.getTimeNs()));
+                Status.Builder sent =
+                        status.toBuilder().setTip(tip).setTiming(peer.createTiming(nowNs, clock.getTimeNs()));
                 ReplicaMessage.Builder message = ReplicaMessage.newBuilder()
                         .setGeneration(status.getGeneration())
                         .setStatus(isHeartbeat ? sent : removeKnownCertificates(sent, peer.getStatus()));
@@ -64,7 +66,8 @@ final class StatusSender {
         if (theirs.getOrdering().getView() >= ordering.getView()) {
             ordering.clearViewProof();
         }
-        if (!Position.ofLock(ordering.getLock()).isAfter(Position.ofLock(theirs.getOrdering().getLock()))) {
+        if (!Position.ofLock(ordering.getLock())
+                .isAfter(Position.ofLock(theirs.getOrdering().getLock()))) {
             ordering.getLockBuilder().clearSignatures();
         }
         return status;

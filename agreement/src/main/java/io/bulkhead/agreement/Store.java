@@ -95,7 +95,8 @@ final class Store {
             downloadTarget = null;
         }
         while (!download.isWaiting()) {
-            Certificate target = downloadTarget != null && isAhead(downloadTarget, floor) ? downloadTarget : findPeerTip(floor);
+            Certificate target =
+                    downloadTarget != null && isAhead(downloadTarget, floor) ? downloadTarget : findPeerTip(floor);
             downloadTarget = target;
             if (target == null) {
                 return;

@@ -43,9 +43,12 @@ final class StoreRecord {
     }
 
     static ByteString copyRecords(List<StoreRecord> records) {
-        ByteBuffer output = ByteBuffer.allocate(records.stream().mapToInt(StoreRecord::getByteCount).sum());
+        ByteBuffer output = ByteBuffer.allocate(
+                records.stream().mapToInt(StoreRecord::getByteCount).sum());
         for (StoreRecord record : records) {
-            record.records.substring(record.offset, record.offset + record.getByteCount()).copyTo(output);
+            record.records
+                    .substring(record.offset, record.offset + record.getByteCount())
+                    .copyTo(output);
         }
         return UnsafeByteOperations.unsafeWrap(output.array());
     }

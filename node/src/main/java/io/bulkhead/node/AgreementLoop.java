@@ -1,10 +1,9 @@
 package io.bulkhead.node;
 
-import io.bulkhead.agreement.EncodedWrites;
-
 import com.google.common.collect.Queues;
 import io.bulkhead.agreement.Agreement;
 import io.bulkhead.agreement.AgreementStatus;
+import io.bulkhead.agreement.EncodedWrites;
 import io.bulkhead.agreement.HashedInput;
 import io.bulkhead.replay.Ordering;
 import io.bulkhead.replication.Write;

@@ -1,7 +1,5 @@
 package io.bulkhead.simulator.agreement;
 
-import io.bulkhead.agreement.EncodedWrites;
-
 import static io.bulkhead.simulator.runtime.Scheduler.MICROSECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
@@ -10,6 +8,7 @@ import io.bulkhead.agreement.AgreementStatus;
 import io.bulkhead.agreement.Application;
 import io.bulkhead.agreement.DiskWrite;
 import io.bulkhead.agreement.Effects;
+import io.bulkhead.agreement.EncodedWrites;
 import io.bulkhead.agreement.HashedInput;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.replay.Ordering;
@@ -81,7 +80,8 @@ public final class Instance implements Ordering, Effects {
     public void append(long generation, List<Write> writes) {
         runCall(() -> agreement.append(
                 generation,
-                new EncodedWrites(recorder.markAppend(generation, process.getAdversary().alterWrites(writes)))));
+                new EncodedWrites(
+                        recorder.markAppend(generation, process.getAdversary().alterWrites(writes)))));
     }
 
     /** No simulated application has a reason for this, apart from an exception. */

@@ -139,7 +139,8 @@ public final class RandomAdversary implements Adversary {
             status.setGeneration(theirs.getGeneration())
                     .setGenerationDurable(true)
                     .setRecovering(false)
-                    .setTip(theirs.getTip()).setDurableTip(theirs.getTip().getStatement())
+                    .setTip(theirs.getTip())
+                    .setDurableTip(theirs.getTip().getStatement())
                     .setEndorsement(forger.sign(theirs.getEndorsement().getStatement()))
                     .getOrderingBuilder()
                     .setView(theirs.getOrdering().getView())
@@ -152,7 +153,8 @@ public final class RandomAdversary implements Adversary {
         if (tactics.contains(Tactic.UNDERSTATE)) {
             status.setGenerationPromise(forger.sign(
                             statement.setKind(Kind.GENERATION_PROMISE).build()))
-                    .clearTip().clearDurableTip();
+                    .clearTip()
+                    .clearDurableTip();
         }
         if (tactics.contains(Tactic.COMPLAIN)) {
             status.setGenerationComplaint(

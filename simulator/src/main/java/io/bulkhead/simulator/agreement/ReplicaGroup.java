@@ -1,16 +1,15 @@
 package io.bulkhead.simulator.agreement;
 
-import com.google.protobuf.ByteString;
-import io.bulkhead.agreement.Keyring;
-import io.bulkhead.agreement.wire.SignedInput;
-
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.Agreement;
 import io.bulkhead.agreement.AgreementStatus;
 import io.bulkhead.agreement.Application;
+import io.bulkhead.agreement.Keyring;
 import io.bulkhead.agreement.Quorums;
 import io.bulkhead.agreement.wire.ReplicaMessage;
+import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.simulator.runtime.Endpoint;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.Arrays;

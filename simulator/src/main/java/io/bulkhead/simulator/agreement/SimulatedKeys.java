@@ -2,7 +2,6 @@ package io.bulkhead.simulator.agreement;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.HashedInput;
-import io.bulkhead.agreement.Keyring;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.InputSigner;
 import io.bulkhead.transport.Identity;

@@ -1,16 +1,14 @@
 package io.bulkhead.simulator.agreement;
 
-import java.util.Set;
-
-import io.bulkhead.agreement.Quorums;
-
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.agreement.AgreementStatus.Role;
+import io.bulkhead.agreement.Quorums;
 import io.bulkhead.simulator.agreement.ReplicaGroup.DiskFault;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

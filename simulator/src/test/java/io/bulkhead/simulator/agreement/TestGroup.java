@@ -1,8 +1,5 @@
 package io.bulkhead.simulator.agreement;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,8 +16,10 @@ import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -140,7 +139,7 @@ final class TestGroup {
         public void startGeneration(GenerationStart start, StoreContents store) {
             generation = start.generation();
             appendedIds.clear();
-heldAppends.clear();
+            heldAppends.clear();
             confirmedCount = 0;
             Arrays.setAll(values, key -> readValue(store, key));
             assertThat(readValue(store, KEY_COUNT))
@@ -158,15 +157,15 @@ heldAppends.clear();
                 int key = KEY_COUNT - 1 - Math.min(Long.numberOfTrailingZeros(id), KEY_COUNT - 1);
                 values[key] = id % 3 == 0 ? 0 : id;
                 appendedIds.add(id);
-                heldAppends.add(
-                        List.of(
-                                new Write(0, key, values[key] == 0 ? null : Int64Value.of(id)),
-                                new Write(
-                                        0,
-                                        KEY_COUNT,
-                                        Int64Value.of(Arrays.stream(values).sum()))));
+                heldAppends.add(List.of(
+                        new Write(0, key, values[key] == 0 ? null : Int64Value.of(id)),
+                        new Write(
+                                0,
+                                KEY_COUNT,
+                                Int64Value.of(Arrays.stream(values).sum()))));
             }
-            while (!heldAppends.isEmpty() && !laggingReplicas.contains(instance.getProcess().getIndex())) {
+            while (!heldAppends.isEmpty()
+                    && !laggingReplicas.contains(instance.getProcess().getIndex())) {
                 instance.append(generation, heldAppends.remove());
             }
         }
