@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 /**
  * A network split into what each controller group may know. A domain's number is its index in {@link
  * Network#domains()}, and an endpoint's its index in {@link Network#endpoints()}. All other numbers are dense and in
- * network order, so that each equals its element's index in its inventory list, except for ports and shared SRLGs in a
+ * network order (links between regions first), so that each equals its element's index in its inventory list, except for ports and shared SRLGs in a
  * domain's inventory.
  *
  * @param domains indexed by domain number

@@ -12,6 +12,7 @@ import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.Site;
 import io.bulkhead.model.SwitchEntry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,10 @@ final class InventorySplitter {
         network.domains().forEach(domain -> addDomain(domain, keyGenerator.nextLong()));
         network.switches().forEach(this::addSwitch);
         network.srlgs().forEach(this::addSrlg);
-        for (Link link : network.links()) {
+        // The top group's arrays are as long as its highest link number, so the links between regions come first.
+        for (Link link : network.links().stream()
+                .sorted(Comparator.comparing(this::isInsideRegion))
+                .toList()) {
             if (network.isBoundary(link)) {
                 addBoundaryLink(link);
             } else {
@@ -165,6 +169,12 @@ final class InventorySplitter {
                         .setLatitude(location.latitude())
                         .setLongitude(location.longitude())
                         .build());
+    }
+
+    private boolean isInsideRegion(Link link) {
+        return Objects.equals(
+                network.domains().get(getDomainNumber(link.a())).region(),
+                network.domains().get(getDomainNumber(link.b())).region());
     }
 
     private int getSwitchNumber(String switchId) {
