@@ -102,6 +102,7 @@ class DisconnectedSwitchTest {
         failOverIf(hasFailover, simulation);
         ingress.closeConnections();
         ingress.setIsolated(false);
+        scheduler.runFor(SECOND_NS);
         simulation.quiescence().waitUntilResolved();
 
         assertThat(moveActions).isEmpty();
