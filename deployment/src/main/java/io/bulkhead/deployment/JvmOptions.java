@@ -37,17 +37,21 @@ public enum JvmOptions {
      * A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. The
      * optimizing compiler is off: a domain's hot path runs for under a second per failure, less than it takes to compile.
      * The thresholds are low because code that runs once per batch would otherwise be compiled in the first storm.
+     * The young generation holds all that a storm allocates, and the replica empties it while idle.
      */
     DOMAIN(
-            "-Xms128m",
-            "-Xmx448m",
-            "-Xmn48m",
+            "-Xms192m",
+            "-Xmx512m",
+            "-Xmn128m",
+            "-XX:SurvivorRatio=14",
             "-XX:+AlwaysPreTouch",
             "-XX:MaxTenuringThreshold=1",
             "-XX:+UseSerialGC",
             "-XX:ActiveProcessorCount=2",
             "-XX:TieredStopAtLevel=1",
             "-XX:CompileThresholdScaling=0.02",
+            // Otherwise the compiler drops the methods of the warm-up that wait in its queue for 50 ms.
+            "-XX:TieredCompileTaskTimeout=100000",
             "-XX:ReservedCodeCacheSize=96m"),
     GATEWAY("-Xms1g", "-Xmx1g", "-Xmn384m", "-XX:MaxTenuringThreshold=1", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=4"),
     /** Frames die young and table entries live long, so survivors are promoted at once. Lookups miss the TLB. */
@@ -116,6 +120,8 @@ public enum JvmOptions {
             replaceInitialHeap(all, "-Xms1g", "-Xmn512m");
         } else if (startsCheaply && this == REGION) {
             replaceInitialHeap(all, "-Xms256m", "-Xmn128m");
+        } else if (startsCheaply && this == DOMAIN) {
+            replaceInitialHeap(all, "-Xms128m", "-Xmn48m");
         }
         return all;
     }

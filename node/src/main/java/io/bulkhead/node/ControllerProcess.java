@@ -78,7 +78,7 @@ public final class ControllerProcess extends ReplicaProcess {
             if (!config.isDomain()) {
                 warmUpRouting(directory.readParentInventory(), workers);
             } else {
-                warmUpDomain(directory.readDomainInventory(), workers);
+                prepareForStorms(directory.readDomainInventory(), transport, workers);
             }
 
             ControllerMonitor monitor = new ControllerMonitor(config, credentials, replica, loop, leadership);
@@ -105,9 +105,12 @@ public final class ControllerProcess extends ReplicaProcess {
                 .run();
     }
 
-    private static void warmUpDomain(DomainInventory inventory, Executor workers) {
+    private static void prepareForStorms(DomainInventory inventory, Transport transport, Executor workers) {
         if (inventory.getSwitchesCount() >= MIN_WARM_UP_SWITCH_COUNT) {
             workers.execute(() -> DomainWarmUp.run(inventory));
+            IdleCollector.create()
+                    .ifPresent(collector ->
+                            transport.repeat(IdleCollector.POLL_INTERVAL_MS, () -> workers.execute(collector::poll)));
         }
     }
 
