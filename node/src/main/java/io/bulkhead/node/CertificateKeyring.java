@@ -14,6 +14,9 @@ import java.util.List;
 
 /** A parent replica's keys. A replica's signature is the length of its certificate, the certificate, and the ECDSA value. */
 final class CertificateKeyring implements Keyring {
+    /** A replica's own inputs only report lost connections. */
+    private static final int MAX_REPLICA_INPUT_BYTES = 1 << 10;
+
     private final List<String> replicaNames;
     private final DigestSigner signer;
     private final DigestVerifier verifier;
@@ -56,6 +59,8 @@ final class CertificateKeyring implements Keyring {
         DigestVerifier.Signer holder = verifier.findSigner(input.getCredential());
         return holder != null
                 && isOrigin(holder.identity())
+                && !(holder.identity().isControllerOf(Identity.PARENT_GROUP)
+                        && input.getBody().size() > MAX_REPLICA_INPUT_BYTES)
                 && holder.identity().toString().equals(input.getOrigin())
                 && verifier.isCurrent(holder)
                 && holder.hasSigned(digest, input.getSignature());
