@@ -43,7 +43,7 @@ final class SimulatedNetwork {
     /** Changes the answer of a domain on its way to the parent. */
     BiFunction<Integer, LegAnswer, LegAnswer> answerFilter = (domain, answer) -> answer;
 
-    private final long[] boundaryResidualsKbps;
+    final long[] boundaryResidualsKbps;
     private @Nullable TopologyView view;
 
     /** What the next negotiation must take into account. */
@@ -242,7 +242,7 @@ final class SimulatedNetwork {
         }
     }
 
-    private FlatPath flattenPath(FlowSpec spec, PathRecord record) {
+    FlatPath flattenPath(FlowSpec spec, PathRecord record) {
         List<Integer> links = new ArrayList<>();
         visitLegs(spec, record, (leg, domain) -> {
             for (int link : leg.getLinks()) {

@@ -8,6 +8,7 @@ import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * word is relayed only where it would count if the child reported to the region's parent itself.
  */
 final class ObservationRelay {
-    /** A child that fails a route this soon after its creation may accept what it will not carry. */
-    private static final long YOUNG_ROUTE_NS = 2_000 * Timing.MS;
+    /** A child that fails routes, and within this time their replacements, may accept what it will not carry. */
+    private static final long FAILURE_WINDOW_NS = 2_000 * Timing.MS;
+
+    /** The second wave of failures is usually a race with the first. */
+    private static final int MAX_WAVE_COUNT = 2;
 
     private final RegionContext context;
     private final BoundaryTopology topology;
@@ -24,6 +28,11 @@ final class ObservationRelay {
     private final RouteMonitor monitor;
     private final UpwardReport report;
     private final Int2ObjectMap<PortStatus> ports = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** By child: when its latest wave of failures began, and how many have followed each other closely. */
+    private final long[] waveStartsNs;
+
+    private final int[] waveCounts;
 
     /** The region's own round of counters that answers {@link #parentRound}; 0 for none. */
     private long ownRound;
@@ -36,6 +45,9 @@ final class ObservationRelay {
         this.monitor = monitor;
         this.report = report;
         topology = context.topology();
+        waveStartsNs = new long[topology.getDomainCount()];
+        Arrays.fill(waveStartsNs, context.environment().getTimeNs() - FAILURE_WINDOW_NS);
+        waveCounts = new int[waveStartsNs.length];
     }
 
     void sendProbe(Probe probe) {
@@ -96,7 +108,13 @@ final class ObservationRelay {
     private void checkFailure(Child child, int label) {
         Route route = findRouteIn(child, label);
         long nowNs = context.environment().getTimeNs();
-        if (route != null && route.isInUse() && nowNs - route.createdNs < YOUNG_ROUTE_NS) {
+        boolean isRecent = nowNs - waveStartsNs[child.number] < FAILURE_WINDOW_NS;
+        if (route == null || !route.isInUse() || (isRecent && route.createdNs <= waveStartsNs[child.number])) {
+            return;
+        }
+        waveStartsNs[child.number] = nowNs;
+        waveCounts[child.number] = isRecent ? waveCounts[child.number] + 1 : 1;
+        if (waveCounts[child.number] > MAX_WAVE_COUNT) {
             context.trust().markSlow(child.number, nowNs);
         }
     }

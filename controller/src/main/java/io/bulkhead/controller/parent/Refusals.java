@@ -14,6 +14,9 @@ final class Refusals {
     /** A transit domain that corrects its costs just before each timeout would otherwise delay a flow for seconds. */
     private static final long SLOW_ROUND_NS = Timing.STEP_TIMEOUT_NS / 4;
 
+    /** A round of a region has rounds of its own. */
+    private static final long SLOW_REGION_ROUND_NS = 3 * SLOW_ROUND_NS;
+
     private static final int MAX_SLOW_ROUND_COUNT = 2;
 
     private final FlowTable flows;
@@ -143,10 +146,11 @@ final class Refusals {
         }
     }
 
-    private static int findLateDomain(Update update, Deadlines deadlines, long nowNs) {
+    private int findLateDomain(Update update, Deadlines deadlines, long nowNs) {
         long waitNs = nowNs - update.phaseStartNs - deadlines.getCongestionNs();
         if (waitNs > SLOW_ROUND_NS && update.phase == Update.Phase.RESERVING) {
-            int domain = update.findOutstandingDomain(candidate -> !update.flow.hasEndpointIn(candidate));
+            int domain = update.findOutstandingDomain(candidate -> !update.flow.hasEndpointIn(candidate)
+                    && (waitNs > SLOW_REGION_ROUND_NS || !children.getChild(candidate).isRegion));
             if (domain >= 0 && update.recordSlowRound() > MAX_SLOW_ROUND_COUNT) {
                 return domain;
             }
