@@ -121,7 +121,9 @@ public final class HostList implements AddressPlan {
         List<String> groupHosts = getGroupHosts(process);
         return candidates.stream()
                 .min(Comparator.comparingInt((String host) -> Collections.frequency(groupHosts, host))
-                        .thenComparingInt(host -> nextPortByHost.getOrDefault(host, firstPort)))
+                        .thenComparingInt(host -> nextPortByHost.getOrDefault(host, firstPort))
+                        // A group's first replica tends to win its first election, so those must not all share a host.
+                        .thenComparingInt(host -> groupHosts.isEmpty() ? countFirstReplicas(host) : 0))
                 .orElseThrow(() -> new IllegalArgumentException("the host list has no host for " + process));
     }
 
@@ -130,6 +132,12 @@ public final class HostList implements AddressPlan {
                 .filter(host -> host.selectors.contains(selector))
                 .map(Host::name)
                 .toList();
+    }
+
+    private int countFirstReplicas(String host) {
+        return (int) hostsByOwner.values().stream()
+                .filter(groupHosts -> groupHosts.indexOf(host) == 0)
+                .count();
     }
 
     private List<String> getGroupHosts(String process) {
