@@ -22,6 +22,7 @@ import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.check.Violation;
 import io.bulkhead.simulator.network.Wire;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -63,7 +64,11 @@ class BehaviorTest {
         fixture.liar.getScript("a").commandFilter = commands -> {
             List<Long> nonces =
                     commands.getProbesList().stream().map(Probe::getNonce).toList();
-            fixture.liar.getScript("e").sendReport(Report.newBuilder().addAllReceivedProbes(nonces));
+            fixture.liar
+                    .getScript("e")
+                    .sendReport(Report.newBuilder()
+                            .addAllReceivedProbes(nonces)
+                            .addAllProbeTimesNs(Collections.nCopies(nonces.size(), 0L)));
             return commands;
         };
     }

@@ -242,6 +242,25 @@ class ContainmentTest {
         assertThat(fixture.getParentMetric("bulkhead_slow_routes_total")).isZero();
     }
 
+    /** A lying leader of the parent can delay the reports that it chooses. */
+    @Test
+    void delayedProbeReportsAreNotTakenForSlowRoute() {
+        fixture.installFlow(FLOW);
+        Script destination = fixture.liar.getScript("e");
+        destination.reportFilter = report -> {
+            Report.Builder probes = Report.newBuilder()
+                    .addAllReceivedProbes(report.getReceivedProbesList())
+                    .addAllProbeTimesNs(report.getProbeTimesNsList());
+            if (probes.getReceivedProbesCount() > 0) {
+                fixture.scheduler.schedule(120 * MILLISECOND_NS, () -> destination.sendReport(probes));
+            }
+            return report.toBuilder().clearReceivedProbes().clearProbeTimesNs().build();
+        };
+        fixture.runForMs(30_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_slow_routes_total")).isZero();
+    }
+
     /** The liar b has four links to c, and its routes share the link from c to e with an idle route of c. */
     @Test
     void probeFloodFailsNoRouteOfOthers() {

@@ -47,6 +47,8 @@ final class CommandProcessor {
                 session.reserveIndex = -1;
                 session.queuedCommands.remove();
                 commands.getProbesList().forEach(this::sendProbe);
+                commands.getClockMarkersList()
+                        .forEach(nonce -> context.reports.addProbe(nonce, context.environment.getTimeNs()));
                 if (commands.getCounterRound() != 0) {
                     context.dataPlane.requestHopCounters(commands.getCounterRound());
                 }

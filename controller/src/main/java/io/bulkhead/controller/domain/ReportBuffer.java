@@ -23,6 +23,7 @@ final class ReportBuffer {
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
     private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
+    private final LongArrayList probeTimesNs = new LongArrayList();
     private RouteCounters.@Nullable Builder counters;
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
     private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
@@ -33,9 +34,10 @@ final class ReportBuffer {
         replies.add(reply);
     }
 
-    void addProbe(long nonce) {
+    void addProbe(long nonce, long nowNs) {
         if (probeNonces.size() < MAX_PROBE_COUNT) {
             probeNonces.add(nonce);
+            probeTimesNs.add(nowNs);
         }
     }
 
@@ -106,6 +108,7 @@ final class ReportBuffer {
         }
         removedFlows.forEach(report::addRemovedFlows);
         probeNonces.forEach(report::addReceivedProbes);
+        probeTimesNs.forEach(report::addProbeTimesNs);
         failedRoutes.forEach(report::addFailedRoutes);
         unconfirmedRoutes.forEach(report::addUnconfirmedRoutes);
         clear();
@@ -119,6 +122,7 @@ final class ReportBuffer {
         brokenPaths.clear();
         removedFlows.clear();
         probeNonces.clear();
+        probeTimesNs.clear();
         counters = null;
         // Clearing a hash table costs its peak size, which a storm would leave large.
         failedRoutes = new IntLinkedOpenHashSet();

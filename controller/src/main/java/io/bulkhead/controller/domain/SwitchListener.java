@@ -53,7 +53,7 @@ final class SwitchListener implements DataPlane.Listener {
     public void onProbe(long nonce) {
         // A background probe exists only to move the packet counters.
         if (nonce != 0) {
-            context.reports.addProbe(nonce);
+            context.reports.addProbe(nonce, context.environment.getTimeNs());
         }
     }
 

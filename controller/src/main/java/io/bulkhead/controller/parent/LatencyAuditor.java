@@ -6,13 +6,15 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the routes in use, a few at a time, to find latencies that are false but physically possible.
  *
- * <p>The parent times a probe from its own command to the destination's report, so no clocks are compared. Control
- * messages and queues only add to that time. The least of many samples, less the least round trip to each of the two
- * domains in the same period, is therefore an estimate from below. One fast sample ends an audit.
+ * <p>Once the source has confirmed that it sent a probe, the parent sends the destination a marker. The time from the
+ * marker's arrival to the probe's, on the destination's clock, is an estimate from below. A parent replica that delays
+ * messages or skews the parent's time can only lower it. Queues raise it, so the least of many samples counts, and one
+ * fast sample ends an audit.
  */
 final class LatencyAuditor {
     /** With the interval, this limits the cost to 64 probes a second, whatever the number of routes. */
@@ -30,26 +32,33 @@ final class LatencyAuditor {
 
     private static final long NS_PER_US = 1_000;
 
-    /** The least of some durations. */
-    private static final class Minimum {
-        long valueNs = Long.MAX_VALUE;
-        int sampleCount;
-
-        void addSample(long durationNs) {
-            valueNs = Math.min(valueNs, durationNs);
-            sampleCount++;
-        }
-    }
-
     private static final class Audit {
         final Route route;
-        final Minimum probeTime = new Minimum();
-        final Minimum sourceRoundTrip = new Minimum();
-        final Minimum destinationRoundTrip = new Minimum();
+        long leastDelayNs = Long.MAX_VALUE;
+        int sampleCount;
         int probeCount;
 
         Audit(Route route) {
             this.route = route;
+        }
+    }
+
+    /** One probe and its marker. The times are on the clock of {@code destination}. */
+    private static final class Sample {
+        final Audit audit;
+        final Session destination;
+        final long probeNonce;
+
+        @Nullable
+        Long probeTimeNs;
+
+        @Nullable
+        Long markerTimeNs;
+
+        Sample(Audit audit, Session destination, long probeNonce) {
+            this.audit = audit;
+            this.destination = destination;
+            this.probeNonce = probeNonce;
         }
     }
 
@@ -62,8 +71,8 @@ final class LatencyAuditor {
     private final ArrayDeque<Route> unauditedRoutes = new ArrayDeque<>();
     private final List<Audit> audits = new ArrayList<>();
 
-    /** The probes sent at {@link #probedNs}. Each has a new nonce, so that no domain can report one early. */
-    private final Long2ObjectMap<Audit> auditsByNonce = new Long2ObjectOpenHashMap<>();
+    /** The probes sent at {@link #probedNs}, and their markers. Each has a new nonce, so that no domain can report one early. */
+    private final Long2ObjectMap<Sample> samplesByNonce = new Long2ObjectOpenHashMap<>();
 
     private long probedNs;
     private long passStartNs;
@@ -90,11 +99,22 @@ final class LatencyAuditor {
         return slowRouteCount;
     }
 
-    void onProbeReceived(Child child, long nonce, long nowNs) {
-        Audit audit = auditsByNonce.get(nonce);
-        if (audit != null && getDestinationDomain(audit.route) == child.number) {
-            auditsByNonce.remove(nonce);
-            audit.probeTime.addSample(nowNs - probedNs);
+    void onProbeReceived(Child child, long nonce, long childTimeNs) {
+        Sample sample = samplesByNonce.get(nonce);
+        if (sample == null || sample.destination != child.session) {
+            return;
+        }
+        samplesByNonce.remove(nonce);
+        if (nonce == sample.probeNonce) {
+            sample.probeTimeNs = childTimeNs;
+        } else {
+            sample.markerTimeNs = childTimeNs;
+        }
+        if (sample.probeTimeNs != null) {
+            // A probe that precedes its marker is as fast as the audit can tell.
+            long delayNs = sample.markerTimeNs == null ? 0 : Math.max(0, sample.probeTimeNs - sample.markerTimeNs);
+            sample.audit.leastDelayNs = Math.min(sample.audit.leastDelayNs, delayNs);
+            sample.audit.sampleCount++;
         }
     }
 
@@ -103,7 +123,7 @@ final class LatencyAuditor {
         if (isStorm || nowNs - probedNs < PROBE_INTERVAL_NS) {
             return;
         }
-        auditsByNonce.clear();
+        samplesByNonce.clear();
         audits.removeIf(audit -> concludeAudit(audit, nowNs));
         if (audits.isEmpty() && unauditedRoutes.isEmpty() && nowNs - passStartNs >= MIN_PASS_INTERVAL_NS) {
             passStartNs = nowNs;
@@ -116,10 +136,10 @@ final class LatencyAuditor {
             }
         }
         probedNs = nowNs;
-        audits.forEach(audit -> sendProbe(audit, nowNs));
+        audits.forEach(this::sendProbe);
     }
 
-    private void sendProbe(Audit audit, long nowNs) {
+    private void sendProbe(Audit audit) {
         audit.probeCount++;
         Session source = children.findSession(audit.route.getSourceDomain());
         Session destination = children.findSession(getDestinationDomain(audit.route));
@@ -127,10 +147,18 @@ final class LatencyAuditor {
             return;
         }
         long nonce = audit.route.createNonce(environment.getRandom());
-        auditsByNonce.put(nonce, audit);
+        Sample sample = new Sample(audit, destination, nonce);
+        samplesByNonce.put(nonce, sample);
         source.getOutbox().addProbes(audit.route.buildProbe(nonce));
-        source.runWhenApplied(() -> audit.sourceRoundTrip.addSample(environment.getTimeNs() - nowNs));
-        destination.runWhenApplied(() -> audit.destinationRoundTrip.addSample(environment.getTimeNs() - nowNs));
+        source.runWhenApplied(() -> sendMarker(sample));
+    }
+
+    private void sendMarker(Sample sample) {
+        if (samplesByNonce.containsKey(sample.probeNonce)) {
+            long nonce = sample.audit.route.createNonce(environment.getRandom());
+            samplesByNonce.put(nonce, sample);
+            sample.destination.getOutbox().addClockMarkers(nonce);
+        }
     }
 
     /** Acts on the audit's result if it has one, and returns whether the audit has ended. */
@@ -145,20 +173,15 @@ final class LatencyAuditor {
                 boundNs = Math.min(boundNs, path.flow.spec.getMaxLatencyUs() * NS_PER_US);
             }
         }
-        long measuredNs = audit.probeTime.valueNs - TOLERANCE_NS - deadlines.getCongestionNs();
+        long measuredNs = audit.leastDelayNs - TOLERANCE_NS - deadlines.getCongestionNs();
         if (measuredNs <= claimedNs) {
             return true;
         }
-        if (audit.probeTime.sampleCount < SAMPLE_COUNT
-                || audit.sourceRoundTrip.sampleCount == 0
-                || audit.destinationRoundTrip.sampleCount == 0) {
+        if (audit.sampleCount < SAMPLE_COUNT) {
             return audit.probeCount >= MAX_PROBE_COUNT;
         }
-        measuredNs -= audit.sourceRoundTrip.valueNs + audit.destinationRoundTrip.valueNs;
-        if (measuredNs > claimedNs) {
-            slowRouteCount++;
-            attribution.recordDelay(route, nowNs);
-        }
+        slowRouteCount++;
+        attribution.recordDelay(route, nowNs);
         if (measuredNs > boundNs) {
             failures.failLossyRoute(route, 0, route.links.length, nowNs);
         }

@@ -58,6 +58,10 @@ final class ObservationRelay {
         }
     }
 
+    void reportProbe(long nonce) {
+        report.addProbe(nonce, context.environment().getTimeNs());
+    }
+
     /** One reading of the switches serves both tiers. */
     void requestCounters(long round) {
         parentRound = round;
@@ -81,7 +85,7 @@ final class ObservationRelay {
         for (long nonce : childReport.getReceivedProbesList()) {
             Route route = routes.findRoute(Route.getLabel(nonce));
             if (route != null && route.domains[route.links.length] == child.number) {
-                report.addProbe(nonce);
+                reportProbe(nonce);
             }
         }
         for (RouteCounters counters : childReport.getCountersList()) {

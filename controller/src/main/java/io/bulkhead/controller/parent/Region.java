@@ -79,6 +79,7 @@ final class Region {
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
         commands.getReservesList().forEach(reserve -> planner.addRequest(reserve, nowNs));
         commands.getProbesList().forEach(relay::sendProbe);
+        commands.getClockMarkersList().forEach(relay::reportProbe);
         operationRelay.applyCommands(commands, () -> client.findOpenSession() == session);
         if (commands.getCounterRound() != 0) {
             relay.requestCounters(commands.getCounterRound());

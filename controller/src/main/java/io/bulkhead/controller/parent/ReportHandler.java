@@ -103,7 +103,9 @@ final class ReportHandler {
         }
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
             installer.onProbeReceived(child, report.getReceivedProbes(index));
-            auditor.onProbeReceived(child, report.getReceivedProbes(index), nowNs);
+            if (index < report.getProbeTimesNsCount()) {
+                auditor.onProbeReceived(child, report.getReceivedProbes(index), report.getProbeTimesNs(index));
+            }
         }
         report.getLostHoldsList().forEach(flowKey -> handleLostHold(child, flowKey, nowNs));
         report.getCountersList().forEach(counters -> monitor.onCounters(child, counters));

@@ -76,9 +76,9 @@ final class UpwardReport {
         }
     }
 
-    void addProbe(long nonce) {
+    void addProbe(long nonce, long nowNs) {
         if (report.getReceivedProbesCount() < MAX_PROBE_COUNT) {
-            editAwaited().addReceivedProbes(nonce);
+            editAwaited().addReceivedProbes(nonce).addProbeTimesNs(nowNs);
         }
     }
 
