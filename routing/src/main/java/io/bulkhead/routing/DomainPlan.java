@@ -152,16 +152,8 @@ final class DomainPlan {
         if (!received.hasCorrection()) {
             throw new InvalidClaimException(MALFORMED, "an answer above target_us has no correction");
         }
-        Correction correction = new CorrectionParser(demand, domain, Objects.requireNonNull(request))
-                .parseCorrection(received.getCorrection());
-        if (sides.size() == 1 && correction.alternatives().size() > 1) {
-            throw new InvalidClaimException(MALFORMED, "a correction for one side has several alternatives");
-        }
-        findings.corrections.add(correction);
-        if (received.getCorrection().getCapacityLimited()) {
-            findings.fullDomains.set(domain);
-        }
-        findings.inconclusive |= received.getCorrection().getInconclusive();
+        Correction correction =
+                findings.addCorrection(demand, domain, Objects.requireNonNull(request), received.getCorrection());
         if (!correction.contradictsPaths(sides.get(0).path, sides.size() == 2 ? sides.get(1).path : null)) {
             findings.corrections.add(excludeLegs(correction));
             findings.inconclusive = true;

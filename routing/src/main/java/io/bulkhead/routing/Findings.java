@@ -1,5 +1,7 @@
 package io.bulkhead.routing;
 
+import io.bulkhead.protocol.CostCorrection;
+import io.bulkhead.protocol.LegRequest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,6 +18,7 @@ final class Findings {
     private static final int MAX_SRLG_CONFLICT_COUNT = 6;
 
     final List<Correction> corrections = new ArrayList<>();
+    final List<Step.DomainRequest> correctedRequests = new ArrayList<>();
     final List<SrlgConflict> srlgConflicts = new ArrayList<>();
 
     /** One conflict for each two domains that had too many. The paths must not use both as transit domains. */
@@ -52,6 +55,23 @@ final class Findings {
         }
     }
 
+    /** Validates and adds a domain's correction of {@code request}. */
+    Correction addCorrection(Demand demand, int domain, LegRequest request, CostCorrection message)
+            throws InvalidClaimException {
+        Correction correction = new CorrectionParser(demand, domain, request).parseCorrection(message);
+        if (request.getSidesCount() == 1 && correction.alternatives().size() > 1) {
+            throw new InvalidClaimException(
+                    InvalidClaimException.MALFORMED, "a correction for one side has several alternatives");
+        }
+        corrections.add(correction);
+        correctedRequests.add(new Step.DomainRequest(domain, request));
+        if (message.getCapacityLimited()) {
+            fullDomains.set(domain);
+        }
+        inconclusive |= message.getInconclusive();
+        return correction;
+    }
+
     void addSrlgConflict(SrlgConflict conflict) {
         long conflictCount =
                 srlgConflicts.stream().filter(conflict::hasSameDomains).count();
@@ -85,6 +105,7 @@ final class Findings {
     /** Forgets the answers of the domains that match. */
     void discardAnswers(IntPredicate isObsolete) {
         corrections.removeIf(correction -> isObsolete.test(correction.domain()));
+        correctedRequests.removeIf(request -> isObsolete.test(request.domain()));
         failures.removeIf(isObsolete);
         inconclusive = false;
     }

@@ -32,6 +32,7 @@ public final class Negotiation {
     private final FlowSpec spec;
     private final Options options;
     private final RelatedPaths related;
+    private Shortage earlier = Shortage.NONE;
     private @Nullable Planner planner;
 
     /** The flow's endpoints must be in the inventory. */
@@ -43,6 +44,14 @@ public final class Negotiation {
         this.spec = spec;
         this.options = options;
         this.related = related;
+    }
+
+    /**
+     * Before the first {@code advance}, has the negotiation begin with the requests that led to an earlier refusal of the
+     * flow. Only for one without a survivor or proposals, whose requests hold nothing.
+     */
+    public void replayRefusal(Shortage shortage) {
+        earlier = shortage;
     }
 
     /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
@@ -91,7 +100,7 @@ public final class Negotiation {
 
     private Planner getPlanner(TopologyView view) {
         if (planner == null) {
-            planner = new Planner(Demand.resolveSpec(view.topology, spec), options, related);
+            planner = new Planner(Demand.resolveSpec(view.topology, spec), options, related, earlier);
         }
         return planner;
     }

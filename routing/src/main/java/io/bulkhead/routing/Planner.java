@@ -35,6 +35,7 @@ final class Planner {
     /** The directed boundary links that count as full, whatever their residual. */
     private final BitSet contestedLinks = new BitSet(0);
 
+    private @Nullable Replay replay;
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
     private int maxRoundCount = MAX_ROUND_COUNT;
@@ -48,14 +49,19 @@ final class Planner {
 
     private @Nullable Step finalStep;
 
-    Planner(Demand demand, Options options, RelatedPaths related) {
+    Planner(Demand demand, Options options, RelatedPaths related, Shortage earlier) {
         this.demand = demand;
         requests = new RequestFactory(demand, options.heldPaths(), related);
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
+        List<Step.DomainRequest> corrected = earlier.getCorrectedRequests(requests, search.needsPair());
+        replay = corrected.isEmpty() ? null : new Replay(demand, corrected);
     }
 
     void addAnswer(int domain, LegAnswer answer) {
+        if (replay != null) {
+            replay.addAnswer(domain, answer);
+        }
         DomainPlan plan = candidate == null ? null : candidate.findPlan(domain);
         if (plan != null) {
             plan.setAnswer(answer);
@@ -76,7 +82,11 @@ final class Planner {
     }
 
     Step advance(TopologyView view, long[] residualKbps, int @Nullable [] proposedLinks) {
-        Step step = closeRound(view);
+        Step step = replay == null ? null : replay.advance(view, findings);
+        if (step == null) {
+            replay = null;
+            step = closeRound(view);
+        }
         isRoundClosed = false;
         if (step != null) {
             return step;
@@ -105,16 +115,13 @@ final class Planner {
             next = search.findCandidate(view, link -> hasCapacity.test(link) || recordFullLink(link));
         }
         if (next == null) {
-            Shortage shortage = new Shortage(fullLinks, findings.fullDomains, requests);
+            Shortage shortage = createShortage();
             Refusal refusal = search.explainRefusal(view, hasCapacity, !shortage.isEmpty());
             return new Step.Refused(refusal, shortage, !findings.droppedDomains.isEmpty());
         }
         if (askCount++ >= maxRoundCount) {
             String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
-            return new Step.Refused(
-                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail),
-                    new Shortage(fullLinks, findings.fullDomains, requests),
-                    true);
+            return new Step.Refused(Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), createShortage(), true);
         }
         return askDomains(next);
     }
@@ -133,6 +140,10 @@ final class Planner {
         maxRoundCount = 2 * MAX_ROUND_COUNT;
         findings.restoreDroppedDomains();
         return true;
+    }
+
+    private Shortage createShortage() {
+        return new Shortage(fullLinks, findings, requests, search.needsPair());
     }
 
     /** Returns false, as the link's capacity test did. */

@@ -1,6 +1,7 @@
 package io.bulkhead.routing;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -9,16 +10,26 @@ import org.jspecify.annotations.Nullable;
  * holds until one of these boundary links, or the interior of one of these domains, has room for it.
  */
 public final class Shortage {
-    public static final Shortage NONE = new Shortage(new BitSet(), new BitSet(), null);
+    public static final Shortage NONE = new Shortage(new BitSet(), new Findings(), null, false);
+
+    /** A longer list may have gathered requests that no longer matter, and is dropped. */
+    private static final int MAX_REPLAY_COUNT = 10;
 
     private final int[] directedLinks;
     private final int[] domains;
     /** Null if there are no links to test. */
     private final @Nullable RequestFactory requests;
 
-    Shortage(BitSet directedLinks, BitSet domains, @Nullable RequestFactory requests) {
+    private final boolean isForPair;
+    private final List<Step.DomainRequest> correctedRequests;
+
+    Shortage(BitSet directedLinks, Findings findings, @Nullable RequestFactory requests, boolean isForPair) {
+        this.isForPair = isForPair;
+        correctedRequests = findings.correctedRequests.size() > MAX_REPLAY_COUNT
+                ? List.of()
+                : List.copyOf(findings.correctedRequests);
         this.directedLinks = directedLinks.stream().toArray();
-        this.domains = domains.stream().toArray();
+        domains = findings.fullDomains.stream().toArray();
         this.requests = requests;
     }
 
@@ -41,6 +52,11 @@ public final class Shortage {
         return hasMatch(domains, isUnblocked)
                 || (requests != null
                         && hasMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY)));
+    }
+
+    /** Returns the requests that were corrected, if a negotiation with these arguments could have sent them too. */
+    List<Step.DomainRequest> getCorrectedRequests(RequestFactory newRequests, boolean needsPair) {
+        return newRequests.equals(requests) && needsPair == isForPair ? correctedRequests : List.of();
     }
 
     private static boolean hasMatch(int[] values, IntPredicate predicate) {

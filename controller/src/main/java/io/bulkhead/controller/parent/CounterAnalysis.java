@@ -17,6 +17,9 @@ final class CounterAnalysis {
     /** About this many routes through domains without a session are probed in each round, since none reports its cuts. */
     private static final int UNREPORTED_PROBES_PER_ROUND = 1_000;
 
+    /** The rounds whose probes the latest counters may include: one is sent while the next round is being read. */
+    private static final int COUNTED_PROBE_MASK = 0b1110;
+
     /** A loss counts when it is at least one in this many packets sent, which no noisy link reaches. */
     private static final int MAX_SENT_PER_LOST = 8;
 
@@ -67,10 +70,9 @@ final class CounterAnalysis {
         final Route route;
         final LossMeter meter;
 
-        /** The route was given a probe after the latest round, and before it. */
-        boolean isProbed;
+        /** Bit n is set if the route was given a probe n rounds ago. */
+        int probeHistory;
 
-        boolean wasProbed;
         boolean isReached;
 
         Watch(Route route) {
@@ -135,14 +137,14 @@ final class CounterAnalysis {
 
     private void closeRound(Watch watch, Round round, LossMeter.RoundTimes times, boolean isProbeDue) {
         LossMeter meter = watch.meter;
+        int silentIndex = meter.findFirstSilentObserver();
         LossMeter.Loss loss = meter.closeRound(times);
         boolean needsProbe = isProbeDue || meter.idleRoundCount >= IDLE_ROUNDS_PER_PROBE;
         if (loss != null && loss.lostCount() * MAX_SENT_PER_LOST >= loss.sentCount()) {
             round.losses.add(new RouteLoss(watch.route, loss));
             needsProbe |= loss.certainty() == LossMeter.Certainty.OVERDUE;
         }
-        watch.wasProbed = watch.isProbed;
-        watch.isProbed = needsProbe;
+        watch.probeHistory = watch.probeHistory << 1 | (needsProbe ? 1 : 0);
         if (needsProbe) {
             meter.idleRoundCount = 0;
             round.idleRoutes.add(watch.route);
@@ -151,7 +153,7 @@ final class CounterAnalysis {
             watch.isReached = true;
             round.reachedRoutes.add(watch.route);
         }
-        int silentIndex = meter.findFirstSilentObserver();
+
         if (silentIndex > 0) {
             round.silentObservers.add(new SilentObserver(watch.route, silentIndex));
         }
@@ -162,7 +164,7 @@ final class CounterAnalysis {
         Route route = watch.route;
         for (int index = 1; index < route.links.length; index++) {
             long deliveredCount = watch.meter.getIncrement(index + 1);
-            boolean hasDelivered = deliveredCount > (watch.wasProbed ? 1 : 0);
+            boolean hasDelivered = deliveredCount > Integer.bitCount(watch.probeHistory & COUNTED_PROBE_MASK);
             if (hasDelivered || (deliveredCount == 0 && watch.meter.getIncrement(index - 1) > 0)) {
                 round.tallies
                         .computeIfAbsent(route.domains[index], (int domain) -> new TransitTally())

@@ -7,6 +7,7 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.routing.Shortage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +97,9 @@ final class Flow {
     /** Set from a failed update until its retry, or until the generation changes. */
     @Nullable
     Retry retry;
+
+    /** What its last refusal lacked, from the end of {@link #retry} until the next update begins. */
+    Shortage shortage = Shortage.NONE;
 
     /** The number of updates that failed since the flow was last changed, or compliant for some time. */
     int failedUpdateCount;

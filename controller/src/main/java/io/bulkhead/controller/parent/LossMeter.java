@@ -116,11 +116,14 @@ final class LossMeter {
         unsettledRoundCount = RESTART_ROUND_COUNT;
     }
 
-    /** Returns the first observer after the source that has never counted a packet, or -1. */
+    /**
+     * Returns the first observer that has never counted a packet although the one before it had by the round before, or
+     * -1. The source counts nothing before a route's first commit. Call it before {@link #closeRound}.
+     */
     int findFirstSilentObserver() {
         for (int index = 1; index < observerCount; index++) {
-            if (getCell(index, EARLIER_COUNT) == 0) {
-                return index;
+            if (getCell(index, COUNT) == 0) {
+                return index == 1 || getCell(index - 1, EARLIER_COUNT) > 0 ? index : -1;
             }
         }
         return -1;

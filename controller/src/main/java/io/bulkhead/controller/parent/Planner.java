@@ -174,6 +174,9 @@ final class Planner {
                 move == null ? flow.spec : move.spec,
                 new Negotiation.Options(heldPaths, survivor, update.isSinglePath, avoidedDomains, avoidedLinks),
                 FlowRules.getRelatedPaths(flow));
+        if (update.isTrial) {
+            update.negotiation.replayRefusal(update.earlierShortage);
+        }
         queueSearch(update);
     }
 

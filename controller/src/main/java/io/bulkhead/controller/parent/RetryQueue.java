@@ -5,6 +5,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.Shortage;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,7 @@ final class RetryQueue {
             }
             if (nowNs >= retry.expiryNs || isWorthwhile(retry)) {
                 flow.retry = null;
+                flow.shortage = Objects.requireNonNullElse(retry.shortage, Shortage.NONE);
                 retryCount++;
                 if (flow.state == FlowState.REFUSED && flow.failedUpdateCount > 1) {
                     flow.cause = ChangeCause.RETRY;

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.Negotiation;
+import io.bulkhead.routing.Shortage;
 import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
 import java.util.BitSet;
@@ -33,6 +34,8 @@ final class Update {
 
     /** What {@link RetryQueue} had seen when the update began. */
     final long seenVersion;
+
+    final Shortage earlierShortage;
 
     Phase phase = Phase.SEARCHING;
     long phaseStartNs;
@@ -88,6 +91,8 @@ final class Update {
         this.flow = flow;
         this.seenVersion = seenVersion;
         generation = flow.generation;
+        earlierShortage = flow.shortage;
+        flow.shortage = Shortage.NONE;
         isTrial = flow.cause == ChangeCause.RETRY && flow.state == FlowState.REFUSED && flow.failedUpdateCount > 0;
         usesLastResorts = isTrial;
         isSinglePath = isTrial && flow.isDisconnected();

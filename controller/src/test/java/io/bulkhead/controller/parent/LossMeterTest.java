@@ -93,6 +93,15 @@ class LossMeterTest {
     }
 
     @Test
+    void observerIsSilentOnlyAfterTheOneBeforeItCounted() {
+        meter.recordCount(EXITS[2], 0);
+        assertThat(meter.findFirstSilentObserver()).isEqualTo(-1);
+        closeRound(MISSING, 1, 0);
+        meter.recordCount(EXITS[2], 0);
+        assertThat(meter.findFirstSilentObserver()).isEqualTo(2);
+    }
+
+    @Test
     void recreatedCounterIsNoLoss() {
         closeRound(50, 50, 50);
         closeRound(50, 50, 50);
