@@ -94,8 +94,6 @@ final class DomainPlan {
             builder.addSides(message);
         }
         request = builder.build();
-        // Protobuf remembers the size. Now it is cheap; when the request is sent, each of its objects is a cache miss.
-        var unused = request.getSerializedSize();
         return request;
     }
 
