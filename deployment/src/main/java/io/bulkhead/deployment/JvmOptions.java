@@ -9,13 +9,14 @@ import java.util.List;
 public enum JvmOptions {
     /**
      * G1, because a full collection of the flow table would pause for longer than an election timeout. The young
-     * generation is large so that few collections fall into a reroute storm, and what survives one is long-lived.
+     * generation holds all that a reroute storm allocates, and the replica empties it while idle.
      * Without the trap limits, the compiler would omit the branches that only a failure takes, and recompile in the storm.
      */
     PARENT(
             "-Xms4g",
             "-Xmx4g",
             "-Xmn2500m",
+            "-XX:SurvivorRatio=14",
             "-XX:+AlwaysPreTouch",
             "-XX:+UseG1GC",
             "-XX:ParallelGCThreads=16",

@@ -108,9 +108,7 @@ public final class ControllerProcess extends ReplicaProcess {
     private static void prepareForStorms(DomainInventory inventory, Transport transport, Executor workers) {
         if (inventory.getSwitchesCount() >= MIN_WARM_UP_SWITCH_COUNT) {
             workers.execute(() -> DomainWarmUp.run(inventory));
-            IdleCollector.create()
-                    .ifPresent(collector ->
-                            transport.repeat(IdleCollector.POLL_INTERVAL_MS, () -> workers.execute(collector::poll)));
+            IdleCollector.start(transport, workers);
         }
     }
 

@@ -1,22 +1,23 @@
 package io.bulkhead.node;
 
+import io.bulkhead.transport.Transport;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
-import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
  * Causes a young collection while the process is idle, so that a reroute storm finds room for all that it allocates.
- * A collection in a storm copies many live objects on a busy machine, and stalls every flow that crosses the domain.
+ * A collection in a storm copies many live objects on a busy machine, and stalls every flow that needs the group.
  */
 final class IdleCollector {
-    static final long POLL_INTERVAL_MS = 1_000;
+    private static final long POLL_INTERVAL_MS = 1_000;
 
-    /** The serial collector's name for the pool of new objects. */
+    /** How the name of the pool of new objects ends, in each generational collector. */
     private static final String EDEN_POOL_NAME = "Eden Space";
 
-    private static final long MAX_IDLE_BYTES_PER_POLL = 8 << 20;
-    private static final int MAX_USED_PERCENT = 20;
+    private static final int MAX_IDLE_PERCENT_PER_POLL = 7;
+    private static final int MAX_USED_PERCENT = 25;
     private static final int FILLER_BYTES = 256 << 10;
 
     private final Supplier<MemoryUsage> edenUsage;
@@ -30,20 +31,22 @@ final class IdleCollector {
         this.edenUsage = edenUsage;
     }
 
-    /** Returns nothing if the JVM uses another collector. */
-    static Optional<IdleCollector> create() {
-        return ManagementFactory.getMemoryPoolMXBeans().stream()
-                .filter(pool -> pool.getName().equals(EDEN_POOL_NAME))
+    /** Does nothing if the JVM's collector has no young generation. */
+    static void start(Transport transport, Executor workers) {
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().endsWith(EDEN_POOL_NAME))
                 .findAny()
-                .map(pool -> new IdleCollector(pool::getUsage));
+                .map(pool -> new IdleCollector(pool::getUsage))
+                .ifPresent(collector -> transport.repeat(POLL_INTERVAL_MS, () -> workers.execute(collector::poll)));
     }
 
     /** Call this every {@link #POLL_INTERVAL_MS}. */
     synchronized void poll() {
         long usedBytes = edenUsage.get().getUsed();
         long allocatedBytes = usedBytes - previousUsedBytes;
-        boolean isIdle = allocatedBytes >= 0 && allocatedBytes <= MAX_IDLE_BYTES_PER_POLL;
-        if (isIdle && 100 * usedBytes > MAX_USED_PERCENT * edenUsage.get().getCommitted()) {
+        long edenBytes = edenUsage.get().getCommitted();
+        boolean isIdle = allocatedBytes >= 0 && 100 * allocatedBytes <= MAX_IDLE_PERCENT_PER_POLL * edenBytes;
+        if (isIdle && 100 * usedBytes > MAX_USED_PERCENT * edenBytes) {
             usedBytes = fillEden(usedBytes);
         }
         previousUsedBytes = usedBytes;

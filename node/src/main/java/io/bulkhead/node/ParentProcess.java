@@ -74,6 +74,7 @@ public final class ParentProcess extends ReplicaProcess {
                 decorator.wrapApplication(replay),
                 new SecureRandom().nextLong()));
         warmUpRouting(inventory, executors.workers());
+        IdleCollector.start(transport, executors.workers());
 
         ParentMonitor monitor = new ParentMonitor(config, credentials, agreement, loop, replay, services);
         addResource(new MonitoringServer(
