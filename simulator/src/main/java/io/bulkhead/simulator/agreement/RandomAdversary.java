@@ -23,7 +23,7 @@ import java.util.Set;
  * Controls one replica, with its key. It runs two instances of the real protocol and shows each peer one of them, which
  * yields conflicting messages that are each valid. On top of that it drops, delays, changes and replays messages, signs
  * whatever it is asked to, understates its promises, complains, censors and writes what it likes. It draws a new mix of
- * these every few hundred milliseconds.
+ * these for each peer every few hundred milliseconds.
  */
 public final class RandomAdversary implements Adversary {
     private static final double RECORD_PROBABILITY = 0.05;
@@ -41,18 +41,20 @@ public final class RandomAdversary implements Adversary {
         WITHHOLD_DATA
     }
 
-    private record Treatment(int instanceIndex, double dropProbability, double forgeProbability, long maxDelayNs) {}
+    private record Treatment(Set<Tactic> tactics, int instanceIndex, double dropProbability, double forgeProbability, long maxDelayNs) {}
 
     private final Scheduler scheduler;
     private final MessageForger forger;
     private final Treatment[] treatments = new Treatment[Quorums.REPLICA_COUNT];
     private final Map<Integer, Status> statusesByReplica = new HashMap<>();
-    private final Set<Tactic> tactics = EnumSet.noneOf(Tactic.class);
+    private final int self;
     private long redrawNs;
 
     public RandomAdversary(Scheduler scheduler, int self) {
         this.scheduler = scheduler;
+        this.self = self;
         forger = new MessageForger(scheduler, self);
+        redrawIfDue();
     }
 
     @Override
@@ -80,19 +82,19 @@ public final class RandomAdversary implements Adversary {
         if (scheduler.drawChance(message.hasStatus() ? RECORD_PROBABILITY : 1)) {
             forger.recordMessage(message);
         }
-        return tactics.contains(Tactic.CENSOR)
+        return treatments[self].tactics.contains(Tactic.CENSOR)
                 ? message.toBuilder().clearOffer().build()
                 : message;
     }
 
     @Override
     public boolean admitsInput(SignedInput input) {
-        return !tactics.contains(Tactic.CENSOR) || scheduler.drawChance(0.5);
+        return !treatments[self].tactics.contains(Tactic.CENSOR) || scheduler.drawChance(0.5);
     }
 
     @Override
     public List<Write> alterWrites(List<Write> writes) {
-        return tactics.contains(Tactic.FORGE_WRITES)
+        return treatments[self].tactics.contains(Tactic.FORGE_WRITES)
                 ? writes.stream()
                         .map(write -> new Write(write.table(), write.key(), null))
                         .toList()
@@ -104,27 +106,37 @@ public final class RandomAdversary implements Adversary {
             return;
         }
         redrawNs = scheduler.getNowNs() + scheduler.drawDuration(20 * MILLISECOND_NS, 2 * SECOND_NS);
-        tactics.clear();
-        Arrays.stream(Tactic.values())
-                .filter(tactic -> scheduler.drawChance(0.3))
-                .forEach(tactics::add);
+        Set<Tactic> common = drawTactics();
+        boolean isReliable = scheduler.drawChance(0.5);
         Arrays.setAll(
                 treatments,
                 index -> new Treatment(
-                        scheduler.getRandom().nextInt(2),
-                        scheduler.drawElement(List.of(0.0, 0.0, 0.0, 0.3, 1.0)),
-                        scheduler.drawElement(List.of(0.0, 0.0, 0.05, 0.5)),
-                        scheduler.drawElement(List.of(0L, 0L, 0L, 20L, 300L)) * MILLISECOND_NS));
-        scheduler.trace(() -> "the lying replica uses " + tactics + " and " + Arrays.toString(treatments));
+scheduler.drawChance(0.5) ? common : drawTactics(),
+scheduler.getRandom().nextInt(2),
+isReliable ? 0 : scheduler.drawElement(List.of(0.0, 0.0, 0.3, 1.0)),
+isReliable ? 0 : scheduler.drawElement(List.of(0.0, 0.05, 0.5)),
+isReliable ? 0 : scheduler.drawElement(List.of(0L, 0L, 20L, 300L)) * MILLISECOND_NS));
+        scheduler.trace(() -> "the lying replica uses " + Arrays.toString(treatments));
+    }
+
+    private Set<Tactic> drawTactics() {
+        Set<Tactic> tactics = EnumSet.noneOf(Tactic.class);
+        for (Tactic tactic : Tactic.values()) {
+            if (scheduler.drawChance(tactic == Tactic.AGREE || tactic == Tactic.UNDERSTATE ? 0.5 : 0.3)) {
+                tactics.add(tactic);
+            }
+        }
+        return tactics;
     }
 
     private ReplicaMessage applyTactics(int recipient, ReplicaMessage message) {
+        Set<Tactic> tactics = treatments[recipient].tactics;
         ReplicaMessage.Builder altered = message.toBuilder();
         if (tactics.contains(Tactic.WITHHOLD_DATA)) {
             altered.clearEntries().clearBatches().clearInputs();
         }
         if (message.hasStatus()) {
-            alterStatus(altered.getStatusBuilder(), statusesByReplica.getOrDefault(recipient, message.getStatus()));
+            alterStatus(tactics, altered.getStatusBuilder(), statusesByReplica.getOrDefault(recipient, message.getStatus()));
         }
         if (tactics.contains(Tactic.EQUIVOCATE) && message.hasProposal()) {
             Batch.Builder batch = altered.getProposalBuilder().getBatchBuilder();
@@ -134,7 +146,10 @@ public final class RandomAdversary implements Adversary {
         return altered.build();
     }
 
-    private void alterStatus(Status.Builder status, Status theirs) {
+    private void alterStatus(Set<Tactic> tactics, Status.Builder status, Status theirs) {
+        if (tactics.contains(Tactic.UNDERSTATE)) {
+            status.clearTip().clearDurableTip().getOrderingBuilder().clearLock();
+        }
         if (tactics.contains(Tactic.AGREE)) {
             status.setGeneration(theirs.getGeneration())
                     .setGenerationDurable(true)
@@ -152,9 +167,7 @@ public final class RandomAdversary implements Adversary {
         Statement.Builder statement = Statement.newBuilder().setGeneration(status.getGeneration());
         if (tactics.contains(Tactic.UNDERSTATE)) {
             status.setGenerationPromise(forger.sign(
-                            statement.setKind(Kind.GENERATION_PROMISE).build()))
-                    .clearTip()
-                    .clearDurableTip();
+                            statement.setKind(Kind.GENERATION_PROMISE).build()));
         }
         if (tactics.contains(Tactic.COMPLAIN)) {
             status.setGenerationComplaint(
@@ -164,8 +177,7 @@ public final class RandomAdversary implements Adversary {
         if (tactics.contains(Tactic.UNDERSTATE)) {
             status.getOrderingBuilder()
                     .setViewPromise(
-                            forger.sign(statement.setKind(Kind.VIEW_PROMISE).build()))
-                    .clearLock();
+                            forger.sign(statement.setKind(Kind.VIEW_PROMISE).build()));
         }
         if (tactics.contains(Tactic.COMPLAIN)) {
             status.getOrderingBuilder()

@@ -32,7 +32,7 @@ public final class ReplicaFaults {
         int first = leader >= 0 && scheduler.drawChance(0.5)
                 ? leader
                 : scheduler.getRandom().nextInt(Quorums.REPLICA_COUNT);
-        int kind = scheduler.getRandom().nextInt(5);
+        int kind = scheduler.getRandom().nextInt(8);
         int count = scheduler.drawElement(List.of(1, 1, 1, 2, Quorums.REPLICA_COUNT));
         for (int offset = 0; offset < count; offset++) {
             int index = (first + offset) % Quorums.REPLICA_COUNT;
@@ -54,7 +54,17 @@ public final class ReplicaFaults {
                 scheduleFault(
                         index, "isolate", durationNs, () -> host.setIsolated(true), () -> host.setIsolated(false));
             case 2 -> scheduleFault(index, "reset the connections of", 0, host::closeConnections, () -> {});
+            case 3, 4, 5 -> scheduleFault(index, "cut some links of", durationNs, () -> cutLinks(index, 0.7), () -> cutLinks(index, 0));
             default -> scheduleFault(index, "kill", durationNs, host::kill, () -> group.restartReplica(index, disk));
+        }
+    }
+
+    /** Cuts each direction to an honest peer with {@code probability}. The liar keeps its links, to play each side. */
+    private void cutLinks(int index, double probability) {
+        for (int peer = 0; peer < Quorums.REPLICA_COUNT; peer++) {
+            boolean isHonest = peer != group.getLiarIndex();
+            group.setDropping(index, peer, isHonest && scheduler.drawChance(probability));
+            group.setDropping(peer, index, isHonest && scheduler.drawChance(probability));
         }
     }
 

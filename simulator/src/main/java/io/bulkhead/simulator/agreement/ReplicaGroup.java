@@ -37,6 +37,7 @@ public final class ReplicaGroup {
     private final ReplicaDisk[] disks = new ReplicaDisk[Quorums.REPLICA_COUNT];
     private final ReplicaDisk[] oldDisks = new ReplicaDisk[Quorums.REPLICA_COUNT];
     private final int[] replacementCounts = new int[Quorums.REPLICA_COUNT];
+    private final boolean[][] isDropping = new boolean[Quorums.REPLICA_COUNT][Quorums.REPLICA_COUNT];
     private Adversary adversary = Adversary.NONE;
     private int startCount;
 
@@ -105,6 +106,15 @@ public final class ReplicaGroup {
         return getProcesses().stream()
                 .allMatch(process ->
                         process.getHost().isAlive() && process.getStatus().role() != AgreementStatus.Role.RECOVERING);
+    }
+
+    /** Sets whether the messages from {@code sender} to {@code recipient} are lost. Their connection stays open. */
+    void setDropping(int sender, int recipient, boolean dropping) {
+        isDropping[sender][recipient] = dropping;
+    }
+
+    boolean isDropping(int sender, int recipient) {
+        return isDropping[sender][recipient];
     }
 
     public void copyDisks() {

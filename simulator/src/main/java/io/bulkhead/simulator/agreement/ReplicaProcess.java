@@ -58,7 +58,7 @@ public final class ReplicaProcess {
 
     public void sendMessage(int recipient, ReplicaMessage message) {
         Endpoint<ReplicaMessage> link = links.get(recipient);
-        if (link != null) {
+        if (link != null && !group.isDropping(index, recipient)) {
             link.send(message);
         }
     }

@@ -72,7 +72,7 @@ class RandomAgreementTest {
     /** Two faults at once may stop the group, but never split it. It must resume when they end. */
     private static void checkLiarWithFaults(TestGroup group, Adversary adversary) {
         ReplicaFaults faults = new ReplicaFaults(group.replicas);
-        for (int count = 0; count < 8; count++) {
+        for (int count = 0; count < 16; count++) {
             group.replicas.setAdversary(group.scheduler.drawChance(0.8) ? adversary : Adversary.NONE);
             group.setLagging(Set.of(group.scheduler.getRandom().nextInt(2 * Quorums.REPLICA_COUNT)));
             faults.injectFault(group.scheduler.drawDuration(5 * MILLISECOND_NS, 1_500 * MILLISECOND_NS));
