@@ -6,6 +6,7 @@ import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
 import io.bulkhead.replication.StoreContents;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class Appender {
     /** For each peer, its endorsements of entries that this replica has yet to build. */
     private final Map<Peer, NavigableMap<Long, Certificate>> endorsements = new LinkedHashMap<>();
 
+    private final List<Acknowledgement> acknowledgements = new ArrayList<>();
     private Certificate endorsement = Certificate.getDefaultInstance();
     private Entry lastEntry;
     private long currentNs;
@@ -57,6 +59,7 @@ final class Appender {
         uncertified.put(startIndex, lastEntry);
         for (Peer peer : peers.getAll()) {
             endorsements.put(peer, new TreeMap<>());
+            acknowledgements.add(new Acknowledgement(peer, generation));
             recordEndorsements(peer);
         }
     }
@@ -134,10 +137,8 @@ final class Appender {
 
     /** Returns how many appends are committed, or a negative number while not even the base is. */
     long countCommittedAppends() {
-        LongStream acknowledged = peers.getAll().stream()
-                .map(Peer::getStatus)
-                .filter(status -> status.getGeneration() == generation && !status.getRecovering())
-                .mapToLong(status -> getIndexInGeneration(status.getDurableTip()));
+        LongStream acknowledged =
+                acknowledgements.stream().mapToLong(acknowledgement -> acknowledgement.confirmIndex(store.getChain()));
         long index = Math.min(
                 Quorums.findHighestReachedBy(Quorums.QUORUM - 1, acknowledged),
                 getIndexInGeneration(store.getDurableState().getTip().getStatement()));

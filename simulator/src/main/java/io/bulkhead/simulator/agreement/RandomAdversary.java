@@ -41,7 +41,8 @@ public final class RandomAdversary implements Adversary {
         WITHHOLD_DATA
     }
 
-    private record Treatment(Set<Tactic> tactics, int instanceIndex, double dropProbability, double forgeProbability, long maxDelayNs) {}
+    private record Treatment(
+            Set<Tactic> tactics, int instanceIndex, double dropProbability, double forgeProbability, long maxDelayNs) {}
 
     private final Scheduler scheduler;
     private final MessageForger forger;
@@ -111,11 +112,11 @@ public final class RandomAdversary implements Adversary {
         Arrays.setAll(
                 treatments,
                 index -> new Treatment(
-scheduler.drawChance(0.5) ? common : drawTactics(),
-scheduler.getRandom().nextInt(2),
-isReliable ? 0 : scheduler.drawElement(List.of(0.0, 0.0, 0.3, 1.0)),
-isReliable ? 0 : scheduler.drawElement(List.of(0.0, 0.05, 0.5)),
-isReliable ? 0 : scheduler.drawElement(List.of(0L, 0L, 20L, 300L)) * MILLISECOND_NS));
+                        scheduler.drawChance(0.5) ? common : drawTactics(),
+                        scheduler.getRandom().nextInt(2),
+                        isReliable ? 0 : scheduler.drawElement(List.of(0.0, 0.0, 0.3, 1.0)),
+                        isReliable ? 0 : scheduler.drawElement(List.of(0.0, 0.05, 0.5)),
+                        isReliable ? 0 : scheduler.drawElement(List.of(0L, 0L, 20L, 300L)) * MILLISECOND_NS));
         scheduler.trace(() -> "the lying replica uses " + Arrays.toString(treatments));
     }
 
@@ -136,7 +137,10 @@ isReliable ? 0 : scheduler.drawElement(List.of(0L, 0L, 20L, 300L)) * MILLISECOND
             altered.clearEntries().clearBatches().clearInputs();
         }
         if (message.hasStatus()) {
-            alterStatus(tactics, altered.getStatusBuilder(), statusesByReplica.getOrDefault(recipient, message.getStatus()));
+            alterStatus(
+                    tactics,
+                    altered.getStatusBuilder(),
+                    statusesByReplica.getOrDefault(recipient, message.getStatus()));
         }
         if (tactics.contains(Tactic.EQUIVOCATE) && message.hasProposal()) {
             Batch.Builder batch = altered.getProposalBuilder().getBatchBuilder();
@@ -166,8 +170,8 @@ isReliable ? 0 : scheduler.drawElement(List.of(0L, 0L, 20L, 300L)) * MILLISECOND
         }
         Statement.Builder statement = Statement.newBuilder().setGeneration(status.getGeneration());
         if (tactics.contains(Tactic.UNDERSTATE)) {
-            status.setGenerationPromise(forger.sign(
-                            statement.setKind(Kind.GENERATION_PROMISE).build()));
+            status.setGenerationPromise(
+                    forger.sign(statement.setKind(Kind.GENERATION_PROMISE).build()));
         }
         if (tactics.contains(Tactic.COMPLAIN)) {
             status.setGenerationComplaint(

@@ -54,7 +54,9 @@ public final class ReplicaFaults {
                 scheduleFault(
                         index, "isolate", durationNs, () -> host.setIsolated(true), () -> host.setIsolated(false));
             case 2 -> scheduleFault(index, "reset the connections of", 0, host::closeConnections, () -> {});
-            case 3, 4, 5 -> scheduleFault(index, "cut some links of", durationNs, () -> cutLinks(index, 0.7), () -> cutLinks(index, 0));
+            case 3, 4, 5 ->
+                scheduleFault(
+                        index, "cut some links of", durationNs, () -> cutLinks(index, 0.7), () -> cutLinks(index, 0));
             default -> scheduleFault(index, "kill", durationNs, host::kill, () -> group.restartReplica(index, disk));
         }
     }
