@@ -1,6 +1,5 @@
 package io.bulkhead.transport;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -75,7 +74,8 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
                             new SocketTimeoutException("no heartbeat for " + MAX_SILENT_TICKS * intervalMs + " ms"));
         } else if (channel.isWritable()) {
             // The write fails once a revocation has ended the TLS session.
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+            channel.writeAndFlush(channel.alloc().ioBuffer(Integer.BYTES).writeInt(0))
+                    .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
         }
     }
 }

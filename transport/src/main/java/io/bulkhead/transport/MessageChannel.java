@@ -8,13 +8,11 @@ import com.google.protobuf.Parser;
 import io.bulkhead.protocol.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.codec.LengthFieldPrepender;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -92,7 +90,6 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
                         tls,
                         handler.heartbeats,
                         new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
-                        new LengthFieldPrepender(LENGTH_BYTES),
                         new FlowControlHandler(),
                         handler);
     }
@@ -175,8 +172,11 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     private void writeMessages() {
         do {
             byte[] bytes = unencoded.remove().toByteArray();
-            Objects.requireNonNull(rateLimiter).creditAnswer(LENGTH_BYTES + bytes.length);
-            channel.write(Unpooled.wrappedBuffer(bytes), channel.voidPromise());
+            int length = LENGTH_BYTES + bytes.length;
+            Objects.requireNonNull(rateLimiter).creditAnswer(length);
+            // One direct buffer, which the TLS handler neither joins with others nor copies.
+            channel.write(
+                    channel.alloc().ioBuffer(length).writeInt(bytes.length).writeBytes(bytes), channel.voidPromise());
         } while (unencodedCount.decrementAndGet() > 0);
         channel.flush();
         hasSent = true;

@@ -12,6 +12,9 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.exceptions.OFParseError;
 import org.projectfloodlight.openflow.protocol.OFFlowMod;
 
@@ -25,10 +28,17 @@ final class FlowMonitor implements AutoCloseable {
 
     private record Connection(int switchIndex, SocketChannel channel, ByteBuffer input) {}
 
+    /** {@code message} is null if the bridge or its daemon is gone, and the tables with it. */
+    @SuppressWarnings("ArrayRecordComponent") // Updates are never compared.
+    private record Update(int switchIndex, byte @Nullable [] message) {}
+
+    /** The updates that were read together. */
+    private record Batch(long timeNs, List<Update> updates) {}
+
     private final OvsTopology topology;
     private final Selector selector = Selector.open();
     private final BitSet disconnectedSwitches = new BitSet();
-    private final List<TableChange> changes = new ArrayList<>();
+    private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
     private final RepeatingTask task;
 
     FlowMonitor(OvsTopology topology) throws IOException {
@@ -42,9 +52,11 @@ final class FlowMonitor implements AutoCloseable {
     /** Returns the changes so far, in time order. */
     List<TableChange> getChanges() throws IOException {
         task.checkFailure();
-        synchronized (changes) {
-            return List.copyOf(changes);
+        List<TableChange> changes = new ArrayList<>();
+        for (Batch batch : batches) {
+            changes.addAll(decodeBatch(batch));
         }
+        return changes;
     }
 
     @Override
@@ -56,54 +68,63 @@ final class FlowMonitor implements AutoCloseable {
         selector.close();
     }
 
-    /** Reads until no socket has data, so that a change is never recorded later than one that it caused. */
+    /**
+     * Reads until no socket has data, so that a change is never recorded later than one that it caused. It decodes
+     * nothing: in a storm that is slower than the bridges, and would extend the batch and delay its timestamp.
+     */
     private void readBatch() throws IOException {
-        ChangeBatch batch = new ChangeBatch();
+        List<Update> updates = new ArrayList<>();
         for (int count = selector.select(RECONNECT_INTERVAL_MS); count > 0; count = selector.selectNow()) {
             for (SelectionKey key : selector.selectedKeys()) {
-                readMessages((Connection) key.attachment(), batch);
+                readMessages((Connection) key.attachment(), updates);
             }
             selector.selectedKeys().clear();
         }
-        List<TableChange> batchChanges = batch.toTableChanges(LabClock.getTimeNs());
-        synchronized (changes) {
-            changes.addAll(batchChanges);
+        if (!updates.isEmpty()) {
+            batches.add(new Batch(LabClock.getTimeNs(), updates));
         }
         for (int switchIndex : disconnectedSwitches.stream().toArray()) {
             disconnectedSwitches.set(switchIndex, !tryConnect(switchIndex));
         }
     }
 
-    private void readMessages(Connection connection, ChangeBatch batch) throws IOException {
+    private void readMessages(Connection connection, List<Update> updates) throws IOException {
         ByteBuffer input = connection.input();
         if (!tryRead(connection)) {
-            // The bridge or its daemon is gone, and the tables with it.
             connection.channel().close();
             disconnectedSwitches.set(connection.switchIndex());
-            batch.addRestart(connection.switchIndex());
+            updates.add(new Update(connection.switchIndex(), null));
             return;
         }
         input.flip();
         while (input.remaining() >= HEADER_LENGTH && input.remaining() >= getMessageLength(input)) {
             byte[] message = new byte[getMessageLength(input)];
             input.get(message);
-            handleMessage(connection, message, batch);
+            if (message[1] == ECHO_REQUEST_TYPE) {
+                connection.channel().write(ByteBuffer.wrap(message).put(1, ECHO_REPLY_TYPE));
+            } else {
+                updates.add(new Update(connection.switchIndex(), message));
+            }
         }
         input.compact();
     }
 
-    private static void handleMessage(Connection connection, byte[] message, ChangeBatch batch) throws IOException {
-        if (message[1] == ECHO_REQUEST_TYPE) {
-            connection.channel().write(ByteBuffer.wrap(message).put(1, ECHO_REPLY_TYPE));
-            return;
-        }
-        try {
-            for (OFFlowMod change : FlowUpdates.decodeUpdates(Unpooled.wrappedBuffer(message))) {
-                batch.addChange(connection.switchIndex(), change);
+    private static List<TableChange> decodeBatch(Batch batch) throws IOException {
+        ChangeBatch changes = new ChangeBatch();
+        for (Update update : batch.updates) {
+            if (update.message == null) {
+                changes.addRestart(update.switchIndex);
+                continue;
             }
-        } catch (OFParseError e) {
-            throw new IOException("cannot decode a flow update of switch index " + connection.switchIndex(), e);
+            try {
+                for (OFFlowMod change : FlowUpdates.decodeUpdates(Unpooled.wrappedBuffer(update.message))) {
+                    changes.addChange(update.switchIndex, change);
+                }
+            } catch (OFParseError e) {
+                throw new IOException("cannot decode a flow update of switch index " + update.switchIndex, e);
+            }
         }
+        return changes.toTableChanges(batch.timeNs);
     }
 
     private static boolean tryRead(Connection connection) {
