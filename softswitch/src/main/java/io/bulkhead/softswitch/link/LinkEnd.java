@@ -11,8 +11,11 @@ final class LinkEnd {
     /** The result of {@link #enqueue} for a frame that does not fit. */
     static final long QUEUE_FULL = Long.MIN_VALUE;
 
-    /** With a hello every 100 ms, the fourth one after a cut is missed 300 to 400 ms after it. */
-    static final int MAX_MISSED_HELLO_COUNT = 4;
+    /**
+ * With a hello every 100 ms, the second one after a cut is missed 100 to 200 ms after it. No higher count is needed
+ * against false alarms, because only a failure loses a hello.
+ */
+static final int MAX_MISSED_HELLO_COUNT = 2;
 
     /** The queue holds 100 ms of traffic, and at least this much, so that slow links absorb a burst of probes. */
     private static final int MIN_QUEUE_BYTES = 256 * 1024;

@@ -79,18 +79,18 @@ final class FabricTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void detectsASilentCutAfter300To400MsAndItsRepairWithin100Ms(int partitionCount) {
+    void detectsASilentCutAfter100To200MsAndItsRepairWithin100Ms(int partitionCount) {
         createFabrics(partitionCount);
         runUntil(150 * MS);
 
         fabrics.forEach(fabric -> fabric.setLinkCondition(0, Condition.SILENTLY_DOWN));
-        runUntil(450 * MS);
+        runUntil(250 * MS);
         assertThat(portStatuses).isEmpty();
-        runUntil(550 * MS);
+        runUntil(350 * MS);
         assertThat(getLinkPortStates()).containsExactly(false, false);
 
         fabrics.forEach(fabric -> fabric.setLinkCondition(0, Condition.UP));
-        runUntil(650 * MS);
+        runUntil(450 * MS);
         assertThat(getLinkPortStates()).containsExactly(true, true);
         assertThat(portStatuses).hasSize(4);
     }
