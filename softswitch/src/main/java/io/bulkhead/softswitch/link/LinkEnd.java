@@ -12,10 +12,10 @@ final class LinkEnd {
     static final long QUEUE_FULL = Long.MIN_VALUE;
 
     /**
- * With a hello every 100 ms, the second one after a cut is missed 100 to 200 ms after it. No higher count is needed
- * against false alarms, because only a failure loses a hello.
- */
-static final int MAX_MISSED_HELLO_COUNT = 2;
+     * With a hello every 100 ms, the second one after a cut is missed 100 to 200 ms after it. No higher count is needed
+     * against false alarms, because only a failure loses a hello.
+     */
+    static final int MAX_MISSED_HELLO_COUNT = 2;
 
     /** The queue holds 100 ms of traffic, and at least this much, so that slow links absorb a burst of probes. */
     private static final int MIN_QUEUE_BYTES = 256 * 1024;
