@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 final class ScenarioGenerator {
     static final long DURATION_MS = 20_000;
 
+    private static final long ALL_CUTS_DURATION_MS = 60_000;
     private static final long COMPROMISE_MS = 2000;
     private static final long FAULT_MS = 5000;
     private static final long REPAIR_MS = 10_000;
@@ -69,11 +70,10 @@ final class ScenarioGenerator {
         Event fiberCut = cutAt(FAULT_MS, LONG_HAUL);
         addScenario("fiber-cut", fiberCut);
         if (areas.count() > 1) {
-            addScenario(
-                    "fiber-cut-all",
-                    IntStream.range(0, areas.count())
-                            .mapToObj(area -> cutAt(FAULT_MS, new Target.Srlg(WorkloadGenerator.getLongHaulSrlg(area))))
-                            .toArray(Event[]::new));
+            List<Event> cuts = IntStream.range(0, areas.count())
+                    .mapToObj(area -> cutAt(FAULT_MS, new Target.Srlg(WorkloadGenerator.getLongHaulSrlg(area))))
+                    .toList();
+            scenarios.add(new Scenario("fiber-cut-all", ALL_CUTS_DURATION_MS, changes, cuts));
         }
         addScenario("fiber-cut-silent", new Event(FAULT_MS, new Action.Cut(LONG_HAUL, true)));
         addScenario("fiber-cut-repair", fiberCut, new Event(RECOVERY_MS, new Action.Repair(LONG_HAUL)));

@@ -154,7 +154,7 @@ public final class Fabric {
         for (int id = 2 * linkIndex; id <= 2 * linkIndex + 1; id++) {
             LinkEnd linkEnd = linkEnds[id];
             if (linkEnd != null) {
-                linkEnd.setCondition(condition);
+                linkEnd.setCondition(condition, nowNs);
             }
         }
     }
@@ -196,7 +196,9 @@ public final class Fabric {
             return;
         }
         observer.onLinkEntered(frame, Wiring.getLinkIndex(linkEnd.id));
-        if (!linkEnd.isOperating()) {
+        // A late frame keeps its own time, so that it meets the links as they were then, and catches up.
+        arrivalNs -= frame.getLagNs();
+        if (!linkEnd.isOperatingAt(nowNs - frame.getLagNs())) {
             observer.onDropped(frame, DropReason.LINK_DOWN);
         } else if (linkEnd.peer != null) {
             scheduleArrival(linkEnd.peer, frame, arrivalNs);
@@ -207,7 +209,8 @@ public final class Fabric {
 
     private void scheduleArrival(LinkEnd receiver, Frame frame, long arrivalNs) {
         events.addEvent(arrivalNs, () -> {
-            if (receiver.isOperating()) {
+            frame.setLagNs(nowNs - arrivalNs);
+            if (receiver.isOperatingAt(arrivalNs)) {
                 receiver.node.openFlowSwitch.receiveFrame(receiver.port, frame, nowNs);
             } else {
                 observer.onDropped(frame, DropReason.LINK_DOWN);

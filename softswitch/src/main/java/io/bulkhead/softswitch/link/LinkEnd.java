@@ -39,6 +39,8 @@ final class LinkEnd {
     private final long latencyNs;
     private final double nsPerByte;
     private final long maxQueueDelayNs;
+    private Condition previousCondition = Condition.UP;
+    private long conditionChangeNs = Long.MIN_VALUE;
     private long idleFromNs = Long.MIN_VALUE;
     private Condition peerSwitchCondition = Condition.UP;
     private boolean hasReceivedHello;
@@ -70,7 +72,14 @@ final class LinkEnd {
         return condition == Condition.UP && node.isPowered;
     }
 
-    void setCondition(Condition condition) {
+    /** As {@link #isOperating}, for a time since the link's last change but one. */
+    boolean isOperatingAt(long timeNs) {
+        return (timeNs < conditionChangeNs ? previousCondition : condition) == Condition.UP && node.isPowered;
+    }
+
+    void setCondition(Condition condition, long nowNs) {
+        previousCondition = this.condition;
+        conditionChangeNs = nowNs;
         this.condition = condition;
         checkSignal();
     }

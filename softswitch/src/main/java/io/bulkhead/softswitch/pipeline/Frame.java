@@ -36,6 +36,7 @@ public final class Frame {
     private int inPort;
     private long metadata;
     private long cookie;
+    private long lagNs;
     private @Nullable IntArrayList annotations;
 
     /** Copies {@code bytes}, which start at the destination address and have no frame check sequence. */
@@ -61,6 +62,15 @@ public final class Frame {
 
     public void writeTo(ByteBuffer output) {
         output.put(buffer, start, getLength());
+    }
+
+    /** Returns how much later than on an ideal network the frame is being forwarded, as after a slow tunnel. */
+    public long getLagNs() {
+        return lagNs;
+    }
+
+    public void setLagNs(long lagNs) {
+        this.lagNs = lagNs;
     }
 
     /** Returns the port on which the frame entered its current switch. */
@@ -99,6 +109,7 @@ public final class Frame {
         copy.inPort = inPort;
         copy.metadata = metadata;
         copy.cookie = cookie;
+        copy.lagNs = lagNs;
         copy.annotations = annotations == null ? null : annotations.clone();
         return copy;
     }

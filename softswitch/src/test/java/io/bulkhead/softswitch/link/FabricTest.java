@@ -96,6 +96,19 @@ final class FabricTest {
     }
 
     @Test
+    void deliversALateFrameThatWouldHaveArrivedBeforeTheCut() {
+        createFabrics(2);
+        fabrics.get(1).advanceTime(60 * MS);
+        fabrics.get(1).setLinkCondition(0, Condition.DOWN);
+
+        sendFrames(1, 100);
+        fabrics.get(1).advanceTime(61 * MS);
+
+        assertThat(drops).isEmpty();
+        assertThat(deliveryTimesNs).hasSize(1);
+    }
+
+    @Test
     void raisesNoAlarmWhileTheOtherPartitionIsPaused() {
         createFabrics(2);
 
