@@ -55,12 +55,17 @@ public enum JvmOptions {
             "-XX:TieredCompileTaskTimeout=100000",
             "-XX:ReservedCodeCacheSize=96m"),
     GATEWAY("-Xms1g", "-Xmx1g", "-Xmn384m", "-XX:MaxTenuringThreshold=1", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=4"),
-    /** Frames die young and table entries live long, so survivors are promoted at once. Lookups miss the TLB. */
+    /**
+     * Frames die young and table entries live long, so survivors are promoted at once. Without the trap limits, the first
+     * link that fails would send the whole forwarding path back to the interpreter.
+     */
     SWITCH_HOST(
             "-Xmx4g",
             "-XX:+UseParallelGC",
             "-XX:InitialTenuringThreshold=1",
             "-XX:MaxTenuringThreshold=1",
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
             "-Dio.netty.buffer.checkAccessible=false");
 
     private static final List<String> COMMON = List.of(

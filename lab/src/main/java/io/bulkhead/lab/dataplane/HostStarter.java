@@ -72,14 +72,18 @@ public final class HostStarter {
         }
     }
 
-    /** Commits the expected heap at the start, so that a burst of table changes causes no page faults or resizing. */
+    /**
+     * Commits the expected heap at the start, so that a burst of table changes causes no page faults or resizing. Half of
+     * what the switches add is young, because a collection in a storm stops all of them.
+     */
     private static List<String> getJvmOptions(int switchCount) {
         if (switchCount == 1) {
             return new ArrayList<>(SINGLE_SWITCH_OPTIONS);
         }
         int heapMib = BASE_HEAP_MIB + switchCount * HEAP_KIB_PER_SWITCH / 1024;
         List<String> options = new ArrayList<>(JvmOptions.SWITCH_HOST.getOptions());
-        options.addAll(List.of("-Xms" + heapMib + "m", "-Xmn" + heapMib / 4 + "m", "-XX:+AlwaysPreTouch"));
+        options.addAll(List.of(
+                "-Xms" + heapMib + "m", "-Xmn" + (heapMib / 2 - BASE_HEAP_MIB / 4) + "m", "-XX:+AlwaysPreTouch"));
         return options;
     }
 }

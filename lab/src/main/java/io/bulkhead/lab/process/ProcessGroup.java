@@ -72,10 +72,12 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
 
     /**
      * In a deployment each process has cores of its own. Here the parent's one controller thread would get the same
-     * share as each of hundreds of other threads, so the numerous processes yield to the few that all flows pass.
+     * share as each of hundreds of other threads, so the numerous processes yield to the few that all flows pass:
+     * the parent and the switch hosts.
      */
     private static int getNiceness(String name) {
         if (name.startsWith("controller-parent-")
+                || name.startsWith("switch-host-")
                 || Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_NICENESS) {
             return 0;
         }

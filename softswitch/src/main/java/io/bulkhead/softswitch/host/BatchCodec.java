@@ -87,7 +87,7 @@ final class BatchCodec implements Uplink {
                 case FRAME -> {
                     int linkEnd = batch.getInt();
                     long arrivalNs = batch.getLong() - clockLeadNs;
-                    fabric.receiveRemoteFrame(linkEnd, readFrame(batch), arrivalNs);
+                    fabric.receiveRemoteFrame(linkEnd, readFrame(bytes, batch), arrivalNs);
                 }
                 case HELLO -> fabric.receiveHello(batch.getInt());
                 case ROUND_END -> fabric.finishHelloRound(senderPartition);
@@ -96,10 +96,10 @@ final class BatchCodec implements Uplink {
         }
     }
 
-    private static Frame readFrame(ByteBuffer batch) {
-        byte[] bytes = new byte[batch.getShort()];
-        batch.get(bytes);
-        Frame frame = new Frame(bytes);
+    private static Frame readFrame(byte[] bytes, ByteBuffer batch) {
+        int length = batch.getShort();
+        Frame frame = new Frame(bytes, batch.position(), length);
+        batch.position(batch.position() + length);
         int annotationCount = batch.getShort();
         if (annotationCount > 0) {
             IntArrayList annotations = new IntArrayList(annotationCount + SPARE_ANNOTATION_COUNT);
