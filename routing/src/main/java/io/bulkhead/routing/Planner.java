@@ -21,7 +21,7 @@ final class Planner {
      */
     private static final int TOLERANCE_PERCENT = 5;
 
-    /** Partners are sought in a reroute storm, where a round costs the most. */
+    /** Partners are sought in a reroute storm, where a round costs the most. So does any round of a region. */
     private static final int PARTNER_TOLERANCE_PERCENT = 20;
 
     private final Demand demand;
@@ -189,7 +189,9 @@ final class Planner {
     /** Returns the tolerance for all new paths of {@code proposal} together. */
     private int computeToleranceUs(Candidate proposal) {
         long pairLatencyUs = proposal.getTotalLatencyUs() + (survivor == null ? 0L : survivor.getLatencyUs());
-        return (int) (pairLatencyUs * (survivor == null ? TOLERANCE_PERCENT : PARTNER_TOLERANCE_PERCENT) / 100);
+        return (int) (pairLatencyUs
+                * (survivor == null && !demand.topology().hasRegions() ? TOLERANCE_PERCENT : PARTNER_TOLERANCE_PERCENT)
+                / 100);
     }
 
     private Step createAgreement(Candidate held) {

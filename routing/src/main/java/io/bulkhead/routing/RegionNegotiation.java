@@ -35,7 +35,7 @@ public final class RegionNegotiation {
     private final BitSet avoidedDomains;
     private final Findings findings = new Findings();
     private @Nullable Candidate candidate;
-    private int askCount;
+    private int answeredCount;
 
     /** {@code avoidedDomains} may carry no transit leg. The caller must not change them afterwards. */
     public RegionNegotiation(RegionRequest request, BitSet avoidedDomains) {
@@ -75,6 +75,7 @@ public final class RegionNegotiation {
             return offer;
         }
         if (answered != null) {
+            answeredCount++;
             answered.findSrlgConflicts().forEach(findings::addSrlgConflict);
             invalid = visitAnswers(answered, plan -> findings.reviewPlan(plan, demand.isEndDomain(plan.domain)));
         }
@@ -115,7 +116,7 @@ public final class RegionNegotiation {
             leaves.clear();
             next = findCandidate(finder, SideRequest::getLimitUs, leaves);
         }
-        if (next != null && askCount++ < MAX_ROUND_COUNT) {
+        if (next != null && answeredCount < MAX_ROUND_COUNT) {
             return askDomains(next);
         }
         if (next != null) {

@@ -2,7 +2,6 @@ package io.bulkhead.routing;
 
 import io.bulkhead.protocol.SideRequest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -102,9 +101,11 @@ final class RegionPathFinder {
     /** Returns the least latency from {@code origin} to each of {@code terminals}, or the reverse if {@code isInbound}. */
     int[] computeDistancesUs(int origin, boolean isInbound, PathConstraints constraints, int[] terminals) {
         runSearch(origin, SearchTree.NO_NODE, new Query(constraints, isInbound, null, Latency.UNBOUNDED, null));
-        return Arrays.stream(terminals)
-                .map(terminal -> tree.getDistanceUs(getNode(terminal)))
-                .toArray();
+        int[] distancesUs = new int[terminals.length];
+        for (int index = 0; index < terminals.length; index++) {
+            distancesUs[index] = tree.getDistanceUs(getNode(terminals[index]));
+        }
+        return distancesUs;
     }
 
     /** Returns the least latency to the far end of {@code link} in the last {@link #computeDistancesUs}. */
@@ -141,51 +142,67 @@ final class RegionPathFinder {
 
     private void relaxLegs(int entry, int domain, int entryIndex, Query query) {
         PathConstraints constraints = query.constraints();
-        long entryCost = entry == SearchTree.NO_NODE ? 0 : tree.getCost(entry);
+        boolean isAtEndpoint = entry == SearchTree.NO_NODE;
+        long entryCost = isAtEndpoint ? 0 : tree.getCost(entry);
         int slackUs = query.limitUs() - SearchTree.getLatencyUs(entryCost);
+        int[] exits = topology.exits[domain];
+        int[] boundsUs = constraints.getLowerBoundsUs(domain);
         if (domain == demand.destinationDomain() && !query.isInbound()) {
-            int legUs = getLegUs(domain, entryIndex, demand.getEndpointIndex(domain), constraints);
+            int legUs = Math.max(
+                    isAtEndpoint ? 0 : destinationLatenciesUs[entryIndex],
+                    boundsUs == null ? 0 : boundsUs[demand.getCell(domain, entryIndex, exits.length)]);
             if (legUs <= slackUs && entryCost + legUs < tree.getCost(destinationNode)) {
                 tree.setLabel(destinationNode, entryCost + legUs, 0, entry);
             }
         }
-        if (entry != SearchTree.NO_NODE && constraints.avoidsDomain(domain)) {
+        if (!isAtEndpoint && (constraints.avoidsDomain(domain) || (boundsUs == null && isDominated(entry, domain)))) {
             return;
         }
-        int[] exits = topology.exits[domain];
+        // Row entryIndex of each matrix, or that column if traffic runs against the search.
+        int[] advertisedUs = isAtEndpoint
+                ? (query.isInbound() ? destinationLatenciesUs : sourceLatenciesUs)
+                : view.getCosts(domain).portLatenciesUs;
+        int advertisedStride = query.isInbound() && !isAtEndpoint ? exits.length : 1;
+        int advertisedOffset = isAtEndpoint ? 0 : entryIndex * (query.isInbound() ? 1 : exits.length);
+        int boundsStride = query.isInbound() ? exits.length + 1 : 1;
+        int boundsOffset = entryIndex * (query.isInbound() ? 1 : exits.length + 1);
         for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
             int exit = exits[exitIndex];
-            int legUs = query.isInbound()
-                    ? getLegUs(domain, exitIndex, entryIndex, constraints)
-                    : getLegUs(domain, entryIndex, exitIndex, constraints);
+            int legUs = advertisedUs[advertisedOffset + exitIndex * advertisedStride];
+            if (boundsUs != null) {
+                legUs = Math.max(legUs, boundsUs[boundsOffset + exitIndex * boundsStride]);
+            }
             int stepUs = legUs + topology.getLatencyUs(exit);
-            boolean isPenalized =
-                    query.penalizedLinks() != null && query.penalizedLinks().get(exit >> 1);
-            long cost = entryCost + stepUs + (isPenalized ? SearchTree.PENALTY : 0);
-            if (exitIndex != entryIndex
-                    && cost < tree.getCost(exit)
+            if (entryCost + stepUs < tree.getCost(exit)
                     && stepUs + query.getRemainingUs(exit) <= slackUs
-                    && canUse(query.isInbound() ? exit ^ 1 : exit, constraints)) {
-                tree.setLabel(exit, cost, query.getRemainingUs(exit), entry);
+                    && exitIndex != entryIndex) {
+                relaxExit(exit, entryCost + stepUs, entry, query);
             }
         }
     }
 
-    /** Returns the lower bound on a child's leg. */
-    private int getLegUs(int domain, int entryIndex, int exitIndex, PathConstraints constraints) {
-        int endpointIndex = demand.getEndpointIndex(domain);
-        int advertisedUs;
-        if (entryIndex == endpointIndex) {
-            advertisedUs = exitIndex == endpointIndex ? 0 : sourceLatenciesUs[exitIndex];
-        } else {
-            advertisedUs = exitIndex == endpointIndex
-                    ? destinationLatenciesUs[entryIndex]
-                    : view.getCosts(domain).portLatenciesUs[entryIndex * endpointIndex + exitIndex];
+    /**
+     * Returns whether the search has reached the port of {@code entry} from the inside, at no more cost. A domain's advertised
+     * latencies are distances, so then no exit is closer from this entry. Most entries of a distant domain are such.
+     */
+    private boolean isDominated(int entry, int domain) {
+        return tree.hasLabel(entry ^ 1)
+                && tree.getCost(entry ^ 1) - topology.getLatencyUs(entry) <= tree.getCost(entry)
+                && !topology.isRegion(domain);
+    }
+
+    private void relaxExit(int exit, long unpenalizedCost, int entry, Query query) {
+        boolean isPenalized =
+                query.penalizedLinks() != null && query.penalizedLinks().get(exit >> 1);
+        long cost = unpenalizedCost + (isPenalized ? SearchTree.PENALTY : 0);
+        if (cost >= tree.getCost(exit) || !canUse(query.isInbound() ? exit ^ 1 : exit, query.constraints())) {
+            return;
         }
-        int[] boundsUs = constraints.getLowerBoundsUs(domain);
-        return boundsUs == null
-                ? advertisedUs
-                : Math.max(advertisedUs, boundsUs[demand.getCell(domain, entryIndex, exitIndex)]);
+        if (query.remainingUs() == null && topology.isOuterLink(exit >> 1)) {
+            tree.setLabelWithoutQueueing(exit, cost, entry);
+        } else {
+            tree.setLabel(exit, cost, query.getRemainingUs(exit), entry);
+        }
     }
 
     private boolean canUse(int directedLink, PathConstraints constraints) {

@@ -88,7 +88,7 @@ public final class ParentController implements Controller {
         batch = new LogBatch(environment.getLog());
         counters = new Counters(store, topology);
         children = new Children(topology, nowNs);
-        deadlines = new Deadlines(children, nowNs);
+        deadlines = new Deadlines(topology, children, nowNs);
         ledger = new BoundaryLedger(topology);
         routes = new RouteTable(topology, ledger, counters, children);
         flows = new FlowTable(environment, counters, children);
@@ -288,7 +288,7 @@ public final class ParentController implements Controller {
     }
 
     private void checkTimeouts(boolean isBusy, long nowNs) {
-        deadlines.measureCongestion(nowNs);
+        deadlines.measureCongestion(updates.getCount() + (region == null ? 0 : region.getActiveRequestCount()), nowNs);
         childSessions.checkLags(deadlines, nowNs);
         refusals.expireUpdates(deadlines, nowNs);
         installer.repeatProbes(deadlines, nowNs);

@@ -56,6 +56,10 @@ final class Region {
         return client;
     }
 
+    int getActiveRequestCount() {
+        return planner.getActiveCount();
+    }
+
     private void onChildReport(Child child, Report childReport) {
         relay.onChildReport(child, childReport);
         childReport.getRepliesList().forEach(reply -> planner.onReply(child, reply));

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,6 +31,9 @@ final class RegionPlanner {
     private static final long CHECK_INTERVAL_NS = 25 * Timing.MS;
     private static final int SEARCHES_PER_TASK = 16;
 
+    /** New requests wait while this many searches do, so that a storm's first answers leave before its last searches start. */
+    private static final int MAX_RUNNING_SEARCH_COUNT = 512;
+
     /** Above the IDs of the region's own updates, which use the same flow keys. */
     private static final long FIRST_REQUEST_ID = 1L << 62;
 
@@ -42,6 +46,7 @@ final class RegionPlanner {
         @Nullable
         RegionNegotiation negotiation;
 
+        boolean isQueued;
         boolean avoidsLastResorts;
         long requestId;
 
@@ -95,6 +100,7 @@ final class RegionPlanner {
     private final BlockedLinks blockedLinks;
     private final Long2ObjectMap<Request> requests = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Request> requestsByReverseKey = new Long2ObjectOpenHashMap<>();
+    private final ArrayDeque<Request> unstartedRequests = new ArrayDeque<>();
     private final List<Search> searchable = new ArrayList<>();
     private final List<Search> searched = new ArrayList<>();
 
@@ -103,6 +109,7 @@ final class RegionPlanner {
 
     private long lastRequestId = FIRST_REQUEST_ID;
     private long checkedNs;
+    private int runningSearchCount;
 
     RegionPlanner(RegionContext context, RegionLegs legs, RegionHolds holds, UpwardReport report) {
         this.context = context;
@@ -137,9 +144,8 @@ final class RegionPlanner {
             requestsByReverseKey.put(reserve.getReverseFlowKey(), request);
             holds.openHold(reserve.getReverseFlowKey(), resolved.getDestinationDomain(), message.getBandwidthKbps());
         }
-        if (canStart(request, nowNs)) {
-            startNegotiation(request, true);
-        }
+        request.isQueued = true;
+        unstartedRequests.add(request);
     }
 
     /** A child credits the paths that it placed itself. */
@@ -270,8 +276,21 @@ final class RegionPlanner {
                 applyStep(search, nowNs);
             }
         }
+        runningSearchCount -= searched.size();
         searched.clear();
+        startRequests(nowNs);
         dispatchSearches();
+    }
+
+    /** One that cannot start yet is left to the periodic check. */
+    private void startRequests(long nowNs) {
+        while (runningSearchCount + searchable.size() < MAX_RUNNING_SEARCH_COUNT && !unstartedRequests.isEmpty()) {
+            Request request = unstartedRequests.remove();
+            request.isQueued = false;
+            if (requests.get(request.reserve.getFlowKey()) == request && canStart(request, nowNs)) {
+                startNegotiation(request, true);
+            }
+        }
     }
 
     private boolean isCurrent(Search search) {
@@ -282,7 +301,7 @@ final class RegionPlanner {
     private void checkRequest(Request request, long nowNs) {
         RegionNegotiation negotiation = request.negotiation;
         if (negotiation == null) {
-            if (canStart(request, nowNs)) {
+            if (!request.isQueued && canStart(request, nowNs)) {
                 startNegotiation(request, true);
             }
             return;
@@ -309,6 +328,7 @@ final class RegionPlanner {
         if (searchable.isEmpty()) {
             return;
         }
+        runningSearchCount += searchable.size();
         TopologyView view = context.network().getView();
         long[] residualsKbps = context.ledger().copyResidualsKbps();
         for (List<Search> task : Lists.partition(List.copyOf(searchable), SEARCHES_PER_TASK)) {
