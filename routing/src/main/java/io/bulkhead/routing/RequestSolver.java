@@ -66,9 +66,32 @@ final class RequestSolver {
         for (int side = 0; side < request.getSidesCount(); side++) {
             sides.add(createSide(request.getSides(side), fixedRisks));
         }
+        LegSearch search = runSearch(sides);
+        return createOffer(
+                request, search, search.isWithinTargets() ? null : buildCorrection(request, search, fixedRisks));
+    }
+
+    private LegSearch runSearch(List<InteriorSide> sides) {
         LegSearch search = new LegSearch(graph, finder, risks, sides);
         search.run(FREE_BRANCH_COUNT, MAX_BRANCH_COUNT, false);
-        return createOffer(request, search);
+        return search;
+    }
+
+    /** A correction that assumes avoided SRLGs would be asked for again with every other set of them. */
+    private CostCorrection buildCorrection(LegRequest request, LegSearch search, RiskList fixedRisks) {
+        if (request.getSidesCount() == 1
+                && request.getSides(0).getTerminalsCount() == 2
+                && request.getSides(0).getAvoidedSrlgsCount() > 0
+                && finder.isCapacityLimited()) {
+            LegRequest relaxed = request.toBuilder()
+                    .setSides(0, request.getSides(0).toBuilder().clearAvoidedSrlgs())
+                    .build();
+            LegSearch relaxedSearch = runSearch(List.of(createSide(relaxed.getSides(0), fixedRisks)));
+            if (!relaxedSearch.isWithinTargets()) {
+                return new CorrectionBuilder(graph, finder, relaxed, relaxedSearch.getLeaves()).buildCorrection();
+            }
+        }
+        return new CorrectionBuilder(graph, finder, request, search.getLeaves()).buildCorrection();
     }
 
     private boolean isWellFormed(LegRequest request) {
@@ -104,7 +127,7 @@ final class RequestSolver {
                 switches, Latency.clampBound(side.getTargetUs()), Latency.clampBound(side.getLimitUs()), avoidedRisks);
     }
 
-    private LegOffer createOffer(LegRequest request, LegSearch search) {
+    private LegOffer createOffer(LegRequest request, LegSearch search, @Nullable CostCorrection correction) {
         LegAnswer.Builder answer = LegAnswer.newBuilder();
         List<Leg> legs = new ArrayList<>(2);
         List<Leg> reverseLegs = request.getBidirectional() ? new ArrayList<>(2) : List.of();
@@ -129,8 +152,8 @@ final class RequestSolver {
                 answer.addLegs(heldLeg);
             }
         }
-        if (!search.isWithinTargets()) {
-            answer.setCorrection(new CorrectionBuilder(graph, finder, request, search.getLeaves()).buildCorrection());
+        if (correction != null) {
+            answer.setCorrection(correction);
         }
         return new LegOffer(answer.build(), legs, reverseLegs);
     }

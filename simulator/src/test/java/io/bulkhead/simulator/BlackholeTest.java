@@ -14,6 +14,7 @@ import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +125,44 @@ class BlackholeTest {
                 .filteredOn(flow -> fixture.isRoutedThrough(flow, "b"))
                 .containsExactly(working);
         assertThat(fixture.isRoutedThrough(idle, "b")).isTrue();
+    }
+
+    @Test
+    void lossesInUnrelatedDomainsAreTakenForAStall() {
+        ContainmentFixture fixture = createFixture(createHubs());
+        for (int index = 0; index < SIDE_COUNT; index++) {
+            busyFlows.add(installFlow(fixture, index, index));
+            FlowSpec slow = createFlow(100 + index, "s" + index, "d" + index).toBuilder()
+                    .addExcludeDomains("b")
+                    .build();
+            fixture.installFlow(slow);
+            busyFlows.add(slow);
+        }
+        runTraffic(fixture, 1_000);
+
+        fixture.dropData(wire -> Set.of("b", "c").contains(wire.from().getDomain()));
+        runTraffic(fixture, 2_000);
+        fixture.dropData(wire -> false);
+        runTraffic(fixture, 3_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
+        assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isZero();
+    }
+
+    @Test
+    void domainThatWithholdsItsCountersIsEvacuatedOnlyAfterALongStall() {
+        ContainmentFixture fixture = createFixture(createHubs());
+        IntStream.range(0, SIDE_COUNT).forEach(index -> busyFlows.add(installFlow(fixture, index, index)));
+        runTraffic(fixture, 1_000);
+
+        fixture.compromiseDomain("b").reportFilter =
+                report -> report.toBuilder().clearCounters().build();
+        fixture.dropData(wire -> wire.from().getDomain().equals("b"));
+        runTraffic(fixture, 2_500);
+        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
+
+        runTraffic(fixture, 1_500);
+        assertThat(busyFlows).allMatch(flow -> fixture.isRoutedThrough(flow, "c"));
     }
 
     @Test

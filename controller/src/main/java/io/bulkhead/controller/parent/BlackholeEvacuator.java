@@ -56,9 +56,10 @@ final class BlackholeEvacuator {
                 culpritSets.add(LossAttribution.getCulprits(found.route(), loss.toIndex()));
             }
         }
-        if (!trust.isSuspect(domain)) {
+        if (!trust.isSuspect(domain) || culpritSets.isEmpty()) {
             return 0;
         }
+        trust.suspect(domain, "blackhole", "nearly all of its transit routes deliver no packet", false, nowNs);
         Explanations explanations = new Explanations(domain, culpritSets);
         List<Route> broken = routes.getRoutes().stream()
                 .filter(route -> hasSilentLeg(route, domain, tally) && explanations.implicatesRoute(route.domains))

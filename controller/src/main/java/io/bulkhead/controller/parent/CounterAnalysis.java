@@ -109,6 +109,7 @@ final class CounterAnalysis {
         unreportedCount = 0;
         for (Watch watch : watchesByLabel.values()) {
             boolean isUnreported = crossesDomain(watch.route, round.unreachableDomains);
+            watch.meter.hasUnreachableDomain = isUnreported;
             unreportedCount += isUnreported ? 1 : 0;
             closeRound(
                     watch, round, times, isUnreported && (watch.route.label + roundNumber) % unreportedInterval == 0);
@@ -137,7 +138,7 @@ final class CounterAnalysis {
 
     private void closeRound(Watch watch, Round round, LossMeter.RoundTimes times, boolean isProbeDue) {
         LossMeter meter = watch.meter;
-        int silentIndex = meter.findFirstSilentObserver();
+
         LossMeter.Loss loss = meter.closeRound(times);
         boolean needsProbe = isProbeDue || meter.idleRoundCount >= IDLE_ROUNDS_PER_PROBE;
         if (loss != null && loss.lostCount() * MAX_SENT_PER_LOST >= loss.sentCount()) {
@@ -154,6 +155,7 @@ final class CounterAnalysis {
             round.reachedRoutes.add(watch.route);
         }
 
+        int silentIndex = meter.findFirstSilentObserver();
         if (silentIndex > 0) {
             round.silentObservers.add(new SilentObserver(watch.route, silentIndex));
         }

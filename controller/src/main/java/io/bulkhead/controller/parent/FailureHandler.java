@@ -67,11 +67,12 @@ final class FailureHandler {
     }
 
     /** Fails a route that no probe got through. The counters show where they stopped, if they can. */
-    void failUnverifiedRoute(Route route, long nowNs) {
+    void failUnverifiedRoute(Route route, boolean isStorm, long nowNs) {
         int toIndex = route.silentObserverIndex;
         if (toIndex > 0) {
             // The source counts nothing before the commit, so only a later domain can witness that probes were sent.
-            if (toIndex > 1) {
+            // In a storm the counters may be older than the probes.
+            if (toIndex > 1 && !isStorm) {
                 attribution.recordLoss(route, toIndex - 1, toIndex, nowNs);
             }
             failLossyRoute(route, toIndex - 1, toIndex, nowNs);

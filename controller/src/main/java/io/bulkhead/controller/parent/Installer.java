@@ -228,7 +228,7 @@ final class Installer {
         } else if (route.isVerified) {
             verification.waiters.forEach(update -> avoidRoute(update, route, nowNs));
         } else {
-            failures.failUnverifiedRoute(route, nowNs);
+            failures.failUnverifiedRoute(route, updates.isBusy(), nowNs);
         }
     }
 

@@ -56,7 +56,7 @@ final class LossAttribution {
             if (++losses.count >= MIN_LOSS_COUNT && losses.commonCulprits.cardinality() == 1) {
                 String detail =
                         losses.count + " routes that have no other domain in common lost packets in or next to it";
-                trust.suspect(domain, "packet_loss", detail, nowNs);
+                trust.suspect(domain, "packet_loss", detail, true, nowNs);
             }
         }
     }

@@ -22,11 +22,17 @@ final class LossMeter {
     /** Bounds are renewed, so that the rare losses of a healthy link do not add up. */
     private static final int WINDOW_ROUND_COUNT = 40;
 
+    /** A bound that shows a loss is kept for this many rounds, which outlast every deadline below. */
+    private static final int MAX_LOSS_ROUND_COUNT = 120;
+
     /** Longer than an honest domain takes to report a cut, or a working switch to forward a packet. */
     private static final long OVERDUE_NS = 300 * Timing.MS;
 
-    /** A switch that does not answer may only be stalled, and one route's loss must be surer than a pattern. */
+    /** One route's loss must be surer than a pattern. */
     private static final long CONFIRMED_NS = 600 * Timing.MS;
+
+    /** A switch that does not answer although its controller does is probably stalled, and still has the packets. */
+    private static final long STALLED_NS = 3_000 * Timing.MS;
 
     private static final int MIN_CONFIRMED_COUNT = 3;
     private static final int RESTART_ROUND_COUNT = 2;
@@ -74,6 +80,9 @@ final class LossMeter {
     /** The number of rounds since the first observer last counted a packet or a probe was sent. */
     int idleRoundCount;
 
+    /** A domain on the route has no session, which explains why its counter is missing. */
+    boolean hasUnreachableDomain;
+
     private int unsettledRoundCount;
 
     /**
@@ -116,14 +125,11 @@ final class LossMeter {
         unsettledRoundCount = RESTART_ROUND_COUNT;
     }
 
-    /**
-     * Returns the first observer that has never counted a packet although the one before it had by the round before, or
-     * -1. The source counts nothing before a route's first commit. Call it before {@link #closeRound}.
-     */
+    /** Returns the first observer after the source that has counted no packet in two rounds, or -1. */
     int findFirstSilentObserver() {
         for (int index = 1; index < observerCount; index++) {
-            if (getCell(index, COUNT) == 0) {
-                return index == 1 || getCell(index - 1, EARLIER_COUNT) > 0 ? index : -1;
+            if (getCell(index, EARLIER_COUNT) == 0) {
+                return getIncrement(index) == 0 ? index : -1;
             }
         }
         return -1;
@@ -218,7 +224,7 @@ final class LossMeter {
     private long ageOffsetBound(int pair) {
         long lossRoundCount = cells[pair + LOSS_ROUNDS];
         if (++cells[pair + WINDOW_ROUNDS] > WINDOW_ROUND_COUNT
-                && (lossRoundCount == 0 || lossRoundCount > WINDOW_ROUND_COUNT)) {
+                && (lossRoundCount == 0 || lossRoundCount > MAX_LOSS_ROUND_COUNT)) {
             cells[pair + OFFSET_BOUND] = NO_BOUND;
             cells[pair + WINDOW_ROUNDS] = 0;
         }
@@ -228,7 +234,7 @@ final class LossMeter {
     private Certainty getCertainty(int pair, boolean isAdjacent, long lostCount, RoundTimes times) {
         long lossRoundCount = cells[pair + LOSS_ROUNDS];
         long missingNs = times.startNs() - cells[pair + FIRST_MISSED_NS] - times.congestionNs();
-        if (lossRoundCount >= 3 && missingNs >= CONFIRMED_NS) {
+        if (lossRoundCount >= 3 && missingNs >= (isAdjacent || hasUnreachableDomain ? CONFIRMED_NS : STALLED_NS)) {
             return lostCount >= MIN_CONFIRMED_COUNT ? Certainty.CONFIRMED : Certainty.OVERDUE;
         }
         return isAdjacent && lossRoundCount >= 2 && missingNs >= OVERDUE_NS ? Certainty.OVERDUE : Certainty.LATE;

@@ -44,6 +44,7 @@ final class RouteMonitor implements RouteTable.Listener {
     private final CounterAnalysis analysis;
 
     private final CounterCollection collection;
+    private final StallFilter stalls;
     private final BlackholeEvacuator evacuator;
 
     private CounterAnalysis.Round round = new CounterAnalysis.Round();
@@ -79,6 +80,7 @@ final class RouteMonitor implements RouteTable.Listener {
         this.attribution = attribution;
         analysis = new CounterAnalysis(topology);
         collection = new CounterCollection(children, topology.getDomainCount());
+        stalls = new StallFilter(topology.getDomainCount());
         evacuator = new BlackholeEvacuator(topology, children, routes, trust, attribution, failures);
         stateStartNs = environment.getTimeNs();
         previousStartNs = stateStartNs;
@@ -179,6 +181,7 @@ final class RouteMonitor implements RouteTable.Listener {
         // An honest domain has reported a cut by the time that its packets are overdue.
         closed.losses.removeIf(
                 found -> !found.route().isVerified || !found.route().isInUse());
+        discardStallLosses(closed, nowNs);
         lossyRouteCount += evacuator.evacuateBlackholes(closed, nowNs);
         // Confirmed losses first, since they may make a domain suspect.
         failLossyRoutes(closed, found -> found.loss().certainty() == LossMeter.Certainty.CONFIRMED, nowNs);
@@ -194,6 +197,19 @@ final class RouteMonitor implements RouteTable.Listener {
             if (source != null && route.isVerified && route.isInUse()) {
                 source.getOutbox().addProbes(route.buildProbe(0));
             }
+        }
+    }
+
+    private void discardStallLosses(CounterAnalysis.Round closed, long nowNs) {
+        Predicate<CounterAnalysis.RouteLoss> isUnexplained = found -> found.isOverdue()
+                && !spansDistrusted(found)
+                && !found.spansTransitDomain(closed.unreachableDomains::get);
+        List<CounterAnalysis.RouteLoss> unexplained =
+                closed.losses.stream().filter(isUnexplained).toList();
+        if (stalls.detectStall(unexplained, nowNs)) {
+            // As after a change of their rates, the routes' counters are compared anew.
+            unexplained.forEach(found -> round.changedRoutes.add(found.route()));
+            closed.losses.removeIf(isUnexplained);
         }
     }
 

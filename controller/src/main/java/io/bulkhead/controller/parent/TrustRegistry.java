@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 final class TrustRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(TrustRegistry.class);
     private static final long SUSPICION_NS = 30_000 * Timing.MS;
+
+    /** A stalled switch also loses some routes, so a first suspicion on no more than that ends soon. */
+    private static final long WEAK_SUSPICION_NS = 4_000 * Timing.MS;
     /** Each new suspicion of a domain lasts twice as long as the last, up to about half an hour. */
     private static final int MAX_DOUBLING_COUNT = 6;
 
@@ -129,9 +132,13 @@ final class TrustRegistry {
     }
 
     /** For what others have observed, which proves nothing. */
-    void suspect(int domain, String kind, String detail, long nowNs) {
+    void suspect(int domain, String kind, String detail, boolean isWeak, long nowNs) {
         Standing standing = standings[domain];
-        standing.suspectUntilNs = nowNs + (SUSPICION_NS << Math.min(standing.lapsedSuspicionCount, MAX_DOUBLING_COUNT));
+        long durationNs = isWeak && standing.lapsedSuspicionCount == 0
+                ? WEAK_SUSPICION_NS
+                : SUSPICION_NS << Math.min(standing.lapsedSuspicionCount, MAX_DOUBLING_COUNT);
+        standing.suspectUntilNs =
+                standing.isSuspect ? Math.max(standing.suspectUntilNs, nowNs + durationNs) : nowNs + durationNs;
         if (addEvidence(domain, kind, detail) || !standing.isSuspect) {
             standing.isSuspect = true;
             write(domain);
@@ -156,6 +163,7 @@ final class TrustRegistry {
     void refresh(long nowNs) {
         BitSet newBarred = new BitSet();
         BitSet newLastResorts = new BitSet();
+        BitSet suspects = new BitSet();
         for (Child child : children.getAll()) {
             Standing standing = standings[child.number];
             if (standing.isSuspect && nowNs > standing.suspectUntilNs) {
@@ -166,9 +174,16 @@ final class TrustRegistry {
                 }
                 batch.put(LogBatch.TRUST_TABLE, child.number, toRecord(standing));
             }
-            newBarred.set(child.number, standing.isQuarantined || standing.isSuspect);
+            newBarred.set(child.number, standing.isQuarantined);
             newLastResorts.set(child.number, isSlow(child.number, nowNs));
+            suspects.set(child.number, standing.isSuspect);
         }
+        // More suspects than there can be liars point at a common cause. Those that were barred before stay barred.
+        if (suspects.cardinality() > Explanations.MAX_LIAR_COUNT) {
+            newLastResorts.or(suspects);
+            suspects.and(barred);
+        }
+        newBarred.or(suspects);
         if (barred.stream().anyMatch(domain -> !newBarred.get(domain))) {
             retries.onTopologyChanged();
         }

@@ -93,11 +93,10 @@ class LossMeterTest {
     }
 
     @Test
-    void observerIsSilentOnlyAfterTheOneBeforeItCounted() {
-        meter.recordCount(EXITS[2], 0);
+    void observerIsSilentOnlyAfterTwoRounds() {
+        closeRound(MISSING, 1, 0);
         assertThat(meter.findFirstSilentObserver()).isEqualTo(-1);
         closeRound(MISSING, 1, 0);
-        meter.recordCount(EXITS[2], 0);
         assertThat(meter.findFirstSilentObserver()).isEqualTo(2);
     }
 
