@@ -21,7 +21,7 @@ final class Proposer {
     private static final long QUIET_PERIOD_NS = MILLISECONDS.toNanos(40);
 
     /** Each batch costs every replica signatures and messages, whatever its size. */
-    private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(2);
+    private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(6);
 
     private static final long MAX_HOLD_NS = MILLISECONDS.toNanos(50);
     private static final long RESEND_INTERVAL_NS = MILLISECONDS.toNanos(100);

@@ -31,6 +31,11 @@ public interface Environment {
     /** Runs {@code task} on a worker thread, and then {@code onDone} on the controller's thread. */
     void runOnWorker(Runnable task, Runnable onDone);
 
+    /** Like {@link #runOnWorker(Runnable, Runnable)}, for a short task that a reroute waits for. */
+    default void runUrgently(Runnable task, Runnable onDone) {
+        runOnWorker(task, onDone);
+    }
+
     /**
      * Like {@link #runOnWorker(Runnable, Runnable)}, for a task that takes a hint. Only {@code proposer} may be
      * nondeterministic. Where several replicas run the controller, one of them runs it and may lie, so {@code task}

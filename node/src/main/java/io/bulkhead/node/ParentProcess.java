@@ -18,6 +18,7 @@ import io.bulkhead.transport.Transport;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class ParentProcess extends ReplicaProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ParentProcess.class);
     private static final int MAX_IO_THREAD_COUNT = 4;
-    private static final int MAX_HELPER_COUNT = 4;
+    private static final int MAX_HELPER_COUNT = 8;
 
     /** Starts the replica in {@code directory}, without waiting for its peers. */
     public ParentProcess(ProcessDirectory directory, ParentDecorator decorator) throws IOException {
@@ -51,7 +52,12 @@ public final class ParentProcess extends ReplicaProcess {
         ControllerLoop loop = new ControllerLoop(this::fail, this::fail);
         addResource(loop::stop);
         ReplayExecutors executors = new ReplayExecutors(
-                loop, createThreadPool("output", 1), createWorkers(), createThreadPool("helper", MAX_HELPER_COUNT));
+                loop,
+                IntStream.range(0, limitToCoreCount(MAX_IO_THREAD_COUNT))
+                        .mapToObj(index -> createThreadPool("output", 1))
+                        .toList(),
+                createWorkers(),
+                createThreadPool("helper", MAX_HELPER_COUNT));
         Transport transport = addResource(new Transport(credentials, limitToCoreCount(MAX_IO_THREAD_COUNT)));
         PeerEndpoint peers = new PeerEndpoint(
                 agreement,

@@ -63,7 +63,7 @@ final class Execution implements Generation, LeaderLog {
                 machine, context.factory(), alarms, context.executors().helpers());
     }
 
-    Result executeBatch(OrderedBatch batch, LeaderData data) {
+    Result executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep) {
         timeNs = batch.timeNs();
         wallTimeMs = batch.wallTimeMs();
         batch.depositions().forEach(deposition -> alarms.addDeposition(deposition, timeNs));
@@ -72,7 +72,7 @@ final class Execution implements Generation, LeaderLog {
         sessions.executeInputs(batch.inputs(), timeNs);
         searchDelays.recordBatch(batch);
         completeTasks(dueTasks);
-        boolean hasWork = machine.step();
+        boolean hasWork = !hasStep || machine.step();
         hasWork |= commits.runCallbacks(data.getCommittedCount(), timeNs);
         return new Result(sessions.finishBatch(timeNs), commits.getAssumedCount(), hasWork, endReason);
     }
@@ -135,12 +135,17 @@ final class Execution implements Generation, LeaderLog {
 
     @Override
     public void runOnWorker(Runnable task, Runnable onDone) {
-        tasks.startTask(timeNs, null, unused -> task.run(), onDone);
+        tasks.startBackgroundTask(timeNs, task, onDone);
+    }
+
+    @Override
+    public void runUrgently(Runnable task, Runnable onDone) {
+        tasks.startSearch(timeNs, null, unused -> task.run(), onDone);
     }
 
     @Override
     public void runOnWorker(Supplier<int[]> proposer, Consumer<int[]> task, Runnable onDone) {
-        tasks.startTask(timeNs, proposer, task, onDone);
+        tasks.startSearch(timeNs, proposer, task, onDone);
     }
 
     @Override

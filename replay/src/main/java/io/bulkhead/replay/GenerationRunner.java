@@ -10,10 +10,13 @@ import io.bulkhead.replay.wire.LeaderData;
 import io.bulkhead.replication.StoreContents;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjDoubleConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,20 +30,25 @@ final class GenerationRunner {
 
     private static final int BATCH_OVERHEAD_BYTES = 16 << 10;
 
+    /** Bounds the delay that a leader causes by omitting steps. */
+    private static final long MAX_STEP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(60);
+
     private record Commit(long count, long knownNs) {}
 
-    final LeaderOutbox outbox = new LeaderOutbox();
+    private final LeaderOutbox outbox = new LeaderOutbox();
 
     private final long generation;
     private final ReplayContext context;
-    private final OutputGate gate;
+    private final List<OutputGate> gates;
     private final CrawlDetector commitDelays;
     private final ArrayDeque<Commit> unannouncedCommits = new ArrayDeque<>();
     private final AtomicInteger backlogCount = new AtomicInteger();
+    private final AtomicInteger backlogStepCount = new AtomicInteger();
     private final AtomicLong backlogBytes = new AtomicLong();
     private volatile boolean hasEnded;
     private volatile boolean hasControllerWork;
     private long lastBatchTimeNs;
+    private long lastStepTimeNs;
 
     /** Belongs to the controller's thread. */
     private @Nullable Execution execution;
@@ -49,7 +57,10 @@ final class GenerationRunner {
         this.context = context;
         generation = start.generation();
         lastBatchTimeNs = start.timeNs();
-        gate = new OutputGate(generation, peers, context.ordering());
+        lastStepTimeNs = start.timeNs();
+        gates = context.executors().outputs().stream()
+                .map(executor -> new OutputGate(generation, peers, executor))
+                .toList();
         commitDelays = new CrawlDetector("announcements of commits", context.ordering());
     }
 
@@ -76,9 +87,13 @@ final class GenerationRunner {
         if (!hasEnded && backlogBytes.addAndGet(byteCount) > MAX_BACKLOG_BYTES) {
             fail("more than " + MAX_BACKLOG_BYTES + " bytes of batches wait for its controller");
         }
+        boolean hasStep = !data.getOmitsStep() || batch.timeNs() - lastStepTimeNs >= MAX_STEP_INTERVAL_NS;
+        lastStepTimeNs = hasStep ? batch.timeNs() : lastStepTimeNs;
+        backlogStepCount.addAndGet(hasStep ? 1 : 0);
         backlogCount.incrementAndGet();
         runOnController(() -> {
-            executeBatch(batch, data);
+            executeBatch(batch, data, hasStep);
+            backlogStepCount.addAndGet(hasStep ? -1 : 0);
             backlogBytes.addAndGet(-byteCount);
             backlogCount.decrementAndGet();
             context.ordering().requestStep();
@@ -88,7 +103,11 @@ final class GenerationRunner {
     void setCommittedCount(long count) {
         outbox.setCommittedCount(count);
         unannouncedCommits.add(new Commit(count, lastBatchTimeNs));
-        runOnOutput(() -> gate.setCommittedCount(count));
+        gates.forEach(gate -> gate.setCommittedCount(count));
+    }
+
+    ByteString takeLeaderData() {
+        return outbox.takeData(backlogStepCount.get() > 0);
     }
 
     void setLeader(boolean isLeader) {
@@ -104,7 +123,8 @@ final class GenerationRunner {
     }
 
     boolean hasWork() {
-        return !outbox.isEmpty() || (hasControllerWork && backlogCount.get() == 0);
+        return !outbox.isEmpty()
+                || (backlogStepCount.get() == 0 && (hasControllerWork || lastStepTimeNs != lastBatchTimeNs));
     }
 
     /** Runs on the controller's thread. */
@@ -115,14 +135,18 @@ final class GenerationRunner {
         }
     }
 
-    private void executeBatch(OrderedBatch batch, LeaderData data) {
-        Execution.Result result = Objects.requireNonNull(execution).executeBatch(batch, data);
+    private void executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep) {
+        Execution.Result result = Objects.requireNonNull(execution).executeBatch(batch, data, hasStep);
         hasControllerWork = result.hasWork();
-        if (result.endReason() != null) {
+        result.outputs().stream()
+                .collect(Collectors.groupingBy(
+                        output -> Math.floorMod(output.origin().hashCode(), gates.size())))
+                .forEach((index, outputs) -> gates.get(index).addOutputs(outputs, result.requiredCount()));
+        String endReason = result.endReason();
+        if (endReason != null) {
             hasEnded = true;
-        }
-        if (!result.outputs().isEmpty() || result.endReason() != null) {
-            runOnOutput(() -> gate.addResult(result));
+            gates.get(0)
+                    .addEffect(result.requiredCount(), () -> context.ordering().stopExecuting(generation, endReason));
         }
     }
 
@@ -142,10 +166,6 @@ final class GenerationRunner {
     private void addCompletion(Completion completion) {
         outbox.addCompletion(completion);
         context.ordering().requestStep();
-    }
-
-    private void runOnOutput(Runnable task) {
-        context.executors().output().execute(task);
     }
 
     /** After an exception the controller's memory may be half changed, so the next generation builds another. */

@@ -26,9 +26,10 @@ final class LeaderOutbox {
         return completions.isEmpty() && announcedCount == committedCount;
     }
 
-    synchronized ByteString takeData() {
+    synchronized ByteString takeData(boolean omitsStep) {
         announcedCount = committedCount;
-        LeaderData.Builder data = LeaderData.newBuilder().setCommittedCount(committedCount);
+        LeaderData.Builder data =
+                LeaderData.newBuilder().setCommittedCount(committedCount).setOmitsStep(omitsStep);
         while (!completions.isEmpty() && data.getCompletionsCount() < MAX_COMPLETION_COUNT) {
             data.addCompletions(completions.remove());
         }

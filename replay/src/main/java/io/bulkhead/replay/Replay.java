@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The application that the agreement orders inputs for: a controller, built anew in each generation. */
 public final class Replay implements Application {
-    /** The leader orders the next batch while its controller executes the last. More would only wait, and grow stale. */
-    private static final int MAX_BACKLOG_COUNT_FOR_BATCH = 1;
+    /** The leader goes on ordering inputs during a long step, so that they are ready when it ends. */
+    private static final int MAX_BACKLOG_COUNT_FOR_BATCH = 8;
 
     private final ReplayContext context;
     private final PeerEndpoint peers;
@@ -27,7 +27,7 @@ public final class Replay implements Application {
     public void startGeneration(GenerationStart start, StoreContents store) {
         GenerationRunner started = new GenerationRunner(start, context, peers);
         runner = started;
-        context.executors().output().execute(() -> peers.offerGeneration(start.generation()));
+        peers.offerGeneration(start.generation());
         started.buildController(start, store);
     }
 
@@ -45,7 +45,7 @@ public final class Replay implements Application {
     public void endGeneration() {
         getRunner().end();
         runner = null;
-        context.executors().output().execute(() -> peers.offerGeneration(0));
+        peers.offerGeneration(0);
     }
 
     @Override
@@ -65,7 +65,7 @@ public final class Replay implements Application {
 
     @Override
     public ByteString takeLeaderData() {
-        return getRunner().outbox.takeData();
+        return getRunner().takeLeaderData();
     }
 
     /** Must run on the controller's thread. */

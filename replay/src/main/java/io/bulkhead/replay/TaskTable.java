@@ -25,7 +25,7 @@ final class TaskTable {
     /** The controller must wait for a task that is still running at its deadline, and no reroute waits for these. */
     private static final long BACKGROUND_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
-    /** The tasks that take a proposal. */
+    /** The tasks that a reroute waits for. */
     private final Long2ObjectLinkedOpenHashMap<WorkerTask> searches = new Long2ObjectLinkedOpenHashMap<>();
 
     private final Long2ObjectLinkedOpenHashMap<WorkerTask> backgroundTasks = new Long2ObjectLinkedOpenHashMap<>();
@@ -40,17 +40,20 @@ final class TaskTable {
         this.onProposed = onProposed;
     }
 
-    void startTask(long nowNs, @Nullable Supplier<int[]> proposer, Consumer<int[]> body, Runnable onDone) {
+    void startSearch(long nowNs, @Nullable Supplier<int[]> proposer, Consumer<int[]> body, Runnable onDone) {
         WorkerTask task = new WorkerTask(++lastNumber, nowNs, proposer, body, onDone);
-        if (proposer == null) {
-            backgroundTasks.put(task.number, task);
+        searches.put(task.number, task);
+        if (isLeader) {
+            proposeCompletion(task);
+        } else if (proposer == null) {
             executors.workers().execute(task::runBody);
-        } else {
-            searches.put(task.number, task);
-            if (isLeader) {
-                proposeCompletion(task);
-            }
         }
+    }
+
+    void startBackgroundTask(long nowNs, Runnable body, Runnable onDone) {
+        WorkerTask task = new WorkerTask(++lastNumber, nowNs, null, unused -> body.run(), onDone);
+        backgroundTasks.put(task.number, task);
+        executors.workers().execute(task::runBody);
     }
 
     /** The last leader's completions may have been lost with its view. */

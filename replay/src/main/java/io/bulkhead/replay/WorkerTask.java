@@ -33,9 +33,15 @@ final class WorkerTask {
         return proposer != null;
     }
 
-    /** The leader's part of a task that takes a proposal, on a worker. */
-    synchronized int[] computeProposal() {
-        return proposer == null || agreedProposal != null ? NO_PROPOSAL : proposer.get();
+    /** The leader's part of a search, on a worker. */
+    int[] computeProposal() {
+        if (proposer == null) {
+            runBody();
+            return NO_PROPOSAL;
+        }
+        synchronized (this) {
+            return agreedProposal == null ? proposer.get() : NO_PROPOSAL;
+        }
     }
 
     /** Returns whether the body has finished here, and the other replicas have had as long again to finish theirs. */

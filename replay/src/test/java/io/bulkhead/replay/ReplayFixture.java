@@ -57,7 +57,8 @@ final class ReplayFixture
         Executor direct = Runnable::run;
         PeerEndpoint peers = new PeerEndpoint(this, SignedInput.Builder::build, 1, () -> GENERATION);
         replay = new Replay(
-                new ReplayContext(REPLICAS, this, this, new ReplayExecutors(direct, direct, direct, direct)), peers);
+                new ReplayContext(REPLICAS, this, this, new ReplayExecutors(direct, List.of(direct), direct, direct)),
+                peers);
         peers.onConnected(new GatewayConnection(), GATEWAY);
         Long2ObjectMap<ByteString> table = new Long2ObjectOpenHashMap<>();
         table.put(9, StringValue.of("stored").toByteString());

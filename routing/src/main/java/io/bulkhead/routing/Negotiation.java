@@ -77,8 +77,9 @@ public final class Negotiation {
     /**
      * Returns the directed links of a candidate that also fits {@code outlookKbps}, whose values may change while they
      * are read. The next {@code advance} must have the same view, and its result does not depend on whether this ran.
+     * Returns null if that advance will search the whole network.
      */
-    public int[] proposeLinks(TopologyView view, long[] residualKbps, long[] outlookKbps) {
+    public int @Nullable [] proposeLinks(TopologyView view, long[] residualKbps, long[] outlookKbps) {
         return getPlanner(view).proposeLinks(view, residualKbps, outlookKbps);
     }
 

@@ -68,15 +68,19 @@ final class Planner {
         }
     }
 
-    int[] proposeLinks(TopologyView view, long[] residualKbps, long[] outlookKbps) {
-        if (closeRound(view) != null || !acceptsProposals()) {
+    int @Nullable [] proposeLinks(TopologyView view, long[] residualKbps, long[] outlookKbps) {
+        if (closeRound(view) != null) {
             return IntSets.EMPTY;
+        }
+        if (!acceptsProposals()) {
+            return null;
         }
         IntPredicate hasCapacity = createCapacityTest(outlookKbps).and(createCapacityTest(residualKbps));
         Candidate held = findCompliantCandidate();
         Candidate next = held != null ? findShorterCandidate(view, hasCapacity, held) : findPartner(view, hasCapacity);
         if (next == null && held == null) {
             next = search.findCandidateOnce(view, hasCapacity);
+            return next == null ? null : next.getLinks();
         }
         return next == null ? IntSets.EMPTY : next.getLinks();
     }

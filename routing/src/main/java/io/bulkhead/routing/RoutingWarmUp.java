@@ -131,7 +131,10 @@ public final class RoutingWarmUp {
     }
 
     private Step advanceNegotiation(Negotiation negotiation, TopologyView view) {
-        return negotiation.advance(view, residualsKbps, negotiation.proposeLinks(view, residualsKbps, residualsKbps));
+        int[] links = negotiation.proposeLinks(view, residualsKbps, residualsKbps);
+        return links == null
+                ? negotiation.advance(view, residualsKbps)
+                : negotiation.advance(view, residualsKbps, links);
     }
 
     private void placeIfLocal(FlowSpec spec, List<PathRecord> heldPaths) {

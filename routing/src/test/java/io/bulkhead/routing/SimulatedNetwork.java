@@ -169,7 +169,9 @@ final class SimulatedNetwork {
                 : proposalRandom
                         .ints(boundaryResidualsKbps.length, -1, boundaryResidualsKbps.length + 1)
                         .toArray();
-        return negotiation.advance(view, boundaryResidualsKbps, links);
+        return links == null
+                ? negotiation.advance(view, boundaryResidualsKbps)
+                : negotiation.advance(view, boundaryResidualsKbps, links);
     }
 
     Outcome negotiateFlow(FlowSpec spec, List<FlatPath> heldPaths, @Nullable FlatPath survivor, boolean singlePath) {

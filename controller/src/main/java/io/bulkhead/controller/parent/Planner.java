@@ -128,7 +128,7 @@ final class Planner {
                     view,
                     residualsKbps,
                     ledger);
-            environment.runOnWorker(task::proposeLinks, task::searchPaths, () -> searched.addAll(task.updates()));
+            task.start(environment, searched::addAll);
         }
         searchable.clear();
     }

@@ -99,14 +99,15 @@ final class Update {
         bandwidthKbps = flow.spec.getBandwidthKbps();
     }
 
-    /** Runs on a worker. A trial holds nothing, so it needs no proposal. */
-    int[] proposeLinks(TopologyView view, long[] residualsKbps, BoundaryLedger ledger) {
-        if (!isTrial) {
-            withdrawProposal(ledger);
-            announcedLinks = passAnswers().proposeLinks(view, residualsKbps, ledger.getOutlookKbps());
-            ledger.announce(announcedLinks, bandwidthKbps);
+    /** Runs on a worker. Returns null if the search will be a full one, as a trial's is. */
+    int @Nullable [] proposeLinks(TopologyView view, long[] residualsKbps, BoundaryLedger ledger) {
+        withdrawProposal(ledger);
+        int[] links = isTrial ? null : passAnswers().proposeLinks(view, residualsKbps, ledger.getOutlookKbps());
+        if (links != null) {
+            announcedLinks = links;
+            ledger.announce(links, bandwidthKbps);
         }
-        return announcedLinks;
+        return links;
     }
 
     void withdrawProposal(BoundaryLedger ledger) {
@@ -115,9 +116,11 @@ final class Update {
     }
 
     /** Runs on a worker. */
-    void search(TopologyView view, long[] residualsKbps, int[] proposedLinks) {
+    void search(TopologyView view, long[] residualsKbps, int @Nullable [] proposedLinks) {
         Negotiation running = passAnswers();
-        step = isTrial ? running.advance(view, residualsKbps) : running.advance(view, residualsKbps, proposedLinks);
+        step = isTrial || proposedLinks == null
+                ? running.advance(view, residualsKbps)
+                : running.advance(view, residualsKbps, proposedLinks);
     }
 
     private Negotiation passAnswers() {

@@ -121,7 +121,8 @@ public final class ReplicatedParent {
                 .mapToObj(index -> SimulatedKeys.getReplicaIdentity(index).name())
                 .toList();
         return new Replay(
-                new ReplayContext(names, machines, instance, new ReplayExecutors(ordered, ordered, pool, pool)),
+                new ReplayContext(
+                        names, machines, instance, new ReplayExecutors(ordered, List.of(ordered), pool, pool)),
                 endpoint);
     }
 
