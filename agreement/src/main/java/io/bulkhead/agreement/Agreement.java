@@ -136,6 +136,12 @@ public final class Agreement {
         return appender == null ? null : appender.copyContents();
     }
 
+    /** Returns whether an input that is submitted now is worth a step of its own. Otherwise it can wait for the next. */
+    public boolean isWaitingForInput() {
+        Generation current = generations.getCurrent();
+        return current != null && current.isWaitingForInput();
+    }
+
     public AgreementStatus getStatus() {
         Generation current = generations.getCurrent();
         long durableIndex = store.getDurableState().getTip().getStatement().getIndex();

@@ -59,6 +59,10 @@ final class BatchLog {
         return deliveredIndex;
     }
 
+    boolean hasUndelivered() {
+        return !undelivered.isEmpty();
+    }
+
     void addBatch(ByteString digest, Batch batch) {
         if (batches.putIfAbsent(digest, batch) == null) {
             byteCount += batch.getSerializedSize();

@@ -61,6 +61,10 @@ final class Generation {
         return proposer.getNextStepNs();
     }
 
+    boolean isWaitingForInput() {
+        return log.hasUndelivered() || (views.isLeader() ? proposer.isIdle() : voter.isWaitingForInput());
+    }
+
     boolean isStalled() {
         return stallNs > MAX_STALL_NS;
     }

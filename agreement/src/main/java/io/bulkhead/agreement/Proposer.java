@@ -36,6 +36,7 @@ final class Proposer {
     private long contentsProposedNs;
     private long sentNs;
     private long nextStepNs;
+    private boolean isIdle;
 
     Proposer(Replica replica, Views views, InputPool pool, BatchLog log, Execution execution) {
         this.replica = replica;
@@ -50,10 +51,16 @@ final class Proposer {
         return nextStepNs;
     }
 
+    /** Returns whether the last step found nothing to propose. */
+    boolean isIdle() {
+        return isIdle;
+    }
+
     /** Returns the proposal to send now, if there is one. */
     @Nullable
     Proposal step(Certificate generationPromise) {
         long nowNs = replica.peers().getNowNs();
+        isIdle = false;
         boolean isRoot = !Certifier.isPresent(views.getVote());
         if (Position.ofLock(views.getVote()).isAfter(Position.ofLock(views.getLock()))) {
             if (nowNs - sentNs < replica.peers().extendTimeout(RESEND_INTERVAL_NS)) {
@@ -77,11 +84,14 @@ final class Proposer {
     }
 
     private boolean isBatchDue(long nowNs) {
-        long intervalNs = proposedNs - contentsProposedNs >= QUIET_PERIOD_NS ? QUIET_INTERVAL_NS : IDLE_INTERVAL_NS;
+        long intervalNs;
         if (!execution.isReadyForBatch()) {
             intervalNs = MAX_HOLD_NS;
         } else if (pool.hasUnproposed(views.getView()) || execution.hasWork()) {
             intervalNs = MIN_INTERVAL_NS;
+        } else {
+            intervalNs = proposedNs - contentsProposedNs >= QUIET_PERIOD_NS ? QUIET_INTERVAL_NS : IDLE_INTERVAL_NS;
+            isIdle = nowNs - proposedNs < intervalNs;
         }
         nextStepNs = proposedNs + intervalNs;
         return nowNs >= nextStepNs;

@@ -28,6 +28,7 @@ final class Voter {
     private final InputPool pool;
     private final BatchLog log;
     private final Retry inputRetry;
+    private boolean isWaitingForInput;
 
     /** The latest valid proposal. Its vote is the leader's verified signature alone. */
     private Proposal proposal = Proposal.getDefaultInstance();
@@ -65,7 +66,12 @@ final class Voter {
         }
     }
 
+    boolean isWaitingForInput() {
+        return isWaitingForInput;
+    }
+
     void step() {
+        isWaitingForInput = false;
         if (!isCurrent()) {
             return;
         }
@@ -180,7 +186,8 @@ final class Voter {
             return replica.base().loadChain(batch.getBase().getStatement(), views.getLeader()) != null;
         }
         List<ByteString> missing = pool.findMissing(batch.getInputDigestsList());
-        if (!missing.isEmpty() && inputRetry.takeAttempt()) {
+        isWaitingForInput = !missing.isEmpty();
+        if (isWaitingForInput && inputRetry.takeAttempt()) {
             replica.peers()
                     .send(
                             views.getLeader(),
@@ -188,7 +195,7 @@ final class Voter {
                                     .setGeneration(views.generation)
                                     .setInputRequest(Digests.newBuilder().addAllDigests(missing)));
         }
-        return missing.isEmpty();
+        return !isWaitingForInput;
     }
 
     /** A time stamp in the future would expire honest domains' deadlines, so the vote waits until that time. */

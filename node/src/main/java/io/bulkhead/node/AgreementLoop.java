@@ -1,45 +1,55 @@
 package io.bulkhead.node;
 
-import com.google.common.collect.Queues;
 import io.bulkhead.agreement.Agreement;
 import io.bulkhead.agreement.AgreementStatus;
 import io.bulkhead.agreement.EncodedWrites;
 import io.bulkhead.agreement.HashedInput;
 import io.bulkhead.replay.Ordering;
 import io.bulkhead.replication.Write;
-import java.util.ArrayList;
+import io.bulkhead.transport.Transport;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The thread of a parent replica's {@link Agreement}. It runs the calls that are waiting, steps once, and repeats. */
+/**
+ * Steps a parent replica's {@link Agreement}, on the one I/O thread of its connections to the other replicas. Handing each
+ * message to another thread and back would cost more than the protocol does.
+ */
 final class AgreementLoop implements Ordering, Executor {
-    private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>();
-    private final Thread thread = new Thread(this::runLoop, "agreement");
+    private final Queue<Runnable> calls = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isStepQueued = new AtomicBoolean();
+    private final Transport transport;
+    private final Executor thread;
+    private final Consumer<Throwable> onDeath;
     private final Executor encoder;
-    private @Nullable Agreement agreement;
+    private long timerDueNs;
+    private boolean isTimerSet;
+    private volatile boolean needsPromptStep;
+    private volatile @Nullable Agreement agreement;
     private volatile AgreementStatus status = new AgreementStatus(AgreementStatus.Role.RECOVERING, 0, 0, -1, 0, 0, 0);
     private volatile long steppedNs = System.nanoTime();
     private volatile boolean isStopped;
 
     /**
+     * @param transport has one I/O thread
      * @param encoder serializes the appends, in order
-     * @param onDeath runs when the thread ends for any reason but {@link #stop}
+     * @param onDeath runs when a call or a step throws
      */
-    AgreementLoop(Executor encoder, Consumer<Throwable> onDeath) {
+    AgreementLoop(Transport transport, Executor encoder, Consumer<Throwable> onDeath) {
+        this.transport = transport;
         this.encoder = encoder;
-        thread.setDaemon(true);
-        thread.setUncaughtExceptionHandler((unused, cause) -> onDeath.accept(cause));
+        this.onDeath = onDeath;
+        thread = transport.createExecutor();
     }
 
     void start(Agreement started) {
         agreement = started;
-        thread.start();
+        thread.execute(this::runStep);
     }
 
     void stop() {
@@ -63,12 +73,18 @@ final class AgreementLoop implements Ordering, Executor {
     public void execute(Runnable call) {
         if (!isStopped) {
             calls.add(call);
+            queueStep();
         }
     }
 
     @Override
     public void submit(HashedInput input) {
-        execute(() -> getAgreement().submit(input));
+        if (!isStopped) {
+            calls.add(() -> getAgreement().submit(input));
+            if (needsPromptStep) {
+                queueStep();
+            }
+        }
     }
 
     @Override
@@ -96,19 +112,52 @@ final class AgreementLoop implements Ordering, Executor {
 
     @Override
     public void requestStep() {
-        execute(() -> {});
+        if (status.role() == AgreementStatus.Role.LEADER) {
+            queueStep();
+        }
     }
 
-    private void runLoop() {
-        List<Runnable> batch = new ArrayList<>();
-        while (!isStopped) {
-            calls.drainTo(batch);
-            batch.forEach(Runnable::run);
-            batch.clear();
-            steppedNs = System.nanoTime();
-            long waitNs = getAgreement().step(steppedNs, System.currentTimeMillis());
-            status = getAgreement().getStatus();
-            Queues.drainUninterruptibly(calls, batch, 1, waitNs, TimeUnit.NANOSECONDS);
+    private void queueStep() {
+        if (isStepQueued.compareAndSet(false, true)) {
+            thread.execute(this::runStep);
         }
+    }
+
+    private void runStep() {
+        isStepQueued.set(false);
+        Agreement current = agreement;
+        if (current == null || isStopped) {
+            return;
+        }
+        try {
+            for (int count = calls.size(); count > 0; count--) {
+                calls.remove().run();
+            }
+            steppedNs = System.nanoTime();
+            setTimer(steppedNs + current.step(steppedNs, System.currentTimeMillis()));
+            status = current.getStatus();
+            needsPromptStep = current.isWaitingForInput();
+            if (needsPromptStep && !calls.isEmpty()) {
+                queueStep();
+            }
+        } catch (RuntimeException | Error e) {
+            stop();
+            onDeath.accept(e);
+        }
+    }
+
+    /** An earlier timer is left as it is: a needless step costs less than a change of the timer. */
+    private void setTimer(long dueNs) {
+        if (isTimerSet && timerDueNs - dueNs <= 0) {
+            return;
+        }
+        isTimerSet = true;
+        timerDueNs = dueNs;
+        transport.schedule(dueNs - System.nanoTime(), () -> {
+            if (timerDueNs == dueNs) {
+                isTimerSet = false;
+                queueStep();
+            }
+        });
     }
 }

@@ -44,7 +44,9 @@ public final class ParentProcess extends ReplicaProcess {
         Credentials credentials = loadCredentials(directory, config);
         DiskStore disk = DiskStore.open(
                 directory.getDataDirectory(), "group=" + config.group() + " replicas=" + String.join(",", names));
-        AgreementLoop agreement = new AgreementLoop(createThreadPool("encoder", 1), this::fail);
+        // A thread of its own, so that no flood of inputs delays the votes.
+        Transport meshTransport = addResource(new Transport(credentials, 1, "agreement"));
+        AgreementLoop agreement = new AgreementLoop(meshTransport, createThreadPool("encoder", 1), this::fail);
         ReplicaMesh mesh = new ReplicaMesh(names, agreement);
         ReplicaEffects effects = addResource(new ReplicaEffects(mesh, disk, agreement, this::fail));
         addResource(agreement::stop);
@@ -69,8 +71,7 @@ public final class ParentProcess extends ReplicaProcess {
                 new ParentServices(config, inventory.toByteString(), transport, peers, decorator.wrapPeers(peers));
         Replay replay = new Replay(new ReplayContext(names, services, agreement, executors), peers);
 
-        // Threads of their own, so that no flood of inputs delays the votes.
-        mesh.connect(config, addResource(new Transport(credentials, 1)), decorator.wrapReplicas(mesh));
+        mesh.connect(config, meshTransport, decorator.wrapReplicas(mesh));
         loop.start(Controller.MAX_STEP_INTERVAL_NS);
         agreement.start(new Agreement(
                 names.indexOf(config.name()),

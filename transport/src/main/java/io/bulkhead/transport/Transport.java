@@ -25,9 +25,13 @@ public final class Transport implements AutoCloseable {
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("handshake", true));
 
     public Transport(Credentials credentials, int ioThreadCount) {
+        this(credentials, ioThreadCount, "io");
+    }
+
+    public Transport(Credentials credentials, int ioThreadCount, String threadName) {
         this.credentials = credentials;
         this.group = new MultiThreadIoEventLoopGroup(
-                ioThreadCount, new DefaultThreadFactory("io", true), Sockets.PLATFORM.ioHandlerFactory());
+                ioThreadCount, new DefaultThreadFactory(threadName, true), Sockets.PLATFORM.ioHandlerFactory());
     }
 
     /** Returns a bootstrap with which the server of another protocol shares the I/O threads. */
@@ -64,6 +68,13 @@ public final class Transport implements AutoCloseable {
     /** Runs {@code task} on an I/O thread, with a delay of {@code intervalMs} between runs, until {@link #close}. */
     public void repeat(long intervalMs, Runnable task) {
         Future<?> unused = group.scheduleWithFixedDelay(task, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+    }
+
+    /** Runs {@code task} on an I/O thread after {@code delayNs}, unless {@link #close} comes first. */
+    public void schedule(long delayNs, Runnable task) {
+        if (!group.isShuttingDown()) {
+            Future<?> unused = group.schedule(task, delayNs, TimeUnit.NANOSECONDS);
+        }
     }
 
     /** Closes every server, client and connection. */

@@ -67,7 +67,12 @@ public final class Instance implements Ordering, Effects {
     @Override
     public void submit(HashedInput input) {
         if (process.getAdversary().admitsInput(input.getInput())) {
-            runCall(() -> agreement.submit(input));
+            process.getHost().schedule(0, () -> {
+                agreement.submit(input);
+                if (agreement.isWaitingForInput()) {
+                    requestStep();
+                }
+            });
         }
     }
 
