@@ -20,9 +20,6 @@ final class Proposer {
 
     private static final long QUIET_PERIOD_NS = MILLISECONDS.toNanos(40);
 
-    /** Each batch costs every replica signatures and messages, whatever its size. */
-    private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(6);
-
     private static final long MAX_HOLD_NS = MILLISECONDS.toNanos(50);
     private static final long RESEND_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
@@ -31,11 +28,13 @@ final class Proposer {
     private final InputPool pool;
     private final BatchLog log;
     private final Execution execution;
+    private final BatchPacer pacer = new BatchPacer();
     private Proposal proposal = Proposal.getDefaultInstance();
     private long proposedNs;
     private long contentsProposedNs;
     private long sentNs;
     private long nextStepNs;
+    private boolean isAwaitingVotes;
     private boolean isIdle;
 
     Proposer(Replica replica, Views views, InputPool pool, BatchLog log, Execution execution) {
@@ -69,12 +68,18 @@ final class Proposer {
             sentNs = nowNs;
             return proposal;
         }
+        if (isAwaitingVotes) {
+            isAwaitingVotes = false;
+            pacer.recordVoteDelay(nowNs - proposedNs);
+        }
         Proposal.Builder next = Proposal.newBuilder();
         if (!(isRoot ? addJustification(next, generationPromise) : isBatchDue(nowNs))) {
             return null;
         }
         proposal = completeProposal(next);
         proposedNs = nowNs;
+        pacer.recordBatch(nowNs);
+        isAwaitingVotes = true;
         if (proposal.getBatch().getInputDigestsCount() > 0
                 || !proposal.getBatch().getLeaderData().isEmpty()) {
             contentsProposedNs = nowNs;
@@ -84,11 +89,15 @@ final class Proposer {
     }
 
     private boolean isBatchDue(long nowNs) {
+        if (nowNs < pacer.getAllowedNs()) {
+            nextStepNs = pacer.getAllowedNs();
+            return false;
+        }
         long intervalNs;
         if (!execution.isReadyForBatch()) {
             intervalNs = MAX_HOLD_NS;
         } else if (pool.hasUnproposed(views.getView()) || execution.hasWork()) {
-            intervalNs = MIN_INTERVAL_NS;
+            intervalNs = 0;
         } else {
             intervalNs = proposedNs - contentsProposedNs >= QUIET_PERIOD_NS ? QUIET_INTERVAL_NS : IDLE_INTERVAL_NS;
             isIdle = nowNs - proposedNs < intervalNs;
