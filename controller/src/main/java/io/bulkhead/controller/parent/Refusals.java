@@ -55,6 +55,8 @@ final class Refusals {
             retries.postpone(flow, nowNs + FAILOVER_POLL_NS);
         } else {
             publishUnavailable(flow, child, "is unreachable");
+            // No search has failed, so the flow keeps its urgency for the domain's return.
+            flow.failedUpdateCount = 0;
             retries.awaitChange(flow, Shortage.NONE, retries.getVersion(), nowNs);
         }
         return false;

@@ -15,7 +15,7 @@ import java.util.Objects;
 
 /** The named child processes of one lab. None outlives this JVM. Thread-safe. */
 public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
-    /** With fewer cores, the processes that are not nice can starve a domain's replicas past their timeouts. */
+    /** With fewer cores, the processes that are not nice can starve a gateway past its timeouts. */
     private static final int MIN_CORE_COUNT_FOR_NICENESS = 8;
 
     private static final List<String> WATCHDOG_OPTIONS =
@@ -70,18 +70,10 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
         return process.toHandle();
     }
 
-    /**
-     * In a deployment each process has cores of its own. Here the parent's one controller thread would get the same
-     * share as each of hundreds of other threads, so the numerous processes yield to the few that all flows pass:
-     * the parent and the switch hosts.
-     */
+    /** In a deployment each process has cores of its own. Here the gateways yield, since no reroute waits for them. */
     private static int getNiceness(String name) {
-        if (name.startsWith("controller-parent-")
-                || name.startsWith("switch-host-")
-                || Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_NICENESS) {
-            return 0;
-        }
-        return name.startsWith("controller-") ? 10 : 5;
+        boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT_FOR_NICENESS;
+        return hasSpareCores && name.startsWith("gateway-") ? 5 : 0;
     }
 
     /** Sends SIGKILL, and returns the processes, which may take a moment to release their ports and files. */
