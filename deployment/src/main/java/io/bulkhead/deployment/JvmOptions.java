@@ -127,7 +127,10 @@ public enum JvmOptions {
         } else if (startsCheaply && this == REGION) {
             replaceInitialHeap(all, "-Xms256m", "-Xmn128m");
         } else if (startsCheaply && this == DOMAIN) {
-            replaceInitialHeap(all, "-Xms128m", "-Xmn48m"); } else if (startsCheaply && this == GATEWAY) { replaceInitialHeap(all, "-Xms256m", "-Xmn64m"); }
+            replaceInitialHeap(all, "-Xms128m", "-Xmn48m");
+        } else if (startsCheaply && this == GATEWAY) {
+            replaceInitialHeap(all, "-Xms256m", "-Xmn64m");
+        }
         return all;
     }
 
