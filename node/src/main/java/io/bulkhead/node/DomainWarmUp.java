@@ -50,10 +50,10 @@ final class DomainWarmUp {
         }
     }
 
-    /** Returns the metrics of the last scratch controller. A domain without links, ports or endpoints is skipped. */
+    /** Returns the metrics of the last scratch controller. A domain without links or ports is skipped. */
     static Map<String, Double> run(DomainInventory inventory) {
         Map<String, Double> metrics = new HashMap<>();
-        if (inventory.getLinksCount() == 0 || inventory.getPortsCount() == 0 || inventory.getEndpointsCount() == 0) {
+        if (inventory.getLinksCount() == 0 || inventory.getPortsCount() == 0) {
             return metrics;
         }
         WarmUpEnvironment environment = new WarmUpEnvironment();

@@ -17,6 +17,7 @@ final class IdleCollector {
     private static final String EDEN_POOL_NAME = "Eden Space";
 
     private static final int MAX_IDLE_PERCENT_PER_POLL = 7;
+    private static final int MAX_RISE_PERCENT = 1;
     private static final int MAX_USED_PERCENT = 25;
     private static final int FILLER_BYTES = 256 << 10;
 
@@ -46,7 +47,10 @@ final class IdleCollector {
         long allocatedBytes = usedBytes - previousUsedBytes;
         long edenBytes = edenUsage.get().getCommitted();
         boolean isIdle = allocatedBytes >= 0 && 100 * allocatedBytes <= MAX_IDLE_PERCENT_PER_POLL * edenBytes;
-        if (isIdle && 100 * usedBytes > MAX_USED_PERCENT * edenBytes) {
+        // A storm that has only just begun shows as a rising rate.
+boolean isRising = 100 * (allocatedBytes - previousAllocatedBytes) > MAX_RISE_PERCENT * edenBytes;
+previousAllocatedBytes = allocatedBytes;
+if (isIdle && !isRising && 100 * previousUsedBytes > MAX_USED_PERCENT * edenBytes) {
             usedBytes = fillEden(usedBytes);
         }
         previousUsedBytes = usedBytes;

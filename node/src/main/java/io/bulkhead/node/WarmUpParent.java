@@ -68,14 +68,14 @@ final class WarmUpParent implements Connection<ChildMessage> {
     /** Requests new paths for every flow. By its key, a flow is local, starts here, or enters by a port. */
     void placeFlows() {
         for (int flowKey = 1; flowKey <= FLOW_COUNT; flowKey++) {
-            switch (flowKey % 3) {
+            switch (inventory.getEndpointsCount() == 0 ? 2 : flowKey % 3) {
                 case 0 ->
                     outbox.addIngresses(
                             createIngress(flowKey, getEndpoint(flowKey + 1).getId())
                                     .setDelegated(true));
                 case 1 ->
                     addReserve(flowKey, Terminal.ofEndpoint(getEndpoint(flowKey).getNumber()), 1 + flowKey % 2);
-                default -> addReserve(flowKey, choosePort(), 1);
+                default -> addReserve(flowKey, choosePort(), 1 + flowKey % 2);
             }
         }
     }

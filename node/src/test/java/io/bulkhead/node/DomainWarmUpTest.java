@@ -2,6 +2,7 @@ package io.bulkhead.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
@@ -14,14 +15,26 @@ import org.junit.jupiter.api.Test;
 final class DomainWarmUpTest {
     @Test
     void exercisesFailuresAndRepairs() throws IOException {
-        Inventories inventories =
-                Inventories.split(NetworkFile.read(Path.of("../examples/three-domains/network.json")), new Random(1));
-
-        Map<String, Double> metrics = DomainWarmUp.run(inventories.domains().get(0));
+        Map<String, Double> metrics = DomainWarmUp.run(readInventory());
 
         assertThat(List.of("adopted_updates", "failed_routes", "switchovers", "local_searches", "rejected_reserves"))
                 .allSatisfy(name -> assertThat(metrics.get("bulkhead_domain_" + name + "_total"))
                         .as(name)
                         .isPositive());
+    }
+
+    @Test
+    void exercisesTransitDomainWithoutEndpoints() throws IOException {
+        Map<String, Double> metrics =
+                DomainWarmUp.run(readInventory().toBuilder().clearEndpoints().build());
+
+        assertThat(metrics.get("bulkhead_domain_failed_routes_total")).isPositive();
+    }
+
+    private static DomainInventory readInventory() throws IOException {
+        Path file = Path.of("../examples/three-domains/network.json");
+        return Inventories.split(NetworkFile.read(file), new Random(1))
+                .domains()
+                .get(0);
     }
 }

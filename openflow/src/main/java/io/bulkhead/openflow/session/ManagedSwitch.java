@@ -51,6 +51,10 @@ final class ManagedSwitch implements SessionHandler {
     private final BarrierQueue barriers = new BarrierQueue();
     private @Nullable SwitchSession session;
     private @Nullable TableRead read;
+
+    /** While waiting for segments: what the switch has. Nobody else can change that, so it is not read again. */
+    private @Nullable TableRead comparedRead;
+
     private Phase phase = Phase.SUSPENDED;
     private Availability availability = Availability.UNKNOWN;
     private String unavailableReason = "";
@@ -126,7 +130,7 @@ final class ManagedSwitch implements SessionHandler {
 
     void onSegmentsInstalled() {
         if (phase == Phase.WAITING_FOR_SEGMENTS) {
-            startRead();
+            writeDifference(requireNonNull(comparedRead));
         }
     }
 
@@ -190,6 +194,7 @@ final class ManagedSwitch implements SessionHandler {
         phase = Phase.SUSPENDED;
         attempt++;
         read = null;
+        comparedRead = null;
         stepXid = SwitchSession.NO_XID;
         hasRejectedChange = false;
         remainingRetryTicks = 0;
@@ -230,19 +235,24 @@ final class ManagedSwitch implements SessionHandler {
         } else if (currentRead.isComplete()) {
             read = null;
             term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(currentRead.entries));
-            writeDifference(tables.compareWith(currentRead.entries, currentRead.meters));
+            writeDifference(currentRead);
             monitor.reportPorts(currentRead.upPorts);
         }
     }
 
-    private void writeDifference(Difference difference) {
+    private void writeDifference(TableRead actual) {
+        Difference difference = tables.compareWith(actual.entries, actual.meters);
         if (difference.startsLegs() && !term.takeover().canStartLegs()) {
             phase = Phase.WAITING_FOR_SEGMENTS;
-            getSession().sendAll(difference.toSegmentChanges().toMessages());
+            List<byte[]> segments = difference.toSegmentChanges().toMessages();
+            actual.entries.addAll(segments);
+            comparedRead = actual;
+            getSession().sendAll(segments);
             stepXid = getSession().sendRequest(Requests.BARRIER);
             return;
         }
         phase = Phase.WRITING;
+        comparedRead = null;
         boolean deletesSegments = term.takeover().canDeleteSegments();
         hasStaleSegments = !deletesSegments && difference.hasStaleSegments();
         getSession().sendAll(difference.toChanges(deletesSegments).toMessages());
