@@ -36,7 +36,7 @@ final class CommandProcessor {
             Commands commands = session.queuedCommands.element();
             if (session.reserveIndex < 0) {
                 applyChanges(commands, nowNs);
-                context.pipeline.recordRequests(commands.getReservesCount(), nowNs);
+                context.pipeline.recordStormEvents(commands.getReservesCount(), nowNs);
                 budget -= 1 + commands.getRemovedFlowsCount() + commands.getHopsCount() + commands.getIngressesCount();
                 session.reserveIndex = 0;
             }

@@ -12,7 +12,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +47,16 @@ final class LegTable {
     }
 
     private static final class Segment {
+        /** Has the next label in its low half. */
         final long key;
+
         final int switchNumber;
         final int label;
+        final int outPort;
         int referenceCount;
 
-        Segment(long key, int switchNumber, int label) {
+        Segment(long key, int switchNumber, int label, int outPort) {
+            this.outPort = outPort;
             this.key = key;
             this.switchNumber = switchNumber;
             this.label = label;
@@ -64,6 +70,8 @@ final class LegTable {
     private final IdPool[] labelPools;
     private final Long2ObjectMap<InstalledLeg> legs = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
+
+    private final List<Segment> newSegments = new ArrayList<>();
 
     /** Unreferenced legs, the oldest first. */
     private final Long2ObjectLinkedOpenHashMap<InstalledLeg> drainingLegs = new Long2ObjectLinkedOpenHashMap<>();
@@ -124,9 +132,13 @@ final class LegTable {
                 int switchNumber = interior.getSwitch(leg, index);
                 IdPool pool = labelPools[switchNumber];
                 int label = stored == null ? pool.allocate() : pool.restore(stored.getLabels(index - 1));
-                segment = new Segment(key, switchNumber, label);
+                segment = new Segment(key, switchNumber, label, interior.getOutPort(leg, index));
                 segments.put(key, segment);
-                dataPlane.putSegment(switchNumber, label, nextLabel, interior.getOutPort(leg, index));
+                if (stored == null) {
+                    scheduleSegment(segment);
+                } else {
+                    putSegment(segment);
+                }
             }
             segment.referenceCount++;
             chain[index - 1] = segment;
@@ -135,6 +147,21 @@ final class LegTable {
         InstalledLeg installed = new InstalledLeg(leg, chain);
         legs.put(leg.getId(), installed);
         return installed;
+    }
+
+    /** A segment waits for a batch, or it would burden the flush of the next switchover. */
+    private void scheduleSegment(Segment segment) {
+        if (newSegments.isEmpty()) {
+            pipeline.addEarlyChange(() -> {
+                newSegments.forEach(this::putSegment);
+                newSegments.clear();
+            });
+        }
+        newSegments.add(segment);
+    }
+
+    private void putSegment(Segment segment) {
+        dataPlane.putSegment(segment.switchNumber, segment.label, (int) segment.key, segment.outPort);
     }
 
     /** Logs the leg's labels in the open batch, unless they are logged already. */

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.routing.Leg;
@@ -21,6 +22,7 @@ final class PathFailures {
     private final PathResources resources;
     private final IngressTable flows;
     private final UpdatePipeline pipeline;
+    private final Environment environment;
     private final ReportBuffer reports;
     private final List<FlowPath> brokenPaths = new ArrayList<>();
 
@@ -34,6 +36,7 @@ final class PathFailures {
         interior = context.interior;
         dataPlane = context.dataPlane;
         pipeline = context.pipeline;
+        environment = context.environment;
         reports = context.reports;
         routes = context.routes;
         legs = context.legs;
@@ -123,6 +126,7 @@ final class PathFailures {
      */
     void removeBrokenPaths(boolean areRoutesReported) {
         flushSwitchovers();
+        pipeline.recordStormEvents(brokenPaths.size(), environment.getTimeNs());
         List<FlowPath> programmedPaths = new ArrayList<>(brokenPaths.size());
         for (FlowPath broken : brokenPaths) {
             IngressFlow flow = broken.flow;

@@ -22,10 +22,13 @@ final class UpdatePipeline {
     static final long BUSY_INTERVAL_NS = 20_000_000;
     static final long MAX_DELAY_NS = 100_000_000;
 
-    /** Requests for legs that arrive more often than this show a storm's negotiation. */
-    private static final long BUSY_REQUEST_INTERVAL_NS = 500_000;
+    /** Events that are more frequent than this show a storm. */
+    private static final long STORM_EVENT_INTERVAL_NS = 500_000;
 
-    private static final long MAX_NEGOTIATION_GAP_NS = 25_000_000;
+    private static final long MIN_STORM_BACKLOG_NS = 8 * STORM_EVENT_INTERVAL_NS;
+
+    /** A storm has paused when it has had no event for about this long. */
+    private static final long MAX_STORM_BACKLOG_NS = 30_000_000;
 
     /** Enough for all the batches of one update. */
     private static final int BURST_COUNT = 3;
@@ -57,7 +60,7 @@ final class UpdatePipeline {
     private final DataPlane dataPlane;
     private final NetworkState network;
     private final Pacer pacer;
-    private final List<Runnable> earlyChanges = new ArrayList<>();
+    private final ArrayDeque<Runnable> earlyChanges = new ArrayDeque<>();
     private final ArrayDeque<MoveGroup> flushedMoves = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
     private List<Runnable> earlyConfirmationActions = new ArrayList<>();
@@ -69,16 +72,16 @@ final class UpdatePipeline {
     private long lastConfirmedBatch;
     private boolean isOpenBatchEmpty = true;
     private long openedAtNs;
-    private long submittedAtNs;
-    private long negotiatingUntilNs;
+    private long waitingSinceNs;
+    private long stormEndNs;
 
     UpdatePipeline(Environment environment, DataPlane dataPlane, NetworkState network) {
         this.log = environment.getLog();
         this.dataPlane = dataPlane;
         this.network = network;
         pacer = new Pacer(BUSY_INTERVAL_NS, BURST_COUNT, environment.getTimeNs());
-        submittedAtNs = environment.getTimeNs();
-        negotiatingUntilNs = submittedAtNs;
+        waitingSinceNs = environment.getTimeNs();
+        stormEndNs = waitingSinceNs;
     }
 
     void addWrite(Write write) {
@@ -116,12 +119,19 @@ final class UpdatePipeline {
     }
 
     /**
-     * Notes requests for legs. While many arrive, more changes are sure to follow them, and the last flow of the storm
-     * gains more from the CPU time of a batch than the first flows gain from the batch.
+     * Notes broken paths or requests for legs. While these are frequent, batches are {@link #MAX_DELAY_NS} apart: more
+     * changes are sure to follow, and the switchovers and the storm's last flows need the CPU time that a batch takes.
      */
-    void recordRequests(int requestCount, long nowNs) {
-        long remainingNs = Math.max(0, negotiatingUntilNs - nowNs) + requestCount * BUSY_REQUEST_INTERVAL_NS;
-        negotiatingUntilNs = nowNs + Math.min(remainingNs, MAX_NEGOTIATION_GAP_NS);
+    void recordStormEvents(int eventCount, long nowNs) {
+        if (!isInStorm(nowNs)) {
+            waitingSinceNs = nowNs;
+        }
+        long backlogNs = Math.max(0, stormEndNs - nowNs) + eventCount * STORM_EVENT_INTERVAL_NS;
+        stormEndNs = nowNs + Math.min(backlogNs, MAX_STORM_BACKLOG_NS);
+    }
+
+    private boolean isInStorm(long nowNs) {
+        return stormEndNs - nowNs > MIN_STORM_BACKLOG_NS;
     }
 
     /** Runs {@code action} once the switches have answered for the open batch and all earlier ones. */
@@ -205,13 +215,12 @@ final class UpdatePipeline {
     }
 
     private boolean hasToken(long nowNs) {
-        boolean isNegotiating = negotiatingUntilNs - nowNs > 4 * BUSY_REQUEST_INTERVAL_NS;
-        return pacer.hasToken(nowNs) && (!isNegotiating || nowNs - submittedAtNs >= MAX_DELAY_NS);
+        return pacer.hasToken(nowNs) && (!isInStorm(nowNs) || nowNs - waitingSinceNs >= MAX_DELAY_NS);
     }
 
     private void takeToken(long nowNs) {
         pacer.takeToken(nowNs);
-        submittedAtNs = nowNs;
+        waitingSinceNs = nowNs;
     }
 
     private boolean isBatchDue(long nowNs) {
@@ -244,8 +253,9 @@ final class UpdatePipeline {
     }
 
     private void flushEarlyChanges(Runnable onConfirmed) {
-        earlyChanges.forEach(Runnable::run);
-        earlyChanges.clear();
+        while (!earlyChanges.isEmpty()) {
+            earlyChanges.remove().run();
+        }
         List<Runnable> actions = earlyConfirmationActions;
         earlyConfirmationActions = new ArrayList<>();
         dataPlane.flush(() -> {

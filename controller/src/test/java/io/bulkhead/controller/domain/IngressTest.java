@@ -132,6 +132,26 @@ class IngressTest {
     }
 
     @Test
+    void spacesBatchesWhileRequestsAreFrequent() {
+        domain.runFor(UpdatePipeline.MAX_DELAY_NS);
+        long batchCount = domain.getMetric("batches_total");
+        for (int flowKey = 1; flowKey <= 400; flowKey++) {
+            domain.environment.advanceTime(UpdatePipeline.MAX_DELAY_NS / 500);
+            long legId = domain.reserve(flowKey, 1, SOURCE, EAST).get(0);
+            if (flowKey > 20) {
+                domain.send(Commands.newBuilder()
+                        .addIngresses(createIngress(flowKey, 1, 1).addPaths(createPath(flowKey, legId, 100))));
+                domain.dataPlane.confirmNextFlush();
+            }
+        }
+        assertThat(domain.getMetric("batches_total")).isEqualTo(batchCount);
+
+        domain.settle();
+        assertThat(domain.getMetric("batches_total")).isEqualTo(batchCount + 1);
+        assertThat(domain.dataPlane.ingresses).hasSize(380);
+    }
+
+    @Test
     void reportsFailedRouteInsteadOfStatusButOmitsItsPathFromHello() {
         installPair();
         domain.apply(Commands.newBuilder().addFailedRoutes(100));
