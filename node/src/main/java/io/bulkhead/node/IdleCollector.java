@@ -23,6 +23,7 @@ final class IdleCollector {
 
     private final Supplier<MemoryUsage> edenUsage;
     private long previousUsedBytes;
+    private long previousAllocatedBytes;
 
     /** Keeps the compiler from removing the allocation. */
     @SuppressWarnings("unused")
@@ -48,9 +49,9 @@ final class IdleCollector {
         long edenBytes = edenUsage.get().getCommitted();
         boolean isIdle = allocatedBytes >= 0 && 100 * allocatedBytes <= MAX_IDLE_PERCENT_PER_POLL * edenBytes;
         // A storm that has only just begun shows as a rising rate.
-boolean isRising = 100 * (allocatedBytes - previousAllocatedBytes) > MAX_RISE_PERCENT * edenBytes;
-previousAllocatedBytes = allocatedBytes;
-if (isIdle && !isRising && 100 * previousUsedBytes > MAX_USED_PERCENT * edenBytes) {
+        boolean isRising = 100 * (allocatedBytes - previousAllocatedBytes) > MAX_RISE_PERCENT * edenBytes;
+        previousAllocatedBytes = allocatedBytes;
+        if (isIdle && !isRising && 100 * previousUsedBytes > MAX_USED_PERCENT * edenBytes) {
             usedBytes = fillEden(usedBytes);
         }
         previousUsedBytes = usedBytes;
