@@ -97,7 +97,7 @@ final class ApiCommandsIT {
 
         runApiCommand(0, "domain release carrier");
 
-        assertThat(runApiCommand(0, "domain list")).doesNotContain("quarantined");
+        assertThat(runApiCommand(0, "domain list")).doesNotContain("quarantined", "null");
         assertThat(runApiCommand(0, "alarm list --all")).containsPattern("domain_quarantined +carrier +admin");
     }
 

@@ -33,7 +33,7 @@ public final class DomainCommand {
                             .addColumn("ID", Table.selectText("id"))
                             .addColumn(
                                     "KIND",
-                                    domain -> domain.has("region")
+                                    domain -> domain.hasNonNull("region")
                                             ? "in " + domain.path("region").asText()
                                             : domain.path("kind").asText())
                             .addColumn("STATE", Table.selectText("state"))
