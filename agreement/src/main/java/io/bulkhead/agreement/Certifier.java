@@ -156,6 +156,7 @@ final class Certifier {
                     && signature.getReplica() < Quorums.REPLICA_COUNT
                     && signature.getValue().size() <= MAX_SIGNATURE_BYTES
                     && signature.getReason().length() <= MAX_REASON_LENGTH
+                    && signature.getReason().chars().noneMatch(Character::isISOControl)
                     && signature.getUnknownFields().getSerializedSize() == 0
                     && statement.getDigest().size() <= Digest.SIZE_BYTES
                     && statement.getUnknownFields().getSerializedSize() == 0;

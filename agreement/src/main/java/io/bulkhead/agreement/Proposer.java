@@ -78,7 +78,7 @@ final class Proposer {
         }
         proposal = completeProposal(next);
         proposedNs = nowNs;
-        pacer.recordBatch(nowNs);
+        pacer.recordBatch(proposal.getBatch(), nowNs);
         isAwaitingVotes = true;
         if (proposal.getBatch().getInputDigestsCount() > 0
                 || !proposal.getBatch().getLeaderData().isEmpty()) {
