@@ -20,7 +20,7 @@ public record Hierarchy(Map<String, String> regionIds) {
     public static Hierarchy fromNetwork(Network network) {
         Map<String, String> regionIds = new LinkedHashMap<>();
         for (Domain domain : network.domains()) {
-            if (domain.region() != null && System.getenv("BULKHEAD_REGIONS") != null) {
+            if (domain.region() != null) {
                 regionIds.put(domain.id(), domain.region());
             }
         }

@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,7 +93,9 @@ public abstract class ReplicaProcess implements AutoCloseable {
 
     static void warmUpRouting(ParentInventory inventory, Executor workers) {
         if (inventory.getEndpointsCount() >= MIN_WARM_UP_ENDPOINT_COUNT) {
-            workers.execute(() -> RoutingWarmUp.run(RoutingWarmUp.PARENT_NETWORK_COUNT));
+            IntConsumer warmUp = inventory.hasOutsideDomain() ? RoutingWarmUp::runRegion : RoutingWarmUp::run;
+            workers.execute(
+                    () -> warmUp.accept(RoutingWarmUp.PARENT_NETWORK_COUNT / (inventory.hasOutsideDomain() ? 2 : 1)));
         }
     }
 

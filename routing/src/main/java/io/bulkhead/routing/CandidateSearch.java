@@ -149,6 +149,11 @@ final class CandidateSearch {
 
     /** Explains why {@link #findCandidate} returned null. */
     Refusal explainRefusal(TopologyView view, IntPredicate hasCapacity, boolean capacityLimited) {
+        if (demand.isEndDomain(findings.unavailableRegion)) {
+            return Refusals.createRefusal(
+                    RefusalReason.DOMAIN_UNAVAILABLE,
+                    "the domain of an endpoint in " + getId(findings.unavailableRegion) + " is unavailable");
+        }
         if (truncated) {
             return Refusals.createRefusal(
                     RefusalReason.SEARCH_LIMIT,
@@ -181,7 +186,8 @@ final class CandidateSearch {
                 if (view.isAvailable(domain) && !view.isFullyAvailable(domain)) {
                     return Refusals.createRefusal(
                             RefusalReason.DOMAIN_UNAVAILABLE,
-                            "paths may exist through a domain in " + getId(domain) + " that is unavailable");
+                            "paths may exist through a domain in " + getId(domain)
+                                    + " that is unavailable, barred or slow");
                 }
                 if (leg == 0 || leg == path.links.length) {
                     continue;

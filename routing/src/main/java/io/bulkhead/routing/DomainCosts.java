@@ -30,6 +30,10 @@ public final class DomainCosts {
         this.accessRows = accessRows;
     }
 
+    public boolean omitsDomains() {
+        return omitsDomains;
+    }
+
     public static DomainCosts parse(BoundaryTopology topology, int domain, CostAdvertisement advertisement)
             throws InvalidClaimException {
         int[] portIndexes = parsePorts(topology, domain, advertisement);

@@ -35,6 +35,9 @@ final class Findings {
     /** The domains with a correction that depended on residual capacity. */
     final BitSet fullDomains = new BitSet();
 
+    /** A region in which the domain of an endpoint does not answer, or {@link BoundaryTopology#NO_DOMAIN}. */
+    int unavailableRegion = BoundaryTopology.NO_DOMAIN;
+
     /** Legs were excluded without proof that they cannot be used. */
     boolean inconclusive;
 
@@ -69,6 +72,9 @@ final class Findings {
             fullDomains.set(domain);
         }
         inconclusive |= message.getInconclusive();
+        if (message.getEndpointUnavailable()) {
+            unavailableRegion = domain;
+        }
         return correction;
     }
 

@@ -23,12 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class RegionNegotiation {
     private static final int MAX_ROUND_COUNT = 24;
 
-    private static final Step.Answered NO_LEG_AT_ALL = new Step.Answered(
-            LegAnswer.newBuilder()
-                    .setCorrection(CostCorrection.getDefaultInstance())
-                    .build(),
-            List.of(),
-            List.of());
+    private static final Step.Answered NO_LEG_AT_ALL = createRejection(false);
+    private static final Step.Answered ENDPOINT_UNAVAILABLE = createRejection(true);
 
     private final RegionRequest request;
     private final Demand demand;
@@ -42,6 +38,12 @@ public final class RegionNegotiation {
         this.request = request;
         this.avoidedDomains = avoidedDomains;
         demand = request.demand;
+    }
+
+    private static Step.Answered createRejection(boolean isEndpointUnavailable) {
+        CostCorrection.Builder correction = CostCorrection.newBuilder().setEndpointUnavailable(isEndpointUnavailable);
+        return new Step.Answered(
+                LegAnswer.newBuilder().setCorrection(correction).build(), List.of(), List.of());
     }
 
     /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
@@ -60,10 +62,11 @@ public final class RegionNegotiation {
 
     /** Returns an Ask, an answer, or {@link Step.Invalid}, after which the search can go on with {@link #dropDomain}. */
     public Step advance(TopologyView view, long[] residualKbps) {
-        if (request.isImpossible()
-                || !isUsableEnd(view, demand.sourceDomain())
-                || !isUsableEnd(view, demand.destinationDomain())) {
+        if (request.isImpossible()) {
             return NO_LEG_AT_ALL;
+        }
+        if (!isUsableEnd(view, demand.sourceDomain()) || !isUsableEnd(view, demand.destinationDomain())) {
+            return ENDPOINT_UNAVAILABLE;
         }
         Candidate answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
         Step.Invalid invalid = answered == null ? null : visitAnswers(answered, DomainPlan::readLegs);
@@ -126,6 +129,7 @@ public final class RegionNegotiation {
         request.message.getSidesList().forEach(side -> correction.addAssumedSrlgs(listAssumedSrlgs(side)));
         correction
                 .setCapacityLimited(finder.isCapacityLimited() || !findings.fullDomains.isEmpty())
+                .setEndpointUnavailable(demand.isEndDomain(findings.unavailableRegion))
                 .setInconclusive(findings.inconclusive || !findings.droppedDomains.isEmpty());
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
         return new Step.Answered(

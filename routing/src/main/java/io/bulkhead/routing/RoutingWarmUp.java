@@ -2,6 +2,8 @@ package io.bulkhead.routing;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Inventories;
+import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -62,6 +64,27 @@ public final class RoutingWarmUp {
         return new Result(agreedCount, refusedCount);
     }
 
+    /** Warms up a region's side of the search, on loaded networks with failed links. */
+    public static void runRegion(int networkCount) {
+        for (int seed = 0; seed < networkCount; seed++) {
+            RoutingWarmUp warmUp = new RoutingWarmUp(seed);
+            warmUp.loadAndReroute(seed % 2 == 1);
+            warmUp.negotiateOverRegion();
+        }
+    }
+
+    private void negotiateOverRegion() {
+        try {
+            WarmUpRegion region = new WarmUpRegion(
+                    createView(false), domain -> routers.get(domain).computeAdvertisement(), this::answerRequest);
+            for (int index = 0; index < FLOW_COUNT; index++) {
+                region.negotiateFlow(WarmUpNetwork.createFlow(random), residualsKbps);
+            }
+        } catch (InvalidClaimException exception) {
+            throw new IllegalStateException("the warm-up region has invalid costs", exception);
+        }
+    }
+
     private void loadAndReroute(boolean hasUnavailableDomain) {
         TopologyView view = createView(false);
         List<FlowSpec> specs = new ArrayList<>();
@@ -117,7 +140,9 @@ public final class RoutingWarmUp {
         while (step instanceof Step.Ask ask) {
             // An Ask is sometimes not sent, as when its links no longer fit.
             if (random.nextInt(64) != 0) {
-                ask.requests().forEach(request -> answerRequest(negotiation, request));
+                ask.requests()
+                        .forEach(request -> negotiation.addAnswer(
+                                request.domain(), answerRequest(request.domain(), request.request())));
             }
             step = advanceNegotiation(negotiation, view);
         }
@@ -157,10 +182,10 @@ public final class RoutingWarmUp {
         return bits;
     }
 
-    private void answerRequest(Negotiation negotiation, Step.DomainRequest request) {
-        LegOffer offer = routers.get(request.domain()).answerRequest(request.request(), null, null, legs::get);
+    private LegAnswer answerRequest(int domain, LegRequest request) {
+        LegOffer offer = routers.get(domain).answerRequest(request, null, null, legs::get);
         offer.legs().forEach(leg -> legs.put(leg.getId(), leg));
-        negotiation.addAnswer(request.domain(), offer.answer());
+        return offer.answer();
     }
 
     private void reservePath(FlowSpec spec, PathRecord path) {

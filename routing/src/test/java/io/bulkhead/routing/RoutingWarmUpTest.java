@@ -1,6 +1,7 @@
 package io.bulkhead.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
 
@@ -11,5 +12,10 @@ class RoutingWarmUpTest {
 
         assertThat(result.refusedCount()).isPositive().isLessThan(result.agreedCount());
         assertThat(RoutingWarmUp.run(2)).isEqualTo(result);
+    }
+
+    @Test
+    void negotiatesOverARegionWithoutAnInvalidAnswer() {
+        assertThatCode(() -> RoutingWarmUp.runRegion(2)).doesNotThrowAnyException();
     }
 }

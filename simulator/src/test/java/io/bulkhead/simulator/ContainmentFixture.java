@@ -11,6 +11,7 @@ import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.ScriptedLiar.Script;
+import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
 import io.bulkhead.simulator.network.SwitchNode;
@@ -21,6 +22,7 @@ import io.bulkhead.softswitch.pipeline.Frame;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -39,7 +41,11 @@ final class ContainmentFixture {
     final Simulation simulation;
 
     ContainmentFixture(Network network) {
-        simulation = Simulation.start(scheduler, network, liar);
+        this(network, Map.of());
+    }
+
+    ContainmentFixture(Network network, Map<String, String> regionIds) {
+        simulation = Simulation.start(scheduler, network, regionIds, liar, ParentMode.MODEL);
     }
 
     /** Domains a and e, joined through b by {@code linkCount} links on each side, and through c in 3 ms. */

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.MemberStatus;
+import io.bulkhead.protocol.TrustState;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +21,9 @@ final class Child {
     /** A Hello costs time in proportion to the child's flows, so a child cannot reconnect at will. */
     final TokenBucket welcomeLimit;
 
+    /** After a restore from a backup, an honest child has some flows whose keys were issued again. */
+    final TokenBucket foreignStatusLimit;
+
     @Nullable
     Session session;
 
@@ -34,7 +38,14 @@ final class Child {
         id = entry.getId();
         isRegion = entry.getMemberDomainsCount() > 0;
         sessionLostNs = nowNs;
+        foreignStatusLimit = new TokenBucket(500, 1_000 * Timing.MS, nowNs);
         welcomeLimit = new TokenBucket(8, 500 * Timing.MS, nowNs);
+    }
+
+    /** Returns whether the child, or by its word a domain in it, cannot report a cut. */
+    boolean hasUnreachableDomain() {
+        return session == null
+                || members.stream().anyMatch(member -> member.getStatus().getState() == TrustState.UNREACHABLE);
     }
 
     /** Returns whether the child is absent, but not yet for longer than an election takes. */

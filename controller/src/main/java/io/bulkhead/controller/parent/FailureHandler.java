@@ -57,6 +57,7 @@ final class FailureHandler {
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
     void failLossyRoute(Route route, int fromIndex, int toIndex, long nowNs) {
+        attribution.reportToRegions(route, fromIndex, toIndex);
         for (Path path : route.paths) {
             strikeDomains(path.flow, route, fromIndex, toIndex, nowNs);
             if (toIndex > 0) {

@@ -130,7 +130,8 @@ final class Flow {
     int timelineNumber;
     int passedPhases;
 
-    // Membership of the work lists of FlowTable and PlanningQueue.
+    // Membership of the work lists of FlowTable, PlanningQueue and PendingFlows.
+    boolean isWatched;
     boolean isScheduled;
     boolean isDirty;
     boolean isUnpublished;

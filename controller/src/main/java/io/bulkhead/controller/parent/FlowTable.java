@@ -139,6 +139,17 @@ final class FlowTable {
         }
     }
 
+    /** Shows clients a tombstone. The flow stays, unseen and with its reservations, until its ingress confirms the delete. */
+    void publishUnconfirmedDelete(Flow flow) {
+        supersede(flow);
+        Flow tombstone = new Flow(counters.issueKey(), flow.spec, flow.source, flow.destination);
+        tombstone.revision = flow.revision;
+        tombstone.isDeleteRequested = true;
+        tombstone.state = FlowState.DELETED;
+        add(tombstone);
+        publish(tombstone);
+    }
+
     void completeDelete(Flow flow) {
         children.getSource(flow).ingressFlows.remove(flow);
         if (flow.reverse != null) {

@@ -28,9 +28,11 @@ final class LossAttribution {
     }
 
     private final TrustRegistry trust;
+    private final RegionAccusations accusations;
     private final Int2ObjectMap<Losses> lossesByDomain = new Int2ObjectOpenHashMap<>();
 
-    LossAttribution(TrustRegistry trust) {
+    LossAttribution(TrustRegistry trust, Children children) {
+        accusations = new RegionAccusations(children);
         this.trust = trust;
     }
 
@@ -56,8 +58,19 @@ final class LossAttribution {
             if (++losses.count >= MIN_LOSS_COUNT && losses.commonCulprits.cardinality() == 1) {
                 String detail =
                         losses.count + " routes that have no other domain in common lost packets in or next to it";
-                trust.suspect(domain, "packet_loss", detail, true, nowNs);
+                blameDomain(domain, route, detail, true, nowNs);
             }
         }
+    }
+
+    /** {@code route} is the latest of the losses that point at {@code domain}. */
+    void blameDomain(int domain, Route route, String detail, boolean isWeak, long nowNs) {
+        if (!accusations.excuseRegion(domain, route, nowNs)) {
+            trust.suspect(domain, "packet_loss", detail, isWeak, nowNs);
+        }
+    }
+
+    void reportToRegions(Route route, int fromIndex, int toIndex) {
+        accusations.reportLoss(route, fromIndex, toIndex);
     }
 }

@@ -135,12 +135,31 @@ final class ObservationRelay {
         }
     }
 
-    /** What leaves the source child is reported as what leaves the region. Other inner counters are the region's own. */
+    /**
+     * Returns the port of the region under which to report a child's counter, if any. What leaves the source child counts as
+     * leaving the region, and what enters a leg's first trusted child as entering it.
+     */
     private int findReportedPort(Route route, int exit) {
         if (route.links.length == 0 || route.links[0] != exit) {
-            return topology.isOuterLink(exit >> 1) && route.usesLink(exit ^ 1) ? exit >> 1 : Route.NO_PORT;
+            int index = route.findLinkIndex(exit ^ 1);
+            if (index < 0 || (!isTrusted(route.domains[index + 1]) && hasNextChild(route, index + 1))) {
+                return Route.NO_PORT;
+            }
+            while (index > 0 && !topology.isOuterLink(route.getPort(index)) && !isTrusted(route.domains[index])) {
+                index--;
+            }
+            return topology.isOuterLink(route.getPort(index)) ? route.getPort(index) : Route.NO_PORT;
         }
         int outsideIndex = route.findDomainIndex(topology.getOutsideDomain());
         return outsideIndex < 0 ? Route.NO_PORT : route.getPort(outsideIndex - 1);
+    }
+
+    private boolean isTrusted(int domain) {
+        return context.children().findSession(domain) != null
+                && !context.trust().getBarred().get(domain);
+    }
+
+    private boolean hasNextChild(Route route, int domainIndex) {
+        return domainIndex < route.links.length && route.domains[domainIndex + 1] != topology.getOutsideDomain();
     }
 }

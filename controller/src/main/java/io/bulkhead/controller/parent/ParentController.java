@@ -63,6 +63,7 @@ public final class ParentController implements Controller {
     private final Installer installer;
     private final Refusals refusals;
     private final Planner planner;
+    private final PendingFlows pendingFlows;
     private final Reconciler reconciler;
     private final RouteMonitor monitor;
     private final LatencyAuditor auditor;
@@ -97,12 +98,16 @@ public final class ParentController implements Controller {
         trust = new TrustRegistry(environment, store, batch, children, retries, topology.getDomainCount());
         network = new AbstractNetwork(topology, children, trust, retries, nowNs);
         updates = new ActiveUpdates(ledger, routes, children, flows, retries);
-        LossAttribution attribution = new LossAttribution(trust);
+        LossAttribution attribution = new LossAttribution(trust, children);
         failures = new FailureHandler(flows, routes, children, attribution);
         committer = new Committer(environment, batch, flows, routes, children, retries, failures);
         installer = new Installer(environment, ledger, routes, children, updates, committer, failures);
         refusals = new Refusals(flows, children, network, trust, updates, retries);
         planner = new Planner(environment, network, ledger, children, trust, queue, updates, installer, refusals);
+        pendingFlows = new PendingFlows(flows, children, network, trust, refusals);
+        if (topology.hasRegions() && !inventory.hasOutsideDomain()) {
+            flows.setChangeListener(flow -> pendingFlows.watchFlow(flow, environment.getTimeNs()));
+        }
         reconciler = new Reconciler(flows, children, queue, updates, committer, refusals, retries);
         monitor = new RouteMonitor(environment, topology, children, routes, trust, deadlines, failures, attribution);
         routes.addListener(monitor);
@@ -172,6 +177,7 @@ public final class ParentController implements Controller {
                         store,
                         committer,
                         monitor,
+                        attribution,
                         overviews,
                         operations,
                         quarantines,
@@ -297,6 +303,7 @@ public final class ParentController implements Controller {
         trust.refresh(nowNs);
         operations.runTick(nowNs);
         quarantines.sendRequests();
+        pendingFlows.checkFlows(deadlines.getCongestionNs(), nowNs);
     }
 
     private Overview buildOverview() {

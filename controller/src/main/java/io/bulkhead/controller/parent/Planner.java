@@ -148,7 +148,8 @@ final class Planner {
             lastResorts = (BitSet) lastResorts.clone();
             avoidedLinks = new BitSet();
             if (flow.strikes != null) {
-                flow.strikes.addAvoided(avoidedDomains, lastResorts, avoidedLinks);
+                flow.strikes.addAvoided(
+                        domain -> children.getChild(domain).isRegion, avoidedDomains, lastResorts, avoidedLinks);
             }
             lastResorts.andNot(avoidedDomains);
             if (!update.usesLastResorts) {

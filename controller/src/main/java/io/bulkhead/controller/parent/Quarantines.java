@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies operators' quarantines and releases. One for a domain in a region is logged until the region has it. */
 final class Quarantines {
+    static final String EVIDENCE_KIND = "operator";
+
     private static final class Delivery {
         final SetQuarantine request;
 
@@ -58,7 +60,7 @@ final class Quarantines {
         if (child == null) {
             addDelivery(request);
         } else if (request.getQuarantined()) {
-            trust.quarantine(child.getNumber(), "operator", request.getReason());
+            trust.quarantine(child.getNumber(), EVIDENCE_KIND, request.getReason());
         } else {
             trust.release(child.getNumber());
             // What the domain claimed meanwhile may be false or damped; a new session replaces all of it.

@@ -25,6 +25,7 @@ final class Region {
     private final RegionPlanner planner;
     private final InheritedRoutes routes;
     private final InheritedFlows flows;
+    private final InheritedLosses losses;
     private final ObservationRelay relay;
     private final RegionAdvertiser advertiser;
     private final OperationRelay operationRelay;
@@ -35,6 +36,7 @@ final class Region {
             StoreContents store,
             Committer committer,
             RouteMonitor monitor,
+            LossAttribution attribution,
             OverviewBuilder overviews,
             Operations operations,
             Quarantines quarantines,
@@ -45,6 +47,7 @@ final class Region {
         planner = new RegionPlanner(context, legs, holds, report);
         routes = new InheritedRoutes(context, store, legs, report);
         flows = new InheritedFlows(context, committer, routes, planner, report);
+        losses = new InheritedLosses(context, routes, attribution);
         relay = new ObservationRelay(context, routes, monitor, report);
         advertiser = new RegionAdvertiser(context, overviews, report);
         operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
@@ -75,6 +78,7 @@ final class Region {
     }
 
     private void applyCommands(UpwardSession session, Commands commands, long nowNs) {
+        losses.applyCommands(commands, nowNs);
         commands.getRemovedFlowsList().forEach(flows::removeFlow);
         commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
         session.acknowledgements.add(commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);

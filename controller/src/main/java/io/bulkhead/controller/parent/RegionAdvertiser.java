@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.ChildAlarms;
+import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.MemberStatuses;
 import io.bulkhead.protocol.Overview;
@@ -94,7 +95,12 @@ final class RegionAdvertiser {
                 ? present.view()
                 : context.network().createView(new BitSet(), present.retainedCosts());
         // Equal costs are sent too: they make the parent retry its refused flows.
-        report.editAwaited().setCosts(RegionAdvertisement.compute(view, present.barredDomains()));
+        CostAdvertisement costs = RegionAdvertisement.compute(view, present.barredDomains());
+        report.editAwaited()
+                .setCosts(
+                        present.lastResorts().isEmpty()
+                                ? costs
+                                : costs.toBuilder().setOmitsDomains(true).build());
     }
 
     private void addAlarms(long nowNs) {

@@ -28,6 +28,9 @@ final class RegionPlanner {
     /** For a transit child. It leaves time to find other legs within the parent's {@link Timing#STEP_TIMEOUT_NS}. */
     private static final long TRANSIT_TIMEOUT_NS = Timing.STEP_TIMEOUT_NS / 2;
 
+    /** Likewise below the parent's, which would blame the whole region. */
+    private static final long ENDPOINT_TIMEOUT_NS = Timing.ENDPOINT_TIMEOUT_NS * 2 / 3;
+
     private static final long CHECK_INTERVAL_NS = 25 * Timing.MS;
     private static final int SEARCHES_PER_TASK = 16;
 
@@ -311,7 +314,7 @@ final class RegionPlanner {
             return;
         }
         int[] lateDomains = request.awaitedDomains.stream()
-                .filter(domain -> waitNs > Timing.ENDPOINT_TIMEOUT_NS || !request.resolved.hasEndpointIn(domain))
+                .filter(domain -> waitNs > ENDPOINT_TIMEOUT_NS || !request.resolved.hasEndpointIn(domain))
                 .toArray();
         for (int domain : lateDomains) {
             context.trust().markSlow(domain, nowNs);

@@ -30,6 +30,7 @@ final class ReportHandler {
     private final Operations operations;
     private final FlowDamper damper;
     private final LatencyAuditor auditor;
+    private final LiarEvacuator liarEvacuator;
     private long ignoredClaimCount;
     private BiConsumer<Child, Report> listener = (child, report) -> {};
 
@@ -58,6 +59,7 @@ final class ReportHandler {
         this.installer = installer;
         this.committer = committer;
         this.failures = failures;
+        liarEvacuator = new LiarEvacuator(routes, trust, failures);
         this.monitor = monitor;
         this.operations = operations;
         this.damper = damper;
@@ -135,6 +137,9 @@ final class ReportHandler {
         }
         Prefetcher.processItems(
                 reported, Prefetcher::loadRoutes, route -> failures.failReportedRoute(child, route, nowNs));
+        if (!reported.isEmpty()) {
+            liarEvacuator.onFailuresReported(child, nowNs);
+        }
     }
 
     private void handleIngressStatus(Child child, IngressStatus status, long nowNs) {
@@ -143,6 +148,9 @@ final class ReportHandler {
             damper.handleStatus(flow, status, nowNs);
         } else if (flow != null) {
             ignoredClaimCount++;
+            if (!child.foreignStatusLimit.tryAcquire(nowNs)) {
+                trust.quarantine(child.number, "foreign_flows", "keeps reporting on flows that enter elsewhere");
+            }
         }
     }
 

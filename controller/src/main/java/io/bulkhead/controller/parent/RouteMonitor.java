@@ -149,7 +149,7 @@ final class RouteMonitor implements RouteTable.Listener {
         enterState(State.ANALYZING, nowNs);
         CounterAnalysis.Round closed = round;
         round = new CounterAnalysis.Round();
-        children.getAll().forEach(child -> closed.unreachableDomains.set(child.number, child.session == null));
+        children.getAll().forEach(child -> closed.unreachableDomains.set(child.number, child.hasUnreachableDomain()));
         environment.runOnWorker(() -> analysis.analyzeRound(closed, times), () -> applyFindings(closed));
     }
 
@@ -226,7 +226,7 @@ final class RouteMonitor implements RouteTable.Listener {
     private void failLossyRoute(CounterAnalysis.RouteLoss found, BitSet unreachableDomains, long nowNs) {
         LossMeter.Loss loss = found.loss();
         // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
-        if (found.spansTransitDomain(unreachableDomains::get)) {
+        if (found.spansTransitDomain(domain -> unreachableDomains.get(domain) && !isLiveRegion(domain))) {
             failures.failRoute(found.route(), nowNs);
         } else {
             attribution.recordLoss(found.route(), loss.fromIndex(), loss.toIndex(), nowNs);
@@ -236,5 +236,11 @@ final class RouteMonitor implements RouteTable.Listener {
 
     private boolean spansDistrusted(CounterAnalysis.RouteLoss found) {
         return found.spansTransitDomain(trust.getBarred()::get);
+    }
+
+    /** Its word about its domains must not excuse it. */
+    private boolean isLiveRegion(int domain) {
+        Child child = children.getChild(domain);
+        return child.isRegion && child.session != null;
     }
 }

@@ -18,6 +18,9 @@ final class Strikes {
     /** With this many strikes a domain is barred; with fewer it is a last resort. */
     private static final int BARRING_COUNT = 2;
 
+    /** A region needs the first strikes to find out which of its domains to avoid. */
+    private static final int REGION_BARRING_COUNT = 2 * BARRING_COUNT;
+
     private record Strike(int count, long atNs) {}
 
     private final Int2ObjectMap<Strike> domainStrikes = new Int2ObjectOpenHashMap<>(2);
@@ -56,10 +59,11 @@ final class Strikes {
         return domainStrikes.isEmpty() && linkStrikeTimesNs.isEmpty();
     }
 
-    void addAvoided(BitSet barredDomains, BitSet lastResorts, BitSet barredLinks) {
+    void addAvoided(IntPredicate isRegion, BitSet barredDomains, BitSet lastResorts, BitSet barredLinks) {
         for (Int2ObjectMap.Entry<Strike> entry : domainStrikes.int2ObjectEntrySet()) {
             int domain = entry.getIntKey();
-            boolean isBarred = entry.getValue().count() >= BARRING_COUNT;
+            boolean isBarred =
+                    entry.getValue().count() >= (isRegion.test(domain) ? REGION_BARRING_COUNT : BARRING_COUNT);
             (isBarred ? barredDomains : lastResorts).set(domain);
         }
         linkStrikeTimesNs.keySet().forEach((int link) -> barredLinks.set(link));

@@ -90,6 +90,11 @@ final class TrustRegistry {
         return barred;
     }
 
+    /** Returns whether the domain is quarantined for its own authenticated misbehavior, not only on an operator's word. */
+    boolean hasMisbehaved(int domain) {
+        return standings[domain].isQuarantined && !standings[domain].evidence.containsKey(Quarantines.EVIDENCE_KIND);
+    }
+
     boolean isQuarantined(int domain) {
         return standings[domain].isQuarantined;
     }
@@ -133,6 +138,10 @@ final class TrustRegistry {
 
     /** For what others have observed, which proves nothing. */
     void suspect(int domain, String kind, String detail, boolean isWeak, long nowNs) {
+        if (!children.getAll().contains(children.getChild(domain))) {
+            // Losses between two visits of an inherited route point at the outside domain.
+            return;
+        }
         Standing standing = standings[domain];
         long durationNs = isWeak && standing.lapsedSuspicionCount == 0
                 ? WEAK_SUSPICION_NS
