@@ -49,7 +49,7 @@ public final class LabSwitchHost {
             agents.add(new Agent(
                     partition,
                     getRecorder.apply(partition.getIndex()),
-                    new TrafficSource(wiring, partition.getFabric()),
+                    new TrafficSource(wiring, partition.getFabric(), settings.layout().hasPartitionPerSwitch(wiring)),
                     new FaultInjector(wiring, partition)));
         }
     }

@@ -29,7 +29,10 @@ final class TrafficSource {
     /** Twenty packets a second. */
     private static final int SAMPLED_SLOT_COUNT = 2;
 
-    private static final class Sender {
+    /** A lone switch uses few slots, at the times of its hellos, since it costs a wake-up on every hop to use one. */
+private static final int SINGLE_SWITCH_SLOT_STRIDE = 8;
+
+private static final class Sender {
         final int flowIndex;
         final FlowHeaders headers;
         final byte[] frame;
@@ -52,11 +55,16 @@ final class TrafficSource {
     private final Int2ObjectOpenHashMap<Sender> sendersByFlow = new Int2ObjectOpenHashMap<>();
     private final List<List<Sender>> slots = createSlots(SLOT_COUNT);
     private final List<List<Sender>> sampledSlots = createSlots(SAMPLED_SLOT_COUNT);
-    private boolean isTicking;
+    private final int slotStride;
+private final int sampledSlotStride;
+private boolean isTicking;
+private boolean isSampleTicking;
     private long sentPacketCount;
     private long maxLagNs;
 
-    TrafficSource(Wiring wiring, Fabric fabric) {
+    TrafficSource(Wiring wiring, Fabric fabric, boolean isSingleSwitch) {
+slotStride = isSingleSwitch ? SINGLE_SWITCH_SLOT_STRIDE : 1;
+sampledSlotStride = isSingleSwitch ? SAMPLED_SLOT_COUNT : 1;
         this.wiring = wiring;
         this.fabric = fabric;
     }
@@ -65,7 +73,7 @@ final class TrafficSource {
         return sentPacketCount;
     }
 
-    /** Every partition is told of every flow, since a flow's source may move from one to another. */
+    /** A partition is also told of a flow whose source has moved to another. */
     void setTraffic(Traffic traffic) {
         Sender previous = sendersByFlow.remove(traffic.flowIndex());
         if (previous != null) {
@@ -78,16 +86,13 @@ final class TrafficSource {
         List<List<Sender>> period = traffic.isSampled() ? sampledSlots : slots;
         long sourceDomain = wiring.getDomainOfSwitch(wiring.getSwitchOfEndpoint(headers.source()));
         int destinationDomain = wiring.getDomainOfSwitch(wiring.getSwitchOfEndpoint(headers.destination()));
-        List<Sender> slot =
-                period.get(Math.floorMod(HashCommon.mix(sourceDomain << 32 | destinationDomain), period.size()));
+        int stride = traffic.isSampled() ? sampledSlotStride : slotStride;
+List<Sender> slot = period.get(stride * Math.floorMod(HashCommon.mix(sourceDomain << 32 | destinationDomain), period.size() / stride));
         Sender sender = new Sender(traffic.flowIndex(), headers, headers.createFrame(wiring.getNetwork()), slot);
         slot.add(sender);
         sendersByFlow.put(sender.flowIndex, sender);
-        if (!isTicking) {
-            isTicking = true;
-            scheduleSampledSlot(getNextSlotNumber());
-            scheduleSlot(getNextSlotNumber());
-        }
+        if (traffic.isSampled() && !isSampleTicking) { isSampleTicking = true; scheduleSampledSlot(getNextSlotNumber(stride)); }
+else if (!traffic.isSampled() && !isTicking) { isTicking = true; scheduleSlot(getNextSlotNumber(stride)); }
     }
 
     void stopTraffic() {
@@ -103,7 +108,7 @@ final class TrafficSource {
     private void scheduleSampledSlot(long slotNumber) {
         fabric.schedule(slotNumber * SLOT_NS, () -> {
             sampledSlots.get(Math.floorMod(slotNumber, SAMPLED_SLOT_COUNT)).forEach(this::sendPacket);
-            scheduleSampledSlot(slotNumber + 1);
+            scheduleSampledSlot(slotNumber + sampledSlotStride);
         });
     }
 
@@ -113,12 +118,11 @@ final class TrafficSource {
         maxLagNs = Math.max(maxLagNs, dueNs - slotNumber * SLOT_NS);
         fabric.schedule(dueNs, () -> {
             slots.get(Math.floorMod(slotNumber, SLOT_COUNT)).forEach(this::sendPacket);
-            scheduleSlot(slotNumber + 1);
+            scheduleSlot(slotNumber + slotStride);
         });
     }
 
-    private static long getNextSlotNumber() {
-        return Math.floorDiv(LabClock.getTimeNs(), SLOT_NS) + 1;
+    private static long getNextSlotNumber(int stride) { return (Math.floorDiv(LabClock.getTimeNs(), stride * SLOT_NS) + 1) * stride;
     }
 
     private void sendPacket(Sender sender) {

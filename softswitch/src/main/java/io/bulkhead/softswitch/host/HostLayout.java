@@ -29,7 +29,9 @@ public record HostLayout(List<Address> addresses, int threadsPerHost) {
         return addresses.size() * threadsPerHost;
     }
 
-    public int getHostOfPartition(int partition) {
+    public boolean hasPartitionPerSwitch(Wiring wiring) { return getPartitionCount() == wiring.getNetwork().switches().size(); }
+
+public int getHostOfPartition(int partition) {
         return partition % addresses.size();
     }
 
@@ -41,7 +43,7 @@ public record HostLayout(List<Address> addresses, int threadsPerHost) {
 
     /** Returns each switch's partition: domains go, largest first, to the partition with the fewest switches. */
     public int[] assignSwitches(Wiring wiring) {
-        if (getPartitionCount() == wiring.getNetwork().switches().size()) {
+        if (hasPartitionPerSwitch(wiring)) {
             return IntStream.range(0, getPartitionCount()).toArray();
         }
         int[] domainBySwitch = IntStream.range(0, wiring.getNetwork().switches().size())

@@ -24,10 +24,13 @@ import org.slf4j.LoggerFactory;
 public final class Partition {
     private static final Logger LOG = LoggerFactory.getLogger(Partition.class);
 
-    /** The thread wakes for the fabric at most this often, so that one wake-up serves many frames. */
-    private static final long TICK_NS = 1_000_000;
+    
 
     private final int index;
+
+/** The thread runs the fabric at most this often, so that one step serves many frames. */
+private final long tickNs;
+
     private final EventLoop eventLoop;
     private final LongSupplier clock;
     private final Fabric fabric;
@@ -45,13 +48,12 @@ public final class Partition {
     private long lastTickNs;
 
     Partition(
-            int index,
-            EventLoop eventLoop,
+            int index, long tickNs, EventLoop eventLoop,
             LongSupplier clock,
             Fabric fabric,
             BatchCodec outbox,
             Consumer<List<byte[]>> batchRouter) {
-        this.index = index;
+        this.index = index; this.tickNs = tickNs;
         this.eventLoop = eventLoop;
         this.clock = clock;
         this.fabric = fabric;
@@ -105,8 +107,8 @@ public final class Partition {
     void receiveBatch(byte[] batch, long nowNs) {
         inbox.add(batch);
         long expectedWakeNs = wakeNs.get();
-        if (expectedWakeNs > nowNs + TICK_NS && wakeNs.compareAndSet(expectedWakeNs, Long.MIN_VALUE)) {
-            eventLoop.execute(this::runTick);
+        if (expectedWakeNs > nowNs + tickNs && wakeNs.compareAndSet(expectedWakeNs, Long.MIN_VALUE)) {
+            eventLoop.execute(this::onBatch);
         }
     }
 
@@ -140,7 +142,9 @@ public final class Partition {
         scheduleTick(nowNs);
     }
 
-    private void advanceFabric() {
+    private void onBatch() { long nowNs = clock.getAsLong(); if (nowNs - lastTickNs >= tickNs) { runTick(); } else { scheduleTick(nowNs); } }
+
+private void advanceFabric() {
         long nowNs = clock.getAsLong();
         for (byte[] batch = inbox.poll(); batch != null; batch = inbox.poll()) {
             nowNs = clock.getAsLong();
@@ -150,11 +154,11 @@ public final class Partition {
     }
 
     private void scheduleTick(long nowNs) {
-        long dueNs = Math.max(fabric.getNextDeadlineNs(), lastTickNs + TICK_NS);
+        long dueNs = Math.max(fabric.getNextDeadlineNs(), lastTickNs + tickNs);
         wakeNs.set(dueNs);
         // A sender that saw the previous value of wakeNs relies on an earlier wake-up.
         if (!inbox.isEmpty()) {
-            dueNs = lastTickNs + TICK_NS;
+            dueNs = lastTickNs + tickNs;
         }
         if (timer != null) {
             if (timerNs <= dueNs) {

@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one host's share of a network's switches, each connected to every controller of its domain. */
 public final class SwitchHost implements AutoCloseable {
-    private final SwitchHostConfig config;
+    private static final long TICK_NS = 1_000_000;
+
+/** A lone switch has few frames in each step, and every step sends a datagram to each neighbour. */
+private static final long SINGLE_SWITCH_TICK_NS = 3_000_000;
+
+private final SwitchHostConfig config;
     private final LongSupplier clock;
     private final EventLoopGroup threads;
     private final Int2ObjectMap<Partition> partitions = new Int2ObjectLinkedOpenHashMap<>();
@@ -84,7 +89,8 @@ public final class SwitchHost implements AutoCloseable {
 
     private void createPartitions(IntFunction<FabricObserver> observerFactory) {
         HostLayout layout = config.layout();
-        int[] partitionBySwitch = layout.assignSwitches(config.wiring());
+        long tickNs = layout.hasPartitionPerSwitch(config.wiring()) ? SINGLE_SWITCH_TICK_NS : TICK_NS;
+int[] partitionBySwitch = layout.assignSwitches(config.wiring());
         for (int index = 0; index < layout.getPartitionCount(); index++) {
             if (layout.getHostOfPartition(index) == config.hostIndex()) {
                 BatchCodec outbox = new BatchCodec(index, layout.getPartitionCount());
@@ -95,7 +101,7 @@ public final class SwitchHost implements AutoCloseable {
                         outbox,
                         observerFactory.apply(index),
                         clock.getAsLong());
-                partitions.put(index, new Partition(index, threads.next(), clock, fabric, outbox, this::routeBatches));
+                partitions.put(index, new Partition(index, tickNs, threads.next(), clock, fabric, outbox, this::routeBatches));
             }
         }
     }

@@ -29,8 +29,7 @@ final class Tunnels {
     private static final Logger LOG = LoggerFactory.getLogger(Tunnels.class);
     private static final int SOCKET_BUFFER_BYTES = 4 << 20;
 
-    /** Long enough that most acknowledgements travel with other traffic. */
-    private static final long TIMER_INTERVAL_MS = 50;
+    private static final long TIMER_INTERVAL_MS = 150;
 
     private static final int MAX_DATAGRAMS_PER_READ = 64;
 
@@ -113,7 +112,7 @@ final class Tunnels {
         long nowNs = System.nanoTime();
         for (ReliableChannel peer : peersByHost.values()) {
             peer.advanceTime(nowNs);
-            if (peer.isAwaitingAcknowledgement()) {
+            if (!peer.isIdle()) {
                 scheduleTimer();
             }
         }

@@ -231,7 +231,9 @@ public final class Fabric {
     }
 
     private void runHelloRound() {
-        schedule(nowNs + LivenessDetector.ROUND_INTERVAL_NS, this::runHelloRound);
+        // All partitions have their rounds at the same times, so that one wake-up receives several neighbours' hellos.
+long intervalNs = LivenessDetector.ROUND_INTERVAL_NS;
+schedule((Math.floorDiv(nowNs, intervalNs) + 1) * intervalNs, this::runHelloRound);
         liveness.runRound();
     }
 

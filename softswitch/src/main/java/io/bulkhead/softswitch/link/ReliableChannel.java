@@ -30,8 +30,11 @@ public final class ReliableChannel {
     /** A busy sender must not wait for the receiver's timer. */
     private static final int MAX_OWED_COUNT = MAX_WINDOW_COUNT / 4;
 
-    private static final long MIN_TIMEOUT_NS = 150_000_000;
-    private static final long MAX_TIMEOUT_NS = 400_000_000;
+    /** Above the interval of the links' hellos, so that an acknowledgement travels with the next one. */
+private static final long ACKNOWLEDGEMENT_DELAY_NS = 120_000_000;
+
+private static final long MIN_TIMEOUT_NS = 300_000_000;
+private static final long MAX_TIMEOUT_NS = 600_000_000;
 
     private final long session;
     private final Consumer<byte[]> datagramSender;
@@ -46,6 +49,7 @@ public final class ReliableChannel {
     private long peerSession;
     private long expectedSequence;
     private int owedCount;
+private long owedSinceNs;
 
     /** {@code session} is not 0, and differs between incarnations of this side. */
     public ReliableChannel(long session, Consumer<byte[]> datagramSender, Consumer<byte[]> messageReceiver) {
@@ -79,11 +83,9 @@ public final class ReliableChannel {
         }
     }
 
-    public boolean isAwaitingAcknowledgement() {
-        return !unacknowledged.isEmpty();
-    }
+    public boolean isIdle() { return unacknowledged.isEmpty() && owedCount == 0; }
 
-    /** Retransmits and acknowledges; call it within 50 ms of any traffic, until all is acknowledged. */
+    /** Retransmits and acknowledges; call it every 150 ms or sooner, unless the channel is idle. */
     public void advanceTime(long nowNs) {
         if (!unacknowledged.isEmpty() && nowNs >= retransmitNs) {
             long sequence = oldestSequence;
@@ -93,7 +95,7 @@ public final class ReliableChannel {
             timeoutNs = Math.min(2 * timeoutNs, MAX_TIMEOUT_NS);
             retransmitNs = nowNs + timeoutNs;
         }
-        if (owedCount > 0) {
+        if (owedCount > 0 && nowNs - owedSinceNs >= ACKNOWLEDGEMENT_DELAY_NS) {
             sendDatagram(0, new byte[0]);
         }
     }
@@ -113,7 +115,7 @@ public final class ReliableChannel {
             expectedSequence = senderOldestSequence;
         }
         if (datagram.hasRemaining()) {
-            owedCount++;
+            if (owedCount++ == 0) { owedSinceNs = nowNs; }
             if (sequence == expectedSequence) {
                 expectedSequence++;
                 unpackMessages(datagram);

@@ -68,11 +68,9 @@ final class ReliableChannelTest {
 
     @Test
     void resumesAfterEitherSideRestarts() {
-        sendNumber(1, 4);
-        exchangeDatagrams();
+        sendNumber(1, 4); exchangeUntilIdle();
         receiver = createReceiver(3);
-        sendNumber(2, 4);
-        exchangeDatagrams();
+        sendNumber(2, 4); exchangeUntilIdle();
         sender = createSender(4);
         sendNumber(3, 4);
         exchangeDatagrams();
@@ -98,7 +96,9 @@ final class ReliableChannelTest {
         sender.flush(nowNs);
     }
 
-    private void exchangeDatagrams() {
+    private void exchangeUntilIdle() { for (int step = 0; step < 20; step++) { exchangeDatagrams(); } assertThat(sender.isIdle()).isTrue(); }
+
+private void exchangeDatagrams() {
         nowNs += STEP_NS;
         deliverDatagrams(toReceiver, receiver);
         deliverDatagrams(toSender, sender);
