@@ -1,14 +1,12 @@
 package io.bulkhead.lab.cluster;
 
-import io.bulkhead.softswitch.link.Wiring;
-import io.bulkhead.transport.Address;
-import java.util.ArrayList;
-
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.softswitch.host.HostLayout;
+import io.bulkhead.softswitch.link.Wiring;
+import io.bulkhead.transport.Address;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * How the switches of a lab on several machines are divided among processes.
@@ -26,11 +24,13 @@ public record SwitchPlacement(boolean isProcessPerSwitch, int threadCount) {
             return new HostLayout(machines.stream().map(hosts::allocateAddress).toList(), threadCount);
         }
         Wiring wiring = new Wiring(network);
-List<Address> addresses = new ArrayList<>();
-long linkEndCount = 0;
-for (int index = 0; index < network.switches().size(); index++) {
-int machine = (int) (linkEndCount * machines.size() / (wiring.getLinkEndCount() + 1));
-addresses.add(hosts.allocateAddress(machines.get(machine)));
-linkEndCount += wiring.getLinkEnds(index).size(); }
-return new HostLayout(addresses, 1); }
+        List<Address> addresses = new ArrayList<>();
+        long linkEndCount = 0;
+        for (int index = 0; index < network.switches().size(); index++) {
+            int machine = (int) (linkEndCount * machines.size() / (wiring.getLinkEndCount() + 1));
+            addresses.add(hosts.allocateAddress(machines.get(machine)));
+            linkEndCount += wiring.getLinkEnds(index).size();
+        }
+        return new HostLayout(addresses, 1);
+    }
 }

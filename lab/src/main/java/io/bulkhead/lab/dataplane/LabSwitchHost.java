@@ -49,7 +49,8 @@ public final class LabSwitchHost {
             agents.add(new Agent(
                     partition,
                     getRecorder.apply(partition.getIndex()),
-                    new TrafficSource(wiring, partition.getFabric(), settings.layout().hasPartitionPerSwitch(wiring)),
+                    new TrafficSource(
+                            wiring, partition.getFabric(), settings.layout().hasPartitionPerSwitch(wiring)),
                     new FaultInjector(wiring, partition)));
         }
     }

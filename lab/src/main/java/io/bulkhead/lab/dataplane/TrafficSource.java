@@ -30,9 +30,9 @@ final class TrafficSource {
     private static final int SAMPLED_SLOT_COUNT = 2;
 
     /** A lone switch uses few slots, at the times of its hellos, since it costs a wake-up on every hop to use one. */
-private static final int SINGLE_SWITCH_SLOT_STRIDE = 8;
+    private static final int SINGLE_SWITCH_SLOT_STRIDE = 8;
 
-private static final class Sender {
+    private static final class Sender {
         final int flowIndex;
         final FlowHeaders headers;
         final byte[] frame;
@@ -56,15 +56,15 @@ private static final class Sender {
     private final List<List<Sender>> slots = createSlots(SLOT_COUNT);
     private final List<List<Sender>> sampledSlots = createSlots(SAMPLED_SLOT_COUNT);
     private final int slotStride;
-private final int sampledSlotStride;
-private boolean isTicking;
-private boolean isSampleTicking;
+    private final int sampledSlotStride;
+    private boolean isTicking;
+    private boolean isSampleTicking;
     private long sentPacketCount;
     private long maxLagNs;
 
     TrafficSource(Wiring wiring, Fabric fabric, boolean isSingleSwitch) {
-slotStride = isSingleSwitch ? SINGLE_SWITCH_SLOT_STRIDE : 1;
-sampledSlotStride = isSingleSwitch ? SAMPLED_SLOT_COUNT : 1;
+        slotStride = isSingleSwitch ? SINGLE_SWITCH_SLOT_STRIDE : 1;
+        sampledSlotStride = isSingleSwitch ? SAMPLED_SLOT_COUNT : 1;
         this.wiring = wiring;
         this.fabric = fabric;
     }
@@ -87,12 +87,18 @@ sampledSlotStride = isSingleSwitch ? SAMPLED_SLOT_COUNT : 1;
         long sourceDomain = wiring.getDomainOfSwitch(wiring.getSwitchOfEndpoint(headers.source()));
         int destinationDomain = wiring.getDomainOfSwitch(wiring.getSwitchOfEndpoint(headers.destination()));
         int stride = traffic.isSampled() ? sampledSlotStride : slotStride;
-List<Sender> slot = period.get(stride * Math.floorMod(HashCommon.mix(sourceDomain << 32 | destinationDomain), period.size() / stride));
+        List<Sender> slot = period.get(
+                stride * Math.floorMod(HashCommon.mix(sourceDomain << 32 | destinationDomain), period.size() / stride));
         Sender sender = new Sender(traffic.flowIndex(), headers, headers.createFrame(wiring.getNetwork()), slot);
         slot.add(sender);
         sendersByFlow.put(sender.flowIndex, sender);
-        if (traffic.isSampled() && !isSampleTicking) { isSampleTicking = true; scheduleSampledSlot(getNextSlotNumber(stride)); }
-else if (!traffic.isSampled() && !isTicking) { isTicking = true; scheduleSlot(getNextSlotNumber(stride)); }
+        if (traffic.isSampled() && !isSampleTicking) {
+            isSampleTicking = true;
+            scheduleSampledSlot(getNextSlotNumber(stride));
+        } else if (!traffic.isSampled() && !isTicking) {
+            isTicking = true;
+            scheduleSlot(getNextSlotNumber(stride));
+        }
     }
 
     void stopTraffic() {
@@ -122,7 +128,8 @@ else if (!traffic.isSampled() && !isTicking) { isTicking = true; scheduleSlot(ge
         });
     }
 
-    private static long getNextSlotNumber(int stride) { return (Math.floorDiv(LabClock.getTimeNs(), stride * SLOT_NS) + 1) * stride;
+    private static long getNextSlotNumber(int stride) {
+        return (Math.floorDiv(LabClock.getTimeNs(), stride * SLOT_NS) + 1) * stride;
     }
 
     private void sendPacket(Sender sender) {

@@ -29,9 +29,11 @@ public record HostLayout(List<Address> addresses, int threadsPerHost) {
         return addresses.size() * threadsPerHost;
     }
 
-    public boolean hasPartitionPerSwitch(Wiring wiring) { return getPartitionCount() == wiring.getNetwork().switches().size(); }
+    public boolean hasPartitionPerSwitch(Wiring wiring) {
+        return getPartitionCount() == wiring.getNetwork().switches().size();
+    }
 
-public int getHostOfPartition(int partition) {
+    public int getHostOfPartition(int partition) {
         return partition % addresses.size();
     }
 

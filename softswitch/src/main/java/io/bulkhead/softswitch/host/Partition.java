@@ -24,12 +24,10 @@ import org.slf4j.LoggerFactory;
 public final class Partition {
     private static final Logger LOG = LoggerFactory.getLogger(Partition.class);
 
-    
-
     private final int index;
 
-/** The thread runs the fabric at most this often, so that one step serves many frames. */
-private final long tickNs;
+    /** The thread runs the fabric at most this often, so that one step serves many frames. */
+    private final long tickNs;
 
     private final EventLoop eventLoop;
     private final LongSupplier clock;
@@ -48,12 +46,15 @@ private final long tickNs;
     private long lastTickNs;
 
     Partition(
-            int index, long tickNs, EventLoop eventLoop,
+            int index,
+            long tickNs,
+            EventLoop eventLoop,
             LongSupplier clock,
             Fabric fabric,
             BatchCodec outbox,
             Consumer<List<byte[]>> batchRouter) {
-        this.index = index; this.tickNs = tickNs;
+        this.index = index;
+        this.tickNs = tickNs;
         this.eventLoop = eventLoop;
         this.clock = clock;
         this.fabric = fabric;
@@ -142,9 +143,16 @@ private final long tickNs;
         scheduleTick(nowNs);
     }
 
-    private void onBatch() { long nowNs = clock.getAsLong(); if (nowNs - lastTickNs >= tickNs) { runTick(); } else { scheduleTick(nowNs); } }
+    private void onBatch() {
+        long nowNs = clock.getAsLong();
+        if (nowNs - lastTickNs >= tickNs) {
+            runTick();
+        } else {
+            scheduleTick(nowNs);
+        }
+    }
 
-private void advanceFabric() {
+    private void advanceFabric() {
         long nowNs = clock.getAsLong();
         for (byte[] batch = inbox.poll(); batch != null; batch = inbox.poll()) {
             nowNs = clock.getAsLong();

@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class SwitchHost implements AutoCloseable {
     private static final long TICK_NS = 1_000_000;
 
-/** A lone switch has few frames in each step, and every step sends a datagram to each neighbour. */
-private static final long SINGLE_SWITCH_TICK_NS = 3_000_000;
+    /** A lone switch has few frames in each step, and every step sends a datagram to each neighbour. */
+    private static final long SINGLE_SWITCH_TICK_NS = 3_000_000;
 
-private final SwitchHostConfig config;
+    private final SwitchHostConfig config;
     private final LongSupplier clock;
     private final EventLoopGroup threads;
     private final Int2ObjectMap<Partition> partitions = new Int2ObjectLinkedOpenHashMap<>();
@@ -90,7 +90,7 @@ private final SwitchHostConfig config;
     private void createPartitions(IntFunction<FabricObserver> observerFactory) {
         HostLayout layout = config.layout();
         long tickNs = layout.hasPartitionPerSwitch(config.wiring()) ? SINGLE_SWITCH_TICK_NS : TICK_NS;
-int[] partitionBySwitch = layout.assignSwitches(config.wiring());
+        int[] partitionBySwitch = layout.assignSwitches(config.wiring());
         for (int index = 0; index < layout.getPartitionCount(); index++) {
             if (layout.getHostOfPartition(index) == config.hostIndex()) {
                 BatchCodec outbox = new BatchCodec(index, layout.getPartitionCount());
@@ -101,7 +101,8 @@ int[] partitionBySwitch = layout.assignSwitches(config.wiring());
                         outbox,
                         observerFactory.apply(index),
                         clock.getAsLong());
-                partitions.put(index, new Partition(index, tickNs, threads.next(), clock, fabric, outbox, this::routeBatches));
+                partitions.put(
+                        index, new Partition(index, tickNs, threads.next(), clock, fabric, outbox, this::routeBatches));
             }
         }
     }

@@ -232,8 +232,8 @@ public final class Fabric {
 
     private void runHelloRound() {
         // All partitions have their rounds at the same times, so that one wake-up receives several neighbours' hellos.
-long intervalNs = LivenessDetector.ROUND_INTERVAL_NS;
-schedule((Math.floorDiv(nowNs, intervalNs) + 1) * intervalNs, this::runHelloRound);
+        long intervalNs = LivenessDetector.ROUND_INTERVAL_NS;
+        schedule((Math.floorDiv(nowNs, intervalNs) + 1) * intervalNs, this::runHelloRound);
         liveness.runRound();
     }
 

@@ -31,10 +31,10 @@ public final class ReliableChannel {
     private static final int MAX_OWED_COUNT = MAX_WINDOW_COUNT / 4;
 
     /** Above the interval of the links' hellos, so that an acknowledgement travels with the next one. */
-private static final long ACKNOWLEDGEMENT_DELAY_NS = 120_000_000;
+    private static final long ACKNOWLEDGEMENT_DELAY_NS = 120_000_000;
 
-private static final long MIN_TIMEOUT_NS = 300_000_000;
-private static final long MAX_TIMEOUT_NS = 600_000_000;
+    private static final long MIN_TIMEOUT_NS = 300_000_000;
+    private static final long MAX_TIMEOUT_NS = 600_000_000;
 
     private final long session;
     private final Consumer<byte[]> datagramSender;
@@ -49,7 +49,7 @@ private static final long MAX_TIMEOUT_NS = 600_000_000;
     private long peerSession;
     private long expectedSequence;
     private int owedCount;
-private long owedSinceNs;
+    private long owedSinceNs;
 
     /** {@code session} is not 0, and differs between incarnations of this side. */
     public ReliableChannel(long session, Consumer<byte[]> datagramSender, Consumer<byte[]> messageReceiver) {
@@ -83,7 +83,9 @@ private long owedSinceNs;
         }
     }
 
-    public boolean isIdle() { return unacknowledged.isEmpty() && owedCount == 0; }
+    public boolean isIdle() {
+        return unacknowledged.isEmpty() && owedCount == 0;
+    }
 
     /** Retransmits and acknowledges; call it every 150 ms or sooner, unless the channel is idle. */
     public void advanceTime(long nowNs) {
@@ -115,7 +117,9 @@ private long owedSinceNs;
             expectedSequence = senderOldestSequence;
         }
         if (datagram.hasRemaining()) {
-            if (owedCount++ == 0) { owedSinceNs = nowNs; }
+            if (owedCount++ == 0) {
+                owedSinceNs = nowNs;
+            }
             if (sequence == expectedSequence) {
                 expectedSequence++;
                 unpackMessages(datagram);

@@ -68,9 +68,11 @@ final class ReliableChannelTest {
 
     @Test
     void resumesAfterEitherSideRestarts() {
-        sendNumber(1, 4); exchangeUntilIdle();
+        sendNumber(1, 4);
+        exchangeUntilIdle();
         receiver = createReceiver(3);
-        sendNumber(2, 4); exchangeUntilIdle();
+        sendNumber(2, 4);
+        exchangeUntilIdle();
         sender = createSender(4);
         sendNumber(3, 4);
         exchangeDatagrams();
@@ -96,9 +98,14 @@ final class ReliableChannelTest {
         sender.flush(nowNs);
     }
 
-    private void exchangeUntilIdle() { for (int step = 0; step < 20; step++) { exchangeDatagrams(); } assertThat(sender.isIdle()).isTrue(); }
+    private void exchangeUntilIdle() {
+        for (int step = 0; step < 20; step++) {
+            exchangeDatagrams();
+        }
+        assertThat(sender.isIdle()).isTrue();
+    }
 
-private void exchangeDatagrams() {
+    private void exchangeDatagrams() {
         nowNs += STEP_NS;
         deliverDatagrams(toReceiver, receiver);
         deliverDatagrams(toSender, sender);
