@@ -83,12 +83,55 @@ Process logs grew by about 1 MiB in all.
 Two guesses were wrong for large networks. Small segments and snapshots inside a storm cost a fifth of Ratis's CPU time there, and a
 domain's storm often writes less than the first burst threshold of 128 KiB a second. It is now 16 KiB.
 
+With that setting, seed 12 passed, and the parent's disks stayed at 8 to 9 MiB from minute 10. Its gateways' resident memory still rose
+in a straight line, because a quiet JVM takes half an hour to touch a young generation of 384 MiB. Small labs now give it 64 MiB.
+
+The leader's rise at 1,000 changes a second was no leak either. In 1.4 million changes with the default limits, and the three-replica parent:
+
+| Minute | 4 | 10 | 14 | 18 | 20 | 22 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Live heap of the leader, MiB, after a forced collection | 183 | 242 | 259 | 272 | 224 | 229 |
+| The same of a gateway | 77 | 85 | 79 | 85 | 76 | 79 |
+| Disk of a parent replica, MiB | 87 | 152 | 192 | 216 | 184 | 151 |
+
 ### The lab's judge
 
 | Difference from the independent checker | Cause | Fix |
 | --- | --- | --- |
 | It missed seed 3's removals of healthy paths | A path that was ever damaged stayed excused | The failure must have ended at most 2 s before the path broke |
 | Its slowest flow took 2.2 s instead of 8.6 s | It judged a refusal by the capacity that was free throughout the 2 s after the cut, which counts each flow's old and new paths together | The last second only. Both now give 8,624.7 ms, and the same p50 and p99. |
+
+## After the parent's change to four replicas
+
+All of this ran on 1eb5394. The tester wrote neither the agreement protocol nor the replay.
+
+| Check | Result |
+| --- | --- |
+| The 16 `parent-*` and `domain-*` scenarios of `small`, and `switch-reboot` | All passed both checkers. |
+| 30-minute soaks, seeds 3 and 13 | Both passed both checkers. No replica logged a divergence. |
+| `carrier-1` killed, and its busiest link cut | All 21 transit flows moved in 1.2 to 1.6 s. |
+| `grid-03` paused, and its busiest link cut | The transit flows moved or were refused in 0.9 to 1.6 s, now that routes through a silent domain are probed every round. |
+| The parent killed for 10 s, with a put and a delete of 40 deleted flows meanwhile | Passed. |
+
+| Seed 3: peak in the 5 minutes up to minute | 5 | 10 | 15 | 20 | 25 | 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Resident MiB, 4 parent replicas | 3,031 | 3,056 | 3,314 | 3,533 | 3,489 | 3,146 |
+| Resident MiB, 24 domain replicas | 4,268 | 4,344 | 4,439 | 4,449 | 4,453 | 4,464 |
+| Resident MiB, 2 gateways | 725 | 1,005 | 1,060 | 1,062 | 1,076 | 1,077 |
+| Disk MiB, parent | 15 | 18 | 20 | 21 | 21 | 21 |
+| Disk MiB, domains | 6 | 6 | 7 | 7 | 7 | 7 |
+
+The test on separate machines used one for the switches and clients, four with one core for the parent, and three with two cores for the domains.
+
+| Faults | Acknowledged | Lost | Gap in acknowledgements |
+| --- | --- | --- | --- |
+| Partition of each parent replica, two of them one-way; a split into two and two; partition of a domains' machine; power loss of each machine in turn, of all four of the parent, and of all three of the domains | 47,041 | 0 | under 1 s for a partitioned replica; 5.7 s for the 6 s split; 38 s for all four, restart included |
+| In the parent: a corrupt segment; a full disk on one replica, then on all; one replica down and another restarted, then `replica force-recovery`; power loss of all four, one of them with an empty disk | 38,938 | 0 | under 2 s for one replica; until 16 to 24 s after the operator acted; 17 s for all four |
+
+In the first run, the switches' evidence passed both checkers. The separate client's final listing came 55 s after the domains' power loss, while
+their 48 JVMs were still starting on six cores, and showed 376 deletes as pending. The same record passed against a listing a minute later, with nothing pending.
+Two gaps of 9 and 12 s, during the parent replicas' restarts in turn, are not explained, because a restart overwrote the logs. A likely cause is that the
+previous replica had not finished starting on its one core.
 
 ## What failed
 
@@ -124,4 +167,5 @@ The first two excuses were later removed from the simulator, with their causes:
 | --- | --- | --- |
 | A cut-off switch overloads a link | Keep its capacity reserved until it returns, which falsely refuses flows after every real switch failure. Or stop its packets. | Its neighbours drop them, before the capacity is reused. Requiring it to seem dead as well kept a new leader from reusing the capacity once a link had returned; the fence alone suffices. |
 | A switch that missed a failed move loses its old path | Roll back when the move fails, which may select a removed version again. Or decide when the switch is read. | The latter. Replaced paths are logged until the switch settles. |
+| The same, when its old active path has failed too | Found by 2 of 100,000 seeds after the first fix, which kept only the active path. | It keeps the surviving standby. |
 | A route is given up after its link was repaired | Let failure reports expire, which helps only if the parent was killed, not paused or cut off. Or probe before acting, which slows every reroute. | Neither; it remains a limit. |
