@@ -91,6 +91,10 @@ public final class Negotiation {
         Objects.requireNonNull(planner).recordContention(residualKbps);
     }
 
+    public int getRoundCount() {
+        return planner == null ? 0 : planner.getRoundCount();
+    }
+
     /**
      * After a refusal, raises the limits on rounds and on each domain's failures, or returns false if it has done so
      * before. The caller may then advance again, if nothing urgent waits: one domain can use up all the rounds.

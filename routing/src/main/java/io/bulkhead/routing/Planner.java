@@ -137,6 +137,10 @@ final class Planner {
         }
     }
 
+    int getRoundCount() {
+        return askCount;
+    }
+
     boolean extendLimits() {
         if (maxRoundCount > MAX_ROUND_COUNT) {
             return false;

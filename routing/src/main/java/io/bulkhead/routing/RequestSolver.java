@@ -77,21 +77,35 @@ final class RequestSolver {
         return search;
     }
 
-    /** A correction that assumes avoided SRLGs would be asked for again with every other set of them. */
+    /**
+     * A correction that assumes avoided SRLGs holds for few of the parent's other candidates, so a leg that lacks capacity
+     * without them is corrected alone.
+     */
     private CostCorrection buildCorrection(LegRequest request, LegSearch search, RiskList fixedRisks) {
-        if (request.getSidesCount() == 1
-                && request.getSides(0).getTerminalsCount() == 2
-                && request.getSides(0).getAvoidedSrlgsCount() > 0
-                && finder.isCapacityLimited()) {
-            LegRequest relaxed = request.toBuilder()
-                    .setSides(0, request.getSides(0).toBuilder().clearAvoidedSrlgs())
-                    .build();
-            LegSearch relaxedSearch = runSearch(List.of(createSide(relaxed.getSides(0), fixedRisks)));
-            if (!relaxedSearch.isWithinTargets()) {
-                return new CorrectionBuilder(graph, finder, relaxed, relaxedSearch.getLeaves()).buildCorrection();
+        boolean assumesSrlgs = request.getSidesList().stream().anyMatch(side -> side.getAvoidedSrlgsCount() > 0);
+        for (int index = 0; assumesSrlgs && finder.isCapacityLimited() && index < request.getSidesCount(); index++) {
+            CostCorrection correction = findUnconditionalCorrection(request, index, fixedRisks);
+            if (correction != null) {
+                return correction;
             }
         }
         return new CorrectionBuilder(graph, finder, request, search.getLeaves()).buildCorrection();
+    }
+
+    private @Nullable CostCorrection findUnconditionalCorrection(
+            LegRequest request, int sideIndex, RiskList fixedRisks) {
+        SideRequest side =
+                request.getSides(sideIndex).toBuilder().clearAvoidedSrlgs().build();
+        LegSearch search = runSearch(List.of(createSide(side, fixedRisks)));
+        // A side of several legs can also fail for a loop, which says nothing about its latency.
+        if (search.isWithinTargets() || side.getTerminalsCount() > 2) {
+            return null;
+        }
+        LegRequest alone = request.toBuilder().clearSides().addSides(side).build();
+        CostCorrection.Builder correction =
+                new CorrectionBuilder(graph, finder, alone, search.getLeaves()).buildCorrection().toBuilder();
+        correction.getAlternativesBuilder(0).getRowsBuilderList().forEach(row -> row.setSide(sideIndex));
+        return correction.build();
     }
 
     private boolean isWellFormed(LegRequest request) {

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent;
 
 import io.bulkhead.controller.parent.CounterAnalysis.RouteLoss;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,6 +13,9 @@ import java.util.List;
  * of by priority.
  */
 final class BlackholeEvacuator {
+    /** From the command for a probe until the findings of the last round that may count it. */
+    private static final long PROBE_LIFETIME_NS = 1_500 * Timing.MS;
+
     private final BoundaryTopology topology;
     private final Children children;
     private final RouteTable routes;
@@ -40,8 +44,9 @@ final class BlackholeEvacuator {
         for (Child child : children.getAll()) {
             TransitTally tally = round.tallies.get(child.number);
             // A domain without a session cannot report a cut, and a region's losses may be those of one of its domains.
-            if (tally != null && tally.isMostlySilent() && child.session != null && !topology.isRegion(child.number)) {
-                failedCount += evacuateDomain(child.number, tally, round.losses, nowNs);
+            if (tally != null && child.session != null && !topology.isRegion(child.number)) {
+                tally.discardProbes(nowNs - PROBE_LIFETIME_NS);
+                failedCount += tally.isMostlySilent() ? evacuateDomain(child.number, tally, round.losses, nowNs) : 0;
             }
         }
         return failedCount;
@@ -61,16 +66,18 @@ final class BlackholeEvacuator {
         }
         trust.suspect(domain, "blackhole", "nearly all of its transit routes deliver no packet", false, nowNs);
         Explanations explanations = new Explanations(domain, culpritSets);
+        LongSet deliveringLegs = tally.findDeliveringLegs();
         List<Route> broken = routes.getRoutes().stream()
-                .filter(route -> hasSilentLeg(route, domain, tally) && explanations.implicatesRoute(route.domains))
+                .filter(route ->
+                        hasSilentLeg(route, domain, deliveringLegs) && explanations.implicatesRoute(route.domains))
                 .toList();
         Prefetcher.processItems(broken, Prefetcher::loadRoutes, route -> failures.failRoute(route, nowNs));
         return broken.size();
     }
 
-    private static boolean hasSilentLeg(Route route, int domain, TransitTally tally) {
+    private static boolean hasSilentLeg(Route route, int domain, LongSet deliveringLegs) {
         for (int index = 1; index < route.links.length; index++) {
-            if (route.domains[index] == domain && !tally.isDelivering(route.record.getLegIds(index - 1))) {
+            if (route.domains[index] == domain && !deliveringLegs.contains(route.record.getLegIds(index - 1))) {
                 return true;
             }
         }

@@ -17,9 +17,6 @@ final class CounterAnalysis {
     /** About this many routes through domains without a session are probed in each round, since none reports its cuts. */
     private static final int UNREPORTED_PROBES_PER_ROUND = 1_000;
 
-    /** The rounds whose probes the latest counters may include: one is sent while the next round is being read. */
-    private static final int COUNTED_PROBE_MASK = 0b1110;
-
     /** A loss counts when it is at least one in this many packets sent, which no noisy link reaches. */
     private static final int MAX_SENT_PER_LOST = 8;
 
@@ -69,9 +66,6 @@ final class CounterAnalysis {
     private static final class Watch {
         final Route route;
         final LossMeter meter;
-
-        /** Bit n is set if the route was given a probe n rounds ago. */
-        int probeHistory;
 
         boolean isReached;
 
@@ -145,7 +139,7 @@ final class CounterAnalysis {
             round.losses.add(new RouteLoss(watch.route, loss));
             needsProbe |= loss.certainty() == LossMeter.Certainty.OVERDUE;
         }
-        watch.probeHistory = watch.probeHistory << 1 | (needsProbe ? 1 : 0);
+
         if (needsProbe) {
             meter.idleRoundCount = 0;
             round.idleRoutes.add(watch.route);
@@ -161,16 +155,15 @@ final class CounterAnalysis {
         }
     }
 
-    /** Uses only the counters of each domain's neighbours. A probe proves nothing, since a domain may forward only those. */
+    /** Uses only the counters of each domain's neighbours. */
     private static void tallyTransit(Watch watch, Round round) {
         Route route = watch.route;
         for (int index = 1; index < route.links.length; index++) {
             long deliveredCount = watch.meter.getIncrement(index + 1);
-            boolean hasDelivered = deliveredCount > Integer.bitCount(watch.probeHistory & COUNTED_PROBE_MASK);
-            if (hasDelivered || (deliveredCount == 0 && watch.meter.getIncrement(index - 1) > 0)) {
+            if (deliveredCount > 0 || (deliveredCount == 0 && watch.meter.getIncrement(index - 1) > 0)) {
                 round.tallies
                         .computeIfAbsent(route.domains[index], (int domain) -> new TransitTally())
-                        .addRoute(route.record.getLegIds(index - 1), hasDelivered);
+                        .addRoute(route, route.record.getLegIds(index - 1), deliveredCount);
             }
         }
     }

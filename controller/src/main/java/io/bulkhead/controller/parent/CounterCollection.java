@@ -11,6 +11,8 @@ final class CounterCollection {
     /** By domain: its count in the latest round that waited for its whole time. */
     private final int[] expectedCounts;
 
+    private int expectedRouteCount;
+
     CounterCollection(Children children, int domainCount) {
         this.children = children;
         counterCounts = new int[domainCount];
@@ -35,12 +37,16 @@ final class CounterCollection {
         return true;
     }
 
-    void expectPresentCounts() {
+    void expectPresentCounts(int routeCount) {
+        expectedRouteCount = routeCount;
         System.arraycopy(counterCounts, 0, expectedCounts, 0, counterCounts.length);
     }
 
-    /** Allows for the routes that were removed meanwhile. A child can delay the result, but not hasten it. */
-    boolean isComplete() {
+    /** Allows for the routes that were added or removed meanwhile. A child can delay the result, but not hasten it. */
+    boolean isComplete(int routeCount) {
+        if (routeCount > expectedRouteCount + expectedRouteCount / 32) {
+            return false;
+        }
         for (Child child : children.getAll()) {
             int expectedCount = expectedCounts[child.number];
             if (child.session != null && counterCounts[child.number] < expectedCount - expectedCount / 32) {

@@ -8,6 +8,10 @@ import io.bulkhead.routing.BoundaryTopology;
  */
 final class Deadlines {
     private static final int LAG_MULTIPLE = 4;
+
+    /** Children send background reports every 30 ms, and the replicas must agree on each. Neither delays a packet. */
+    private static final long IDLE_LAG_NS = 60 * Timing.MS;
+
     private static final long DECAY_NS = 1_000 * Timing.MS;
 
     /** About the time that a region needs for one flow of a storm. It answers in order, so the last waits for all. */
@@ -35,6 +39,15 @@ final class Deadlines {
     /** Returns the time to add to a deadline. */
     long getCongestionNs() {
         return LAG_MULTIPLE * medianLagNs + backlogNs;
+    }
+
+    /** Returns the time to add to a deadline for packets. */
+    long getPacketCongestionNs() {
+        return LAG_MULTIPLE * getExcessLagNs();
+    }
+
+    long getExcessLagNs() {
+        return Math.max(0, medianLagNs - IDLE_LAG_NS);
     }
 
     long getMedianLagNs() {

@@ -59,7 +59,7 @@ final class FlowProber {
     private void sendProbe(long nonce, Route route) {
         Session session = children.findSession(route.getSourceDomain());
         if (session != null && route.isInUse()) {
-            session.getOutbox().addProbes(route.buildProbe(nonce));
+            session.getOutbox().addProbes(route.issueProbe(nonce, environment.getTimeNs()));
         }
     }
 

@@ -178,7 +178,7 @@ final class Installer {
     private void sendProbe(long nonce, Verification verification, long nowNs) {
         Session session = children.findSession(verification.route.getSourceDomain());
         if (session != null) {
-            session.getOutbox().addProbes(verification.route.buildProbe(nonce));
+            session.getOutbox().addProbes(verification.route.issueProbe(nonce, nowNs));
         }
         verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << Math.min(verification.probeCount++, 2));
     }

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent;
 import io.bulkhead.controller.Environment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once the source has confirmed that it sent a probe, the parent sends the destination a marker. The time from the
  * marker's arrival to the probe's, on the destination's clock, is an estimate from below. A parent replica that delays
- * messages or skews the parent's time can only lower it. Queues raise it, so the least of many samples counts, and one
- * fast sample ends an audit.
+ * messages or skews the parent's time can only lower it. Queues raise it, so the lower quartile of many samples
+ * counts, and an audit ends as soon as that is low.
  */
 final class LatencyAuditor {
     /** With the interval, this limits the cost to 64 probes a second, whatever the number of routes. */
@@ -34,12 +35,17 @@ final class LatencyAuditor {
 
     private static final class Audit {
         final Route route;
-        long leastDelayNs = Long.MAX_VALUE;
-        int sampleCount;
+        final LongArrayList delaysNs = new LongArrayList();
         int probeCount;
 
         Audit(Route route) {
             this.route = route;
+        }
+
+        /** The lower quartile, since a queue lengthens a sample, and a late marker shortens one. */
+        long estimateDelayNs() {
+            delaysNs.sort(null);
+            return delaysNs.isEmpty() ? Long.MAX_VALUE : delaysNs.getLong((delaysNs.size() + 2) / 4);
         }
     }
 
@@ -113,8 +119,7 @@ final class LatencyAuditor {
         if (sample.probeTimeNs != null) {
             // A probe that precedes its marker is as fast as the audit can tell.
             long delayNs = sample.markerTimeNs == null ? 0 : Math.max(0, sample.probeTimeNs - sample.markerTimeNs);
-            sample.audit.leastDelayNs = Math.min(sample.audit.leastDelayNs, delayNs);
-            sample.audit.sampleCount++;
+            sample.audit.delaysNs.add(delayNs);
         }
     }
 
@@ -149,7 +154,7 @@ final class LatencyAuditor {
         long nonce = audit.route.createNonce(environment.getRandom());
         Sample sample = new Sample(audit, destination, nonce);
         samplesByNonce.put(nonce, sample);
-        source.getOutbox().addProbes(audit.route.buildProbe(nonce));
+        source.getOutbox().addProbes(audit.route.issueProbe(nonce, environment.getTimeNs()));
         source.runWhenApplied(() -> sendMarker(sample));
     }
 
@@ -173,11 +178,11 @@ final class LatencyAuditor {
                 boundNs = Math.min(boundNs, path.flow.spec.getMaxLatencyUs() * NS_PER_US);
             }
         }
-        long measuredNs = audit.leastDelayNs - TOLERANCE_NS - deadlines.getCongestionNs();
+        long measuredNs = audit.estimateDelayNs() - TOLERANCE_NS - deadlines.getPacketCongestionNs();
         if (measuredNs <= claimedNs) {
             return true;
         }
-        if (audit.sampleCount < SAMPLE_COUNT) {
+        if (audit.delaysNs.size() < SAMPLE_COUNT) {
             return audit.probeCount >= MAX_PROBE_COUNT;
         }
         slowRouteCount++;

@@ -54,7 +54,9 @@ final class ObservationRelay {
         Route route = routes.findRoute(probe.getRouteLabel());
         Session source = route == null ? null : context.children().findSession(route.getSourceDomain());
         if (route != null && source != null) {
-            source.getOutbox().addProbes(route.buildProbe(probe.getNonce()));
+            source.getOutbox()
+                    .addProbes(route.issueProbe(
+                            probe.getNonce(), context.environment().getTimeNs()));
         }
     }
 

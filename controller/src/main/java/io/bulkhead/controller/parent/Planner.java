@@ -24,7 +24,7 @@ final class Planner {
     private static final int MAX_STARTS_PER_STEP = 4_096;
 
     /** Most retries fail again, so they must not delay first attempts, or block them with their holds. */
-    private static final int MAX_ACTIVE_COUNT_FOR_RETRIES = 256;
+    private static final int MAX_ACTIVE_COUNT_FOR_RETRIES = 512;
 
     /** A task costs a wake-up and a completion, so tasks grow once there are enough to occupy the workers. */
     private static final int MIN_SEARCHES_PER_TASK = 16;

@@ -6,6 +6,7 @@ import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.Shortage;
 import io.bulkhead.routing.Step;
+import java.util.Objects;
 
 /** Decides what a client is told when an update fails, and when the flow is tried again. */
 final class Refusals {
@@ -57,7 +58,7 @@ final class Refusals {
             publishUnavailable(flow, child, "is unreachable");
             // No search has failed, so the flow keeps its urgency for the domain's return.
             flow.failedUpdateCount = 0;
-            retries.awaitChange(flow, Shortage.NONE, retries.getVersion(), nowNs);
+            retries.awaitChange(flow, Shortage.NONE, retries.getVersion(), 0, nowNs);
         }
         return false;
     }
@@ -98,7 +99,12 @@ final class Refusals {
         boolean isFinal =
                 flow.state == FlowState.REFUSED && (flow.cause == ChangeCause.RETRY || !refused.hasReachedLimit());
         if (isFinal && !update.isRestricted) {
-            retries.awaitChange(flow, refused.shortage(), update.seenVersion, nowNs);
+            retries.awaitChange(
+                    flow,
+                    refused.shortage(),
+                    update.seenVersion,
+                    Objects.requireNonNull(update.negotiation).getRoundCount(),
+                    nowNs);
         } else {
             retries.backOff(flow, nowNs);
         }

@@ -19,6 +19,11 @@ final class RetryQueue {
     /** With the jitter, freed capacity is offered to each flow that lacked it within a second. */
     private static final long MAX_DELAY_NS = 500 * Timing.MS;
 
+    /** A longer negotiation delays its next attempt, or a few such flows would take half of the time of all retries. */
+    private static final int ORDINARY_ROUND_COUNT = 20;
+
+    private static final long DELAY_PER_ROUND_NS = 200 * Timing.MS;
+
     /** A domain that refused falsely sends no notice when it stops, so every refusal is repeated this often. */
     private static final long MIN_REFUSAL_LIFETIME_NS = 60_000 * Timing.MS;
 
@@ -78,8 +83,9 @@ final class RetryQueue {
     }
 
     /** Like {@link #backOff}, but also waits until {@code shortage} or the topology differs from {@code seenVersion}. */
-    void awaitChange(Flow flow, Shortage shortage, long seenVersion, long nowNs) {
-        enqueue(flow, shortage, seenVersion, countFailure(flow), nowNs);
+    void awaitChange(Flow flow, Shortage shortage, long seenVersion, int roundCount, long nowNs) {
+        long delayNs = countFailure(flow) + Math.max(0, roundCount - ORDINARY_ROUND_COUNT) * DELAY_PER_ROUND_NS;
+        enqueue(flow, shortage, seenVersion, delayNs, nowNs);
     }
 
     /** Has the flow reconciled again at {@code dueNs}, without counting a failure. */

@@ -86,6 +86,9 @@ final class Route {
     /** When the latest probe that verified it arrived. */
     long verifiedNs = Long.MIN_VALUE;
 
+    /** When the latest probe was issued. */
+    long probedNs = Long.MIN_VALUE;
+
     /** Its last domain has counted a packet. */
     boolean isReached;
 
@@ -173,7 +176,8 @@ final class Route {
         return (int) (nonce & DataPlane.MAX_LABEL);
     }
 
-    Probe buildProbe(long nonce) {
+    Probe issueProbe(long nonce, long nowNs) {
+        probedNs = nowNs;
         return Probe.newBuilder()
                 .setRouteLabel(label)
                 .setExitPort(links.length == 0 ? NO_PORT : getPort(0))

@@ -18,16 +18,18 @@ final class RouteMonitor implements RouteTable.Listener {
     /** The pause between rounds, in which the packets that one has counted land, while any route is in doubt. */
     private static final long SHORT_PAUSE_NS = 40 * Timing.MS;
 
-    /** Otherwise the pause grows with the cost of a round, up to this. */
-    private static final long MAX_QUIET_PAUSE_NS = 200 * Timing.MS;
+    /** Otherwise the pause grows with the cost of a round. */
+    private static final long MIN_QUIET_PAUSE_NS = 120 * Timing.MS;
+
+    private static final long MAX_QUIET_PAUSE_NS = 250 * Timing.MS;
 
     private static final long QUIET_PAUSE_PER_ROUTE_NS = 5_000;
 
     /** Counters wait during a storm, which needs the switches' time, but no domain can prolong that beyond this. */
     private static final long STORM_PAUSE_NS = 2_000 * Timing.MS;
 
-    /** Children send background reports every 30 ms, which {@link Deadlines} takes for this much congestion. */
-    private static final long IDLE_CONGESTION_NS = 120 * Timing.MS;
+    /** One round in this many waits for its whole time, to learn how many counters each child has. */
+    private static final int ROUNDS_PER_FULL_WAIT = 8;
 
     private enum State {
         PAUSING,
@@ -127,11 +129,11 @@ final class RouteMonitor implements RouteTable.Listener {
             round.counters.clear();
             enterState(State.PAUSING, nowNs);
         } else if (state == State.COLLECTING && nowNs - stateStartNs >= COLLECTION_NS + deadlines.getMedianLagNs()) {
-            collection.expectPresentCounts();
+            collection.expectPresentCounts(routeCount);
             closeRound(nowNs);
         } else if (state == State.COLLECTING
-                && (!losses.isEmpty() || expeditedRoundNumber > roundNumber)
-                && collection.isComplete()) {
+                && (roundNumber % ROUNDS_PER_FULL_WAIT != 1 || !losses.isEmpty() || expeditedRoundNumber > roundNumber)
+                && collection.isComplete(routeCount)) {
             closeRound(nowNs);
         } else if (state == State.PAUSING
                 && nowNs - stateStartNs >= getPauseNs(isStorm)
@@ -143,8 +145,8 @@ final class RouteMonitor implements RouteTable.Listener {
     }
 
     private void closeRound(long nowNs) {
-        LossMeter.RoundTimes times = new LossMeter.RoundTimes(
-                stateStartNs, previousStartNs, Math.max(0, deadlines.getCongestionNs() - IDLE_CONGESTION_NS));
+        LossMeter.RoundTimes times =
+                new LossMeter.RoundTimes(stateStartNs, previousStartNs, deadlines.getPacketCongestionNs());
         previousStartNs = stateStartNs;
         enterState(State.ANALYZING, nowNs);
         CounterAnalysis.Round closed = round;
@@ -166,8 +168,8 @@ final class RouteMonitor implements RouteTable.Listener {
         if (isStorm && !hasDistrustedLoss) {
             return STORM_PAUSE_NS;
         }
-        long quietPauseNs = Math.min(MAX_QUIET_PAUSE_NS, SHORT_PAUSE_NS + routeCount * QUIET_PAUSE_PER_ROUTE_NS);
-        return (losses.isEmpty() ? quietPauseNs : SHORT_PAUSE_NS) + deadlines.getMedianLagNs();
+        long quietPauseNs = Math.min(MAX_QUIET_PAUSE_NS, MIN_QUIET_PAUSE_NS + routeCount * QUIET_PAUSE_PER_ROUTE_NS);
+        return (losses.isEmpty() ? quietPauseNs : SHORT_PAUSE_NS) + deadlines.getExcessLagNs();
     }
 
     private void applyFindings(CounterAnalysis.Round closed) {
@@ -195,7 +197,7 @@ final class RouteMonitor implements RouteTable.Listener {
         for (Route route : closed.idleRoutes) {
             Session source = children.findSession(route.getSourceDomain());
             if (source != null && route.isVerified && route.isInUse()) {
-                source.getOutbox().addProbes(route.buildProbe(0));
+                source.getOutbox().addProbes(route.issueProbe(0, nowNs));
             }
         }
     }

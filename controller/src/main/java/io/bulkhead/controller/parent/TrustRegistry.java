@@ -21,12 +21,12 @@ import org.slf4j.LoggerFactory;
  */
 final class TrustRegistry {
     private static final Logger LOG = LoggerFactory.getLogger(TrustRegistry.class);
-    private static final long SUSPICION_NS = 30_000 * Timing.MS;
+    private static final long SUSPICION_NS = 60_000 * Timing.MS;
 
     /** A stalled switch also loses some routes, so a first suspicion on no more than that ends soon. */
     private static final long WEAK_SUSPICION_NS = 4_000 * Timing.MS;
     /** Each new suspicion of a domain lasts twice as long as the last, up to about half an hour. */
-    private static final int MAX_DOUBLING_COUNT = 6;
+    private static final int MAX_DOUBLING_COUNT = 5;
 
     private static final long SLOWNESS_NS = 3_000 * Timing.MS;
     private static final int MAX_DETAIL_LENGTH = 300;
