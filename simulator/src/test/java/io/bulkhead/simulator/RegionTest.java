@@ -164,14 +164,18 @@ class RegionTest {
     }
 
     @Test
-    void suspectsRegionThatLosesPacketsAfterAccusation() {
-        List<FlowSpec> flows = installCrossingFlows();
+    void suspectsRegionThatIgnoresAccusation() {
+        installCrossingFlows();
         List.of("c", "d").forEach(fixture::compromiseDomain);
+        fixture.liar.getScript("middle").commandFilter =
+                commands -> commands.toBuilder().clearLosses().clearIsAccused().build();
         fixture.dropData(wire -> leavesDomain(wire, "c") || leavesDomain(wire, "d"));
-        fixture.runForMs(10_000);
+        fixture.runForMs(6_000);
 
         assertThat(getState("middle")).isEqualTo(TrustState.SUSPECT);
-        assertThat(flows).allMatch(flow -> fixture.getRecord(flow).getState() == FlowState.REFUSED);
+        FlowSpec added = createFlow(200, "a", "f");
+        fixture.putFlow(added, 200);
+        assertThat(fixture.getRecord(added).getRefusal().getReason()).isEqualTo(RefusalReason.DOMAIN_UNAVAILABLE);
     }
 
     private static boolean leavesDomain(Wire wire, String id) {
