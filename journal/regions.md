@@ -1,0 +1,76 @@
+# The third tier
+
+## Problem
+
+A region must look like a domain from above and like the parent from below, keep the label stack as it is, keep refusals
+true, and contain its own domains. The parent's code was being changed for speed at the same time, so a second copy of it
+was out of the question.
+
+## Labels
+
+| Option | For | Against |
+| --- | --- | --- |
+| The region has its own route for each hop from above, and swaps labels at both ends | Label spaces are independent. | A new field and rule in every domain. Failure notices, probes and counters need translation. An Ingress from above needs its own prepare and probe inside the region, after the top group's. |
+| **The route keeps its label; each tier has a range** | Domains are unchanged. Notices, probes and counters need no translation. All tiers prepare at once. | Flows that share a route must share their way out of the source region. |
+
+Only the second was built. Its drawback became the *prefix*: the region answers a first leg with two IDs, the source domain's leg
+and the rest, and the rest is part of the route's identity. An Ingress then passes through a region unchanged but for its epoch. A
+path that stays inside a region is a route with a prefix and no link.
+
+## One controller
+
+The region's inventory has an *outside domain* at the far end of its ports. With it, a route from above is an ordinary `Route`, and
+a flow an ordinary `Flow`, so failure handling, failover, monitoring and drains needed almost no change. It also lets a side of
+a request, with all its visits to the region, be one `AbstractPath`, so that `PairSearch`, `Candidate` and the parser of
+corrections serve both tiers. The plain `Negotiation` could not: its two paths have the same ends, and it would skip ports that the
+top group had chosen.
+
+Passing flows between regions through without a record was considered, to save a log write. A new region leader could then not
+say which flows it has while one domain is down, and flows that are handed up need the record anyway.
+
+## What the tests found
+
+The first simulator run with three tiers passed 88 of 100 seeds; the 12 failures were one missing check for an unavailable
+child. Of the next 2,100 seeds, 5 found a hold that leaked or vanished: the parent abandons a dry run without a message, and a
+delete releases only one direction of a bidirectional flow.
+
+Against exhaustive search, on 10,000 random networks with 16 flows each, three tiers never refused a feasible flow, and
+four tiers once, with `search_limit`. Its regions were in fragments, and the candidates visited one domain four times.
+
+Real processes found what the simulator's checks allow:
+
+| Run | Violations | Cause | Change |
+| --- | ---: | --- | --- |
+| A region is a blackhole, censors, or confirms falsely | 21, 19, 303 flows pending | A lying carrier has few endpoints, but a region has a third of them. Their updates failed and restarted without ever being refused. | `PendingFlows` |
+| One carrier drops data | 104 false refusals | It is the last domain of many legs, so its region cannot see the loss. The top group suspected the whole region, which was the only way between the two others. | Loss notices and accusations |
+| One carrier's controllers are dead during a cut | 39 broken paths, 172 false refusals | The same, and the region had no counter for its entry. | The first trusted domain's counter stands in. |
+| A region forges failures at random | 316 | Each route lived for seconds, so no flow gathered strikes, and some flow was broken at every instant. | `LiarEvacuator` |
+
+Suspecting any child for its rate of failures was rejected: an honest region relays those of a lying domain.
+
+Wrong guesses: a child that failed one young route was made a last resort, which marked every domain of a region after an honest cut or
+a failover; it now takes three waves. And two strikes barred a region for a flow, before the region could have learned which domain
+to avoid; it now takes four.
+
+## Speed
+
+With the customer's size in two regions, the first cut took 4.8 s at p99, against 1.7 s with two tiers. The regions' workers were
+saturated, 70% of their time was in the rows of corrections, and the first 1% of flows was reserved only after 1.3 s.
+
+CPU time of the regions' searches for each flow between regions, on one thread, with every third flow of that workload at three
+times its bandwidth. Each is one run on a busy machine, so differences under 20% mean little.
+
+| Change | Load, µs | Cut, µs | Corrections to the top group per flow, in the cut | Mean latency after the load | Refused of 13,010 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Start (every second flow) | 454 | 180 | 0.28 | | |
+| Skip an entry that is dominated from inside its domain; hoist the rows | 306 | 143 | 0.29 | 8.27 ms | 548 |
+| and stop each row at the request's limit (dropped: more rounds) | 394 | 127 | 0.29 | 8.27 ms | 548 |
+| and no round for better ports at all (dropped) | 163 | 87 | 0.13 | 8.42 ms | 600 |
+| and no such round for partners (dropped) | | 103 | 0.27 | | |
+| **and such a round only above 20%, not 5%** | 145 | 95 | 0.18 | 8.32 ms | 592 |
+
+The last change costs 0.3% of the flows in that overloaded network, because longer pairs use more capacity.
+
+Three more changes were not measured alone: a region starts new requests only while fewer than 512 searches wait, so its answers
+leave in order; deadlines grow with the backlog, because the top group restarted updates that were merely queued; and regions warm up
+their own search. [Scaling](../docs/scaling.md) has the resulting times.
