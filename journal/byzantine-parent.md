@@ -40,10 +40,12 @@ So only one option was built, and the comparison is with the Raft parent that it
 - Acknowledgements first compared indexes only. Two versions of the controller on two replicas each would have committed two
   histories. They now compare digests.
 - A commit first waited for the third-fastest execution. A lagging replica now copies entries.
-- The first pacing, 2 ms, gave 320 to 380 batches a second on `wolders` in normal hours, at about 1.3 ms of the agreement's
+- The first pacing, 2 ms, gave 320 to 380 batches a second on `wolders` in normal hours, at about 1 ms of the agreement's
   thread for each batch and replica. On two cores `small` failed its fiber cut. Ordering was not the slow part: in a traced run on a
   shared machine, a batch took 2 to 4 ms (p50) from proposal to its second execution, and an entry 4 to 10 ms from its second
   append to its commit. The pacer and the move onto the connections' thread landed together, so neither has a figure of its own.
+- The pacer's first floor, 10 ms, took the median from request to installed on `wolders` from 65 to 120 ms, since a request passes through
+  many batches. The floor is now 4 ms, and only slow votes raise it.
 
 ## Model checking
 

@@ -10,7 +10,7 @@ import io.bulkhead.agreement.wire.Batch;
  * the batches of a starved group grow instead of starving it further.
  */
 final class BatchPacer {
-    private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(10);
+    private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(4);
     private static final long MAX_INTERVAL_NS = MILLISECONDS.toNanos(25);
     private static final int BURST_COUNT = 4;
     private static final int VOTE_DELAY_FACTOR = 3;
@@ -19,7 +19,7 @@ final class BatchPacer {
     /** This much leader data means that many updates wait for every batch, so latency matters more than CPU. */
     private static final int STORM_LEADER_DATA_BYTES = 1 << 10;
 
-    private static final long STORM_DURATION_NS = MILLISECONDS.toNanos(500);
+    private static final long STORM_DURATION_NS = MILLISECONDS.toNanos(1_500);
     private static final int STORM_RATE_FACTOR = 4;
 
     private long stormEndNs;

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchPacerTest {
     @ParameterizedTest
-    @CsvSource({"1, 0, 100", "50, 0, 40", "1, 2000, 400"})
+    @CsvSource({"1, 0, 250", "50, 0, 40", "1, 2000, 1000"})
     void rateFollowsTheVoteDelayAndTheLeaderData(long voteDelayMs, int leaderDataBytes, int expectedCount) {
         BatchPacer pacer = new BatchPacer();
         Batch batch = Batch.newBuilder()
