@@ -15,6 +15,14 @@ final class InteriorPathFinder {
     private final RiskSet avoidedRisks;
     private final int[] zeroRemainingUs;
     private final int[] pathLinks;
+    private final DistanceCache distanceCache = new DistanceCache();
+    private final IntArrayList cacheKey = new IntArrayList();
+    private final boolean[] isOnPath;
+
+    /** The directed links that the latest search skipped for their residual capacity, in the direction of traffic. */
+    private final IntArrayList skippedLinks = new IntArrayList();
+
+    private RiskList avoidedRiskList = RiskList.EMPTY;
     private long bandwidthKbps;
     /** The directed links that a search since {@link #startFlow} skipped for their residual capacity. */
     private final IntArrayList fullLinks = new IntArrayList();
@@ -33,6 +41,7 @@ final class InteriorPathFinder {
         avoidedRisks = new RiskSet(graph);
         zeroRemainingUs = new int[graph.getSwitchCount()];
         pathLinks = new int[graph.getSwitchCount()];
+        isOnPath = new boolean[graph.getSwitchCount()];
     }
 
     void startFlow(long flowBandwidthKbps) {
@@ -63,6 +72,7 @@ final class InteriorPathFinder {
 
     /** Sets what the following searches avoid. */
     void setAvoidedRisks(RiskList risks) {
+        avoidedRiskList = risks;
         risks.copyTo(avoidedRisks);
     }
 
@@ -84,18 +94,66 @@ final class InteriorPathFinder {
         return runSearch(source, target, remainingUs, limitUs, penalizedRisks, 0) ? extractPath(source, target) : null;
     }
 
-    /** Returns the least latency from {@code origin} to each of {@code switches}, or the reverse if {@code inbound}. */
+    /** Returns the least latency from {@code origin} to each of {@code switches}, or the reverse if {@code inbound}. Read-only. */
     int[] computeDistancesUs(int origin, boolean inbound, int[] switches) {
-        int[] distancesUs = new int[switches.length];
         if (!state.isSwitchUsable(origin) || avoidedRisks.containsSwitch(origin)) {
+            int[] distancesUs = new int[switches.length];
             Arrays.fill(distancesUs, Latency.UNREACHABLE);
             return distancesUs;
         }
-        runSearch(origin, SearchTree.NO_NODE, zeroRemainingUs, Latency.UNBOUNDED, null, inbound ? 1 : 0);
+        cacheKey.clear();
+        cacheKey.add(state.getVersion());
+        cacheKey.add(inbound ? ~origin : origin);
+        cacheKey.add(switches.length);
+        cacheKey.addElements(cacheKey.size(), switches);
+        avoidedRiskList.appendTo(cacheKey);
+        DistanceCache.Entry cached = distanceCache.findEntry(cacheKey);
+        if (cached != null && isCurrent(cached)) {
+            return cached.distancesUs();
+        }
+        int reversal = inbound ? 1 : 0;
+        runSearch(origin, SearchTree.NO_NODE, zeroRemainingUs, Latency.UNBOUNDED, null, reversal);
+        int[] distancesUs = new int[switches.length];
         for (int index = 0; index < switches.length; index++) {
             distancesUs[index] = tree.getDistanceUs(switches[index]);
         }
+        distanceCache.putEntry(new DistanceCache.Entry(
+                cacheKey.toIntArray(),
+                distancesUs,
+                collectTreeLinks(origin, switches, reversal),
+                skippedLinks.toIntArray()));
         return distancesUs;
+    }
+
+    /** The distances are the same as long as their paths have the capacity, and the links that lacked it still do. */
+    private boolean isCurrent(DistanceCache.Entry entry) {
+        for (int link : entry.usedLinks()) {
+            if (!hasCapacity(link)) {
+                return false;
+            }
+        }
+        for (int link : entry.fullLinks()) {
+            if (hasCapacity(link)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the directed links by which the latest search reached any of {@code switches}. */
+    private int[] collectTreeLinks(int origin, int[] switches, int reversal) {
+        Arrays.fill(isOnPath, false);
+        isOnPath[origin] = true;
+        int linkCount = 0;
+        for (int target : switches) {
+            for (int node = target; !isOnPath[node] && tree.getDistanceUs(node) != Latency.UNREACHABLE; ) {
+                isOnPath[node] = true;
+                int link = tree.getPredecessor(node);
+                pathLinks[linkCount++] = link ^ reversal;
+                node = graph.getFromSwitch(link);
+            }
+        }
+        return Arrays.copyOf(pathLinks, linkCount);
     }
 
     /** Returns the shortest path of the empty network if nothing is in its way, which is usual and needs no search. */
@@ -128,6 +186,7 @@ final class InteriorPathFinder {
             int source, int target, int[] remainingUs, int limitUs, @Nullable RiskSet penalizedRisks, int reversal) {
         int[][] allArcs = state.getArcs();
         tree.clear();
+        skippedLinks.clear();
         tree.setLabel(source, 0, remainingUs[source], SearchTree.NO_NODE);
         for (int node = tree.settleNext(); node != SearchTree.NO_NODE; node = tree.settleNext()) {
             if (node == target) {
@@ -167,6 +226,15 @@ final class InteriorPathFinder {
         if (avoidedRisks.containsHop(directedLink, next)) {
             return false;
         }
+        if ((reverseResidualsKbps == null && residualsKbps[directedLink] >= bandwidthKbps)
+                || hasCapacity(directedLink)) {
+            return true;
+        }
+        skippedLinks.add(directedLink);
+        return false;
+    }
+
+    private boolean hasCapacity(int directedLink) {
         return hasCapacity(residualsKbps, directedLink)
                 && (reverseResidualsKbps == null || hasCapacity(reverseResidualsKbps, directedLink ^ 1));
     }

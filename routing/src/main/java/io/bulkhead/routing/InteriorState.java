@@ -15,6 +15,7 @@ final class InteriorState {
     private final int[] @Nullable [] distancesUs;
     private final SearchTree tree;
     private int @Nullable [][] arcs;
+    private int version;
 
     InteriorState(InteriorGraph graph) {
         this.graph = graph;
@@ -37,9 +38,15 @@ final class InteriorState {
             return false;
         }
         flags[index] = failed;
+        version++;
         arcs = null;
         Arrays.fill(distancesUs, null);
         return true;
+    }
+
+    /** Returns a number that changes with the usable links and switches. */
+    int getVersion() {
+        return version;
     }
 
     /** Returns whether the link and the switch at its far end are usable. */

@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable list of the {@link RiskSet} risks that one side avoids. A branch shares the list of its parent. */
@@ -17,6 +18,12 @@ final class RiskList {
 
     RiskList withRisk(int addedRisk) {
         return new RiskList(addedRisk, this);
+    }
+
+    void appendTo(IntList target) {
+        for (RiskList list = this; list.rest != null; list = list.rest) {
+            target.add(list.risk);
+        }
     }
 
     /** Replaces the content of {@code set} with this list. */

@@ -12,6 +12,7 @@ import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.SideRequest;
 import io.bulkhead.routing.SimulatedNetwork.SimulatedDomain;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,29 @@ class InteriorRouterTest {
         assertThat(placement.refusal()).isNull();
         assertThat(placement.legs()).extracting(Leg::getLatencyUs).containsExactly(6, 7);
         assertThat(router.getLedger().getResidualKbps(0)).isZero();
+    }
+
+    @Test
+    void recomputesCachedDistancesWhenCapacityOrTopologyChanges() {
+        InteriorState state = new InteriorState(domain.graph);
+        InteriorPathFinder finder = new InteriorPathFinder(domain.graph, state, router.getLedger());
+        IntSupplier distanceUs = () -> {
+            finder.startFlow(1);
+            return finder.computeDistancesUs(DESTINATION, true, new int[] {SOURCE})[0];
+        };
+        Leg firstLink = domain.graph.createLeg(SOURCE, new int[] {0}, Leg.NO_EXIT_PORT);
+        assertThat(distanceUs.getAsInt()).isEqualTo(3);
+
+        router.getLedger().reserve(firstLink, CAPACITY_KBPS);
+        assertThat(distanceUs.getAsInt()).isEqualTo(6);
+        assertThat(distanceUs.getAsInt()).isEqualTo(6);
+        assertThat(finder.isCapacityLimited()).isTrue();
+
+        router.getLedger().release(firstLink, CAPACITY_KBPS);
+        assertThat(distanceUs.getAsInt()).isEqualTo(3);
+
+        state.setLinkUsable(2, false);
+        assertThat(distanceUs.getAsInt()).isEqualTo(7);
     }
 
     @Test

@@ -6,9 +6,11 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.routing.Terminal;
 
 /** Applies a session's queued Commands, a bounded amount in each step. */
 final class CommandProcessor {
@@ -77,7 +79,7 @@ final class CommandProcessor {
     }
 
     private void answerReserve(Reserve reserve) {
-        IngressFlow flow = flows.findFlow(reserve.getFlowKey());
+        IngressFlow flow = startsAtEndpoint(reserve.getRequest()) ? flows.findFlow(reserve.getFlowKey()) : null;
         IngressFlow reverse =
                 reserve.getRequest().getBidirectional() ? flows.findFlow(reserve.getReverseFlowKey()) : null;
         LegAnswer answer = context.holds.reserve(reserve, flow, reverse);
@@ -89,6 +91,12 @@ final class CommandProcessor {
                 .setRequestId(reserve.getRequestId())
                 .setAnswer(answer)
                 .build());
+    }
+
+    private static boolean startsAtEndpoint(LegRequest request) {
+        return request.getSidesCount() > 0
+                && request.getSides(0).getTerminalsCount() > 0
+                && Terminal.isEndpoint(request.getSides(0).getTerminals(0));
     }
 
     private void sendProbe(Probe probe) {

@@ -117,6 +117,7 @@ public final class DomainController implements Controller {
         }
         boolean hasNetworkFailure = network.takeNewFailure();
         if (hasNetworkFailure) {
+            context.legs.markBrokenLegs();
             hops.failBrokenHops(nowNs);
         }
         if (hasNetworkFailure || context.routes.hasNewFailure()) {

@@ -27,6 +27,9 @@ final class FlowPath {
     /** It has failed, so that no entry may select it, even one of a batch that is still in the log. */
     boolean isBroken;
 
+    /** Its index in {@link PathResources#getLivePaths}. */
+    int liveIndex;
+
     /** If a move has replaced it: the version that was active then, which is its own unless it was the standby. */
     long activeVersionBeforeMove;
 

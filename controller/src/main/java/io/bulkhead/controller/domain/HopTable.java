@@ -21,6 +21,7 @@ final class HopTable {
         final InstalledLeg installedLeg;
         final Route route;
         final int meterId;
+        final int entryPort;
 
         /** Its rate is 0 once it has been removed. */
         Hop hop;
@@ -33,6 +34,7 @@ final class HopTable {
             this.installedLeg = installedLeg;
             this.route = route;
             this.meterId = meterId;
+            entryPort = hop.getEntryPort();
         }
 
         Leg getLeg() {
@@ -221,7 +223,8 @@ final class HopTable {
     /** Fails the routes of broken hops. The hops stay, with their capacity, until the parent removes them. */
     void failBrokenHops(long nowNs) {
         for (InstalledHop installed : hops.values()) {
-            if (!installed.route.isFailed() && isBroken(installed.hop, installed.getLeg())) {
+            boolean isBroken = installed.installedLeg.isBroken || interior.network.isPortDown(installed.entryPort);
+            if (isBroken && !installed.route.isFailed()) {
                 routes.failRoute(installed.route.label, nowNs);
             }
         }

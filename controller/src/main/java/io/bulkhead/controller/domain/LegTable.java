@@ -36,6 +36,9 @@ final class LegTable {
         /** The entry at index {@code i} is on the leg's switch {@code i + 1}. */
         private final Segment[] segments;
 
+        /** As of the latest {@link LegTable#markBrokenLegs}. */
+        boolean isBroken;
+
         private int referenceCount;
         private boolean isLogged;
         private long drainedAtNs;
@@ -191,6 +194,13 @@ final class LegTable {
         }
         int outPort = leg.getLinkCount() == 0 ? interior.getAccessSwitchPort(endpoint) : interior.getOutPort(leg, 0);
         return new LegStart(NO_LABEL, endpoint, segmentLabel, outPort);
+    }
+
+    /** Checks each leg once, however many paths and hops use it. */
+    void markBrokenLegs() {
+        for (InstalledLeg installed : legs.values()) {
+            installed.isBroken = interior.isBroken(installed.leg);
+        }
     }
 
     /** Drops a reference. The caller has made sure that the entry which held it sends no more packets. */

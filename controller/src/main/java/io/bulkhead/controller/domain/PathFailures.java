@@ -80,19 +80,18 @@ final class PathFailures {
         }
     }
 
+    /** Requires {@link LegTable#markBrokenLegs}. */
     void findPathsWithBrokenLegs(long nowNs) {
-        for (IngressFlow flow : flows.getFlows()) {
-            List<FlowPath> paths = flow.paths;
-            for (int index = 0; index < paths.size(); index++) {
-                FlowPath path = paths.get(index);
-                if (isFirstLegBroken(path)) {
-                    Leg leg = path.getLeg();
-                    // The first leg belongs to this flow alone, but the exit port is the route's first link.
-                    if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
-                        routes.failRoute(path.getRouteLabel(), nowNs);
-                    }
-                    addBrokenPath(path);
+        boolean mayHaveDeadSwitch = !interior.network.areAllSwitchesReady();
+        for (FlowPath path : resources.getLivePaths()) {
+            boolean isBroken = path.installedLeg.isBroken || (mayHaveDeadSwitch && isFirstLegBroken(path));
+            if (isBroken && path.flow.paths.contains(path)) {
+                Leg leg = path.getLeg();
+                // The first leg belongs to this flow alone, but the exit port is the route's first link.
+                if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
+                    routes.failRoute(path.getRouteLabel(), nowNs);
                 }
+                addBrokenPath(path);
             }
         }
     }

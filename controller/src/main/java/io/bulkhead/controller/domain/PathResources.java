@@ -4,6 +4,7 @@ import io.bulkhead.controller.domain.LegTable.InstalledLeg;
 import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.routing.Leg;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -18,6 +19,7 @@ final class PathResources {
     private final RouteTable routes;
 
     private final ExitCounters exitCounters;
+    private final List<FlowPath> livePaths = new ArrayList<>();
 
     PathResources(DomainContext context) {
         interior = context.interior;
@@ -32,13 +34,32 @@ final class PathResources {
         InstalledLeg installed = legs.acquire(leg);
         interior.reserve(leg, bandwidthKbps);
         if (routeLabel == DataPlane.NO_LABEL) {
-            return new FlowPath(flow, version, installed, null, bandwidthKbps, 0);
+            return addLivePath(new FlowPath(flow, version, installed, null, bandwidthKbps, 0));
         }
         Route route = routes.acquire(routeLabel, leg);
         FlowPath path =
                 new FlowPath(flow, version, installed, route, bandwidthKbps, exitCounters.acquire(routeLabel, leg));
         route.paths.add(path);
+        return addLivePath(path);
+    }
+
+    private FlowPath addLivePath(FlowPath path) {
+        path.liveIndex = livePaths.size();
+        livePaths.add(path);
         return path;
+    }
+
+    private void removeLivePath(FlowPath path) {
+        FlowPath last = livePaths.remove(livePaths.size() - 1);
+        if (path.liveIndex < livePaths.size()) {
+            last.liveIndex = path.liveIndex;
+            livePaths.set(last.liveIndex, last);
+        }
+    }
+
+    /** Returns the paths of all flows and staged updates. A scan of this list has far fewer cache misses than one of the flows. */
+    List<FlowPath> getLivePaths() {
+        return livePaths;
     }
 
     FlowPath restorePath(IngressFlow flow, StoredPath stored) {
@@ -106,6 +127,7 @@ final class PathResources {
 
     /** Frees a path that no ingress entry ever selected. */
     void discardPath(FlowPath path) {
+        removeLivePath(path);
         releaseRoute(path);
         releaseCapacity(path);
         legs.release(path.installedLeg);
@@ -143,6 +165,7 @@ final class PathResources {
                 .setNeedsNoInteriorLink(needsNoInteriorLink(path))
                 .build();
         path.flow.retiringPaths.add(path.retirement);
+        removeLivePath(path);
         releaseRoute(path);
     }
 
