@@ -36,8 +36,18 @@ The trace showed four causes.
 | A young generation of 128 MB, emptied while idle: collections, and their CPU time | 6 to 9, 135 to 190 ms | 0 to 2, under 30 ms |
 | The shortest path is tried before a search, and legs are cached: `solveRequest` in a profile | 390 ms | 244 ms |
 | A flow's request is logged apart from its paths; a held leg's segments share an earlier batch | | not isolated |
-| Broken paths also hold back batches, and a switchover's flush carries no segments: switchovers sent, p99 | 217 to 569 ms | 137 ms (one run) |
+| Broken paths also hold back batches, and a switchover's flush carries no segments: switchovers sent, p99 | 217 to 569 ms | 69 to 195 ms |
 | A takeover reads each switch once: reads of 129 switches | 129 to 228 | 129 |
+| Domains and switches at niceness 0: outage p99 with a standby | 217 to 1,216 ms (five runs) | 84 to 295 ms (three) |
+
+Two more were measured in a profile of the simulator, which ran the whole reference cut with C1, once before and once after.
+
+| Change | Before | After |
+| --- | ---: | ---: |
+| Broken paths and hops are found through their legs, each checked once | 349 ms | 198 ms |
+| The rows of corrections are cached, and reused while the same links are full | 472 ms | 358 ms |
+
+The controllers' total stayed at 4.1 s in those two runs, so other frames grew by as much; the machine was busy, and its noise is that large.
 
 ## Failures and wrong guesses
 
@@ -63,5 +73,11 @@ That is 2.6 to 2.8 s against a budget of 1 s. The profile is flat, in code from 
 each of 40 leaders many seconds of CPU time during the initial load; that was not tried again. Fewer batches save CPU time and add waiting in about equal measure.
 Taking the commit out of a batch needs a new leader that adopts unlogged hops and paths from the switches, which was not built.
 
-A domain's failover during the cut takes 1.5 to 1.9 s in the model until the new session opens: 0.3 to 0.5 s for the election, 0.1 to 0.5 s to build the controller, and the rest
-to read the switches, all on a saturated machine. The new leader loads 340 classes and compiles 1,500 methods, since the warm-up covers neither Ratis's leader nor the table read.
+With four parent replicas and no niceness, the last two runs took 3.3 and 3.6 s, of which I/O was 1.3 and 1.6; they also got further in the 1.5 s. In the full workload the
+busiest domain answers 23,000 requests, so its one controller thread alone needs about 0.3 s by these costs.
+
+Without a cut, a domain answers a request for legs within 1 ms and an ingress command in 4 to 24 ms (median 7), of which the commit takes about 5.
+
+A domain's failover during the cut took 1.5 to 1.9 s until the new session opened, and 0.8 and 1.1 s at niceness 0: 0.3 s for the election, 0.1 to 0.2 s to build the controller, and the
+rest to read the switches, all on a saturated machine. A scan of all flows for each switch was a quarter of the controller's time, and is gone. The new leader loads 350 classes and compiles 1,500
+methods, which takes more CPU time than the takeover itself, since the warm-up covers neither Ratis's leader nor the table read.

@@ -6,8 +6,10 @@ import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.session.SwitchDriver;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -71,7 +73,10 @@ final class DomainWarmUp {
     }
 
     private void runTerm() throws InvalidProtocolBufferException {
-        inventory.getSwitchesList().forEach(entry -> switches.onSwitchReady(entry.getNumber()));
+        for (SwitchEntry entry : inventory.getSwitchesList()) {
+            switches.onActiveVersions(entry.getNumber(), LongSet.of());
+            switches.onSwitchReady(entry.getNumber());
+        }
         parent.openSession(controller.getParentHandler());
         for (int cut = 0; cut < CUTS_PER_TERM; cut++) {
             repairLinks();

@@ -12,6 +12,8 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -45,6 +47,7 @@ final class IngressTable {
     private final RemovalTable removals;
     private final Consumer<IngressFlow> changeListener;
     private final Long2ObjectMap<IngressFlow> flows = new Long2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<Long2ObjectMap<IngressFlow>> flowsBySwitch = new Int2ObjectOpenHashMap<>();
     private final Map<FlowMatch, IngressFlow> flowsByMatch = new HashMap<>();
     private final List<IngressFlow> dirtyFlows = new ArrayList<>();
 
@@ -125,6 +128,7 @@ final class IngressTable {
         IngressFlow flow = new IngressFlow(request, match, source, destination, meterId);
         flows.put(flow.key, flow);
         flowsByMatch.put(match, flow);
+        getSwitchFlows(flow.getIngressSwitch()).put(flow.key, flow);
         return flow;
     }
 
@@ -136,6 +140,7 @@ final class IngressTable {
         }
 
         flowsByMatch.remove(flow.match);
+        getSwitchFlows(flow.getIngressSwitch()).remove(key);
         flow.isRemoved = true;
         flow.paths.forEach(resources::withdrawPath);
         pipeline.markAwaited();
@@ -312,6 +317,14 @@ final class IngressTable {
 
     int getFlowCount() {
         return flows.size();
+    }
+
+    Collection<IngressFlow> getFlowsAt(int ingressSwitch) {
+        return getSwitchFlows(ingressSwitch).values();
+    }
+
+    private Long2ObjectMap<IngressFlow> getSwitchFlows(int ingressSwitch) {
+        return flowsBySwitch.computeIfAbsent(ingressSwitch, unused -> new Long2ObjectLinkedOpenHashMap<>());
     }
 
     Collection<IngressFlow> getFlows() {

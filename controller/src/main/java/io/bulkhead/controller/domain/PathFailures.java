@@ -63,8 +63,8 @@ final class PathFailures {
 
     /** Keeps the surviving old paths of each flow whose switch missed a move to paths that have failed since. */
     void resumeReplacedPaths(int switchNumber, LongSet activeVersions) {
-        for (IngressFlow flow : flows.getFlows()) {
-            if (!flow.paths.isEmpty() || flow.getIngressSwitch() != switchNumber) {
+        for (IngressFlow flow : flows.getFlowsAt(switchNumber)) {
+            if (!flow.paths.isEmpty()) {
                 continue;
             }
             List<FlowPath> oldPaths = flow.replacedPaths.stream()
