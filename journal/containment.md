@@ -52,3 +52,36 @@ halves would do on symmetric paths, also errs towards the domain. With 80 ms add
 | --- | --- | --- |
 | A child's messages and its frames to neighbours | 20,953 in 121 s | Nothing. The inputs stayed short, so this is shallow. |
 | A switch's messages | 13 s; after the fix, 117,990 in 61 s | A truncated error message made the decoder return null, and the driver threw. |
+
+## Leaving a blackhole
+
+Most flows send one packet a second, so waiting for each route to lose three took 2.1 to 2.8 s at p99 on `small`, and 8 to 10 s on `wolders`.
+
+| Option | Verdict |
+| --- | --- |
+| Evacuate every suspect | Two colluding domains could then move bystanders, and so could a cut in a domain whose controllers are dead. |
+| Fail the routes that cross all possible culprits of a loss | Safe with any number of liars, but the rarest combinations of domains still wait for a packet of their own. |
+| The same, against at most two liars, when nearly all transit is silent | Chosen. With enough independent witnesses it fails every transit route in one step. |
+| Poll a sample of busy routes every 50 ms | Estimated to save 250 ms, for as many messages as the full rounds cost. The liar sees which routes are polled. Not built. |
+
+On `small`, p99 became 1.5 s. Two mistakes on the way: audit probes made single legs seem to work, so their flows stayed a second longer;
+and the lag of idle children, 60 ms with four parent replicas, was taken for congestion and added a quarter of a second to every deadline.
+
+The analysis of a round took 0.6 CPU-s on `wolders`, and so set the period of the rounds. It was cache misses: a dozen objects for each route.
+
+Flows were attracted by joining a route that had been verified before the compromise. They now probe it again. One flow on `small` is
+requested 20 ms before the compromise, and is still committed after it in some runs.
+
+## Stalls look like blackholes
+
+Faster detection made two overloaded runs of `wolders` suspect 9 and about 20 honest domains. In one, threads of the switch host stalled for 2 s.
+In the other, as far as the log shows, probes timed out in a storm, and counters from before the probes were sent decided who was blamed.
+Two false suspects then made seven more, because each explains only some of the other's losses.
+
+A stalled switch does not answer counter reads, and a stall hits unrelated domains at once. Both now lengthen the wait. A liar can use the first
+to gain 3 s; that is the price of not moving healthy flows.
+
+## Not closed
+
+A lying source can still send on the old and the new version of a flow over one full link. Refusing such moves would refuse flows that
+have a path, and one meter for both versions needs entries for single flows in transit domains.

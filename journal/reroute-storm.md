@@ -45,7 +45,9 @@ One `fiber-cut` run ended with two false refusals. About 1,500 refused flows wer
 would fail elsewhere kept the last capacity from the two that could use it. That is an inference: the holds were not recorded. A retry is now
 a trial that holds nothing. This exposed a missing wake-up in 7 of 1,500 simulator seeds, which the retries' own releases had hidden.
 
-## Still open
+## Retries of every refused flow
+
+[Refusals](refusals.md) continues this.
 
 Retrying a flow that lacks capacity costs about 0.7 ms when the network is saturated, and any freed capacity anywhere makes every such flow
 eligible. With 7,500 of them, one sweep takes about 8 CPU-seconds. Waking only the flows that a freed link can help needs waiting lists

@@ -27,6 +27,9 @@ final class RetryQueue {
     /** A domain that refused falsely sends no notice when it stops, so every refusal is repeated this often. */
     private static final long MIN_REFUSAL_LIFETIME_NS = 60_000 * Timing.MS;
 
+    /** Refused flows take turns, so that each is tested just before its attempt, and none waits for two passes over all. */
+    private static final int MAX_REFUSALS_PER_STEP = 512;
+
     private static final Comparator<Retry> BY_DUE_TIME = Comparator.comparingLong(retry -> retry.dueNs);
 
     private final Environment environment;
@@ -96,14 +99,15 @@ final class RetryQueue {
 
     /** @param hasBacklog earlier retries still wait. No flow is tried again before them, whatever its priority. */
     void scheduleDue(boolean hasBacklog, long nowNs) {
-        scheduleDue(backoffs, nowNs);
+        scheduleDue(backoffs, Integer.MAX_VALUE, nowNs);
         if (!hasBacklog) {
-            scheduleDue(refusals, nowNs);
+            scheduleDue(refusals, MAX_REFUSALS_PER_STEP, nowNs);
         }
     }
 
-    private void scheduleDue(PriorityQueue<Retry> retries, long nowNs) {
-        while (!retries.isEmpty() && retries.element().dueNs <= nowNs) {
+    private void scheduleDue(PriorityQueue<Retry> retries, int maxCount, long nowNs) {
+        long endCount = retryCount + maxCount;
+        while (retryCount < endCount && !retries.isEmpty() && retries.element().dueNs <= nowNs) {
             Retry retry = retries.remove();
             Flow flow = retry.flow;
             if (!retry.equals(flow.retry)) {
