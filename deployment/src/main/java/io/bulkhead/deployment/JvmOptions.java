@@ -82,6 +82,12 @@ public enum JvmOptions {
     private static final List<String> CHEAP_START =
             List.of("-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=1");
 
+    /**
+     * For four parent replicas on one machine, whose optimizing compilers would take more CPU time from a storm than
+     * their code saves. Without that compiler, the barriers of G1 are slow. See journal/parent-speed.md.
+     */
+    private static final List<String> SHARED_PARENT = List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1", "-XX:ReservedCodeCacheSize=96m", "-XX:-UseG1GC", "-XX:+UseParallelGC", "-XX:-UseAdaptiveSizePolicy", "-XX:InitialTenuringThreshold=1");
+
     /** A network with fewer replicas has no storm that would repay an expensive start. */
     private static final int MIN_LARGE_NETWORK_JVM_COUNT = 64;
 
@@ -118,8 +124,7 @@ public enum JvmOptions {
         boolean isCrowded = jvmCount > MAX_OPTIMIZING_JVMS_PER_CORE * coreCount;
         boolean startsCheaply = isMemoryShort || isCrowded || jvmCount < MIN_LARGE_NETWORK_JVM_COUNT;
         if (startsCheaply) {
-            all.addAll(CHEAP_START);
-        }
+            all.addAll(CHEAP_START); } else if (this == PARENT) { all.addAll(SHARED_PARENT); }
         if (isMemoryShort) {
             replaceInitialHeap(all, "-Xms96m", "-Xmn32m");
         } else if (startsCheaply && this == PARENT) {
