@@ -86,7 +86,14 @@ public enum JvmOptions {
      * For four parent replicas on one machine, whose optimizing compilers would take more CPU time from a storm than
      * their code saves. Without that compiler, the barriers of G1 are slow. See journal/parent-speed.md.
      */
-    private static final List<String> SHARED_PARENT = List.of("-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.1", "-XX:ReservedCodeCacheSize=96m", "-XX:-UseG1GC", "-XX:+UseParallelGC", "-XX:-UseAdaptiveSizePolicy", "-XX:InitialTenuringThreshold=1");
+    private static final List<String> SHARED_PARENT = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:CompileThresholdScaling=0.1",
+            "-XX:ReservedCodeCacheSize=96m",
+            "-XX:-UseG1GC",
+            "-XX:+UseParallelGC",
+            "-XX:-UseAdaptiveSizePolicy",
+            "-XX:InitialTenuringThreshold=1");
 
     /** A network with fewer replicas has no storm that would repay an expensive start. */
     private static final int MIN_LARGE_NETWORK_JVM_COUNT = 64;
@@ -124,7 +131,10 @@ public enum JvmOptions {
         boolean isCrowded = jvmCount > MAX_OPTIMIZING_JVMS_PER_CORE * coreCount;
         boolean startsCheaply = isMemoryShort || isCrowded || jvmCount < MIN_LARGE_NETWORK_JVM_COUNT;
         if (startsCheaply) {
-            all.addAll(CHEAP_START); } else if (this == PARENT) { all.addAll(SHARED_PARENT); }
+            all.addAll(CHEAP_START);
+        } else if (this == PARENT) {
+            all.addAll(SHARED_PARENT);
+        }
         if (isMemoryShort) {
             replaceInitialHeap(all, "-Xms96m", "-Xmn32m");
         } else if (startsCheaply && this == PARENT) {
