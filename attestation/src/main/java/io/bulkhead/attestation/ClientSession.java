@@ -33,6 +33,9 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     /** Five times the replicas' keep-alive interval. Ticks are counted, so that a pause of this process ends nothing. */
     private static final long MAX_STALLED_TICK_COUNT = 5_000 / QuorumClient.TICK_INTERVAL_MS;
 
+    private static final int MAX_UNMATCHED_TICK_COUNT = 2;
+    private static final long CALL_INTERVAL_TICKS = 1_000 / QuorumClient.TICK_INTERVAL_MS;
+
     private final long generation;
     private final long number;
     private final ReplicaLinks links;
@@ -42,6 +45,9 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     private final Parser<I> parser;
     private final OutputMatcher matcher = new OutputMatcher(this::reportFalseOutput);
     private final Set<String> reportedReplicas = new HashSet<>();
+    /** What {@link OutputMatcher#getOfferedCount} was at the last ticks, by tick modulo its length. */
+    private final long[] offeredCounts = new long[MAX_UNMATCHED_TICK_COUNT];
+
     private final AtomicLong processedBytes = new AtomicLong();
     private volatile long acknowledgedBytes;
     private volatile boolean isClosedByListener;
@@ -49,6 +55,8 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     private long sentCount;
     private long executedCount;
     private int stalledTickCount;
+    private long tickCount;
+    private long nextCallTick;
 
     ClientSession(
             long generation,
@@ -110,6 +118,11 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
 
     /** Outputs and inputs are never sent again, so a session that has lost one stalls, and is replaced. */
     void checkProgress() {
+        int index = (int) (++tickCount % MAX_UNMATCHED_TICK_COUNT);
+        if (matcher.getMatchedCount() < offeredCounts[index]) {
+            callForOutputs();
+        }
+        offeredCounts[index] = matcher.getOfferedCount();
         if (++stalledTickCount > MAX_STALLED_TICK_COUNT) {
             end("no two replicas report progress");
         }
@@ -122,6 +135,17 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
         matcher.addOutput(replica, output);
         for (Output match = matcher.pollMatch(); match != null && !hasEnded; match = matcher.pollMatch()) {
             acceptOutput(match);
+        }
+        if (matcher.isDisputed()) {
+            callForOutputs();
+        }
+    }
+
+    /** Wakes the replicas that have postponed their execution. */
+    private void callForOutputs() {
+        if (tickCount >= nextCallTick) {
+            nextCallTick = tickCount + CALL_INTERVAL_TICKS;
+            sendInput(SessionInput.newBuilder().setLacksOutput(true));
         }
     }
 

@@ -10,11 +10,13 @@ import io.bulkhead.replay.wire.LeaderData;
 import io.bulkhead.replication.StoreContents;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ final class GenerationRunner {
     private final ReplayContext context;
     private final List<OutputGate> gates;
     private final CrawlDetector commitDelays;
+    private final Postponement postponement;
+    private final List<Runnable> postponedBatches = new ArrayList<>();
     private final ArrayDeque<Commit> unannouncedCommits = new ArrayDeque<>();
     private final AtomicInteger backlogCount = new AtomicInteger();
     private final AtomicInteger backlogStepCount = new AtomicInteger();
@@ -53,7 +57,8 @@ final class GenerationRunner {
     /** Belongs to the controller's thread. */
     private @Nullable Execution execution;
 
-    GenerationRunner(GenerationStart start, ReplayContext context, PeerEndpoint peers) {
+    GenerationRunner(GenerationStart start, ReplayContext context, PeerEndpoint peers, IntPredicate isSpareUnder) {
+        postponement = new Postponement(isSpareUnder, start.timeNs());
         this.context = context;
         generation = start.generation();
         lastBatchTimeNs = start.timeNs();
@@ -91,13 +96,16 @@ final class GenerationRunner {
         lastStepTimeNs = hasStep ? batch.timeNs() : lastStepTimeNs;
         backlogStepCount.addAndGet(hasStep ? 1 : 0);
         backlogCount.incrementAndGet();
-        runOnController(() -> {
+        postponedBatches.add(() -> {
             executeBatch(batch, data, hasStep);
             backlogStepCount.addAndGet(hasStep ? -1 : 0);
             backlogBytes.addAndGet(-byteCount);
             backlogCount.decrementAndGet();
             context.ordering().requestStep();
         });
+        if (!postponement.shouldPostpone(batch)) {
+            resumeExecution();
+        }
     }
 
     void setCommittedCount(long count) {
@@ -111,6 +119,7 @@ final class GenerationRunner {
     }
 
     void setLeader(boolean isLeader) {
+        resumeExecution();
         runOnController(() -> Objects.requireNonNull(execution).setLeader(isLeader));
     }
 
@@ -133,6 +142,11 @@ final class GenerationRunner {
         if (execution != null && !hasEnded) {
             execution.collectMetrics(collector);
         }
+    }
+
+    private void resumeExecution() {
+        postponedBatches.forEach(this::runOnController);
+        postponedBatches.clear();
     }
 
     private void executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep) {

@@ -124,7 +124,7 @@ final class SessionTable {
     }
 
     /** A malformed body closes its session. The message is not copied. */
-    private static SessionInput decodeBody(SignedInput input) {
+    static SessionInput decodeBody(SignedInput input) {
         CodedInputStream stream = input.getBody().newCodedInput();
         stream.enableAliasing(true);
         try {

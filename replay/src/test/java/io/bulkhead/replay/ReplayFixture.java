@@ -46,6 +46,7 @@ final class ReplayFixture
     final List<String> replies = new ArrayList<>();
 
     final Replay replay;
+    boolean isSpare;
     BiConsumer<Connection<StringValue>, String> onRequest = (connection, text) -> {};
 
     private final Map<Identity, Long> inputCounts = new HashMap<>();
@@ -58,7 +59,8 @@ final class ReplayFixture
         PeerEndpoint peers = new PeerEndpoint(this, SignedInput.Builder::build, 1, () -> GENERATION);
         replay = new Replay(
                 new ReplayContext(REPLICAS, this, this, new ReplayExecutors(direct, List.of(direct), direct, direct)),
-                peers);
+                peers,
+                leader -> isSpare);
         peers.onConnected(new GatewayConnection(), GATEWAY);
         Long2ObjectMap<ByteString> table = new Long2ObjectOpenHashMap<>();
         table.put(9, StringValue.of("stored").toByteString());

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * The searches that one worker task runs. Their results depend only on the arguments and on the proposal, which has for
  * each update a count and that many directed links, or {@link #NO_LINKS}.
  *
- * <p>Replicas wait for the searches of a proposal. A full search can take a thousand times as long, so the updates
+ * <p>Replicas wait for the searches of a proposal. A full search can take milliseconds, so the updates
  * without links follow in a task of their own.
  */
 final class SearchTask {

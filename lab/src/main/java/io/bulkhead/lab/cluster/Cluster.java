@@ -3,7 +3,6 @@ package io.bulkhead.lab.cluster;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.ClientConfig;
 import io.bulkhead.client.Status;
-import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.behavior.Attacker;
 import io.bulkhead.lab.channel.CommandClient;
@@ -11,7 +10,6 @@ import io.bulkhead.lab.clock.ClockLog;
 import io.bulkhead.lab.clock.ClockServer;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
 import io.bulkhead.lab.process.ResourceMonitor;
-import io.bulkhead.lab.process.ThreadPriorities;
 import io.bulkhead.lab.proxy.ControlProxy;
 import io.bulkhead.model.network.Network;
 import java.io.IOException;
@@ -25,20 +23,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A lab as its first machine sees it, which may be its only one. Closing it stops that machine's processes. */
 public final class Cluster implements AutoCloseable {
     /** 27 JVMs that start together on 2 cores all finish late, and at nearly the same time. */
     private static final Duration STARTUP_STALL_TIMEOUT = Duration.ofMinutes(3);
-
-    private static final int MIN_CROWDED_REPLICA_COUNT = 64;
-
-    /** In a new group, these are the last two to lead. */
-    private static final List<Integer> SPARE_REPLICA_NUMBERS = List.of(4, 1);
-
-    private static final Pattern EXECUTION_THREADS = Pattern.compile("controller|helper|worker|output|C[12] Compiler");
 
     private final LabDirectory directory;
     private final Layout layout;
@@ -118,24 +108,6 @@ public final class Cluster implements AutoCloseable {
         }
         progress.report("all domains and boundary links are up");
         share.getProcesses().getClassArchive().saveRecordings(progress);
-    }
-
-    /**
-     * A peer needs the outputs of only two parent replicas. Where all four share a machine with a large network, the
-     * other two execute only on cores that are otherwise idle, as if they had machines of their own. They still vote and
-     * store at once. See journal/parent-replay.md.
-     */
-    public void deprioritizeSpareExecution() throws IOException, InterruptedException {
-        if (hasOtherMachines() || layout.replicas().size() < MIN_CROWDED_REPLICA_COUNT) {
-            return;
-        }
-        Map<String, ProcessHandle> running = share.getProcesses().getRunningProcesses();
-        for (int number : SPARE_REPLICA_NUMBERS) {
-            ProcessHandle process = running.get(ProcessNames.getReplicaName(Network.PARENT_GROUP, number));
-            if (process != null) {
-                ThreadPriorities.lowerThreads(process, EXECUTION_THREADS);
-            }
-        }
     }
 
     public BulkheadClient createClient(Duration retryTimeout) throws IOException {

@@ -56,7 +56,7 @@ final class ScenarioPlayer {
             dataPlane.putFlows(flows);
             operator.loadFlows(flows);
             saveDisks();
-            cluster.deprioritizeSpareExecution();
+
             // This moves the load's records to the old generation, where no collection during a reroute copies them.
             System.gc();
             dataPlane.startTraffic(TRAFFIC_SEED);
