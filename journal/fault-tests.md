@@ -139,6 +139,7 @@ previous replica had not finished starting on its one core.
 | --- | --- | --- |
 | Soak, seed 3 | The parent was down, and a transit domain was electing a leader during the three announcements of a failed route. The source never switched over. After the repair, the returning parent removed the route under traffic. | A domain without a parent repeats its announcements. |
 | 3 of 100,000 seeds | Probes that a broken OpenFlow connection had lost were counted as sent, so the parent failed a healthy route. | A probe counts once the switch has answered a later request. |
+| 1 of 100,000 seeds, after the storm's rewrite | A domain reported a broken first leg ahead of its log, and its leader crashed. The parent told the next leader that the whole route had failed, which removed a bystander's healthy path. | The parent takes such a path back. |
 | A run under CPU starvation | A path that failed while it was in the domain's log never reached the switch, but was reported as installed. The first guess, a new leader's Hello, was wrong: the election preceded the request. | That status is withheld. |
 | Separate machines | `client.json` had an absolute `ca_file`, so a copied lab did not start. | It is relative. |
 | Separate machines | The lab's client took an earlier delete's revision for the acknowledgement of a later one. | It requires a higher revision. Only a scripted run tests this. |

@@ -194,7 +194,7 @@ final class Committer {
         }
     }
 
-    /** A new leader of the ingress may have missed the failure, and is told of it when its session opens. */
+    /** A path that a status still lists may be in use, so it keeps its reservation. */
     private void releaseBrokenPaths(Flow flow, IngressStatus status) {
         List<Path> listedPaths = new ArrayList<>(0);
         for (Path path : flow.brokenPaths) {

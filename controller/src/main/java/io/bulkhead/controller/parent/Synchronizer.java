@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Compares a child's Hello with the parent's state, and sends the difference. */
 final class Synchronizer {
@@ -114,9 +115,29 @@ final class Synchronizer {
             if (!statuses.containsKey(flow.key)) {
                 committer.onStatus(flow, status, nowNs);
             }
+            if (!flow.brokenPaths.isEmpty()) {
+                reinstateBrokenPaths(flow, status);
+            }
             reportFailedRoutes(flow, status, session);
             flows.invalidate(flow.owner);
         }
+    }
+
+    /**
+     * Takes back the paths that an earlier leader of the ingress reported broken but did not log. They are still reserved,
+     * other flows use their routes, and this leader reports them again if they are still broken.
+     */
+    private static void reinstateBrokenPaths(Flow flow, IngressStatus status) {
+        for (Path path : flow.brokenPaths) {
+            if (!path.isBroken()
+                    && flow.paths.size() < 2
+                    && status.getPathsList().stream().limit(2).anyMatch(live -> live.getVersion() == path.version)) {
+                flow.paths = Stream.concat(flow.paths.stream(), Stream.of(path)).toList();
+            }
+        }
+        flow.brokenPaths = flow.brokenPaths.stream()
+                .filter(path -> !flow.paths.contains(path))
+                .toList();
     }
 
     /** The ingress may have missed the failure of a route; an update replaces the paths that it keeps on one. */

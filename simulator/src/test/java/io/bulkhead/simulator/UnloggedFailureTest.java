@@ -1,0 +1,50 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static io.bulkhead.simulator.TestNetworks.createBranches;
+import static io.bulkhead.simulator.TestNetworks.createFlow;
+import static io.bulkhead.simulator.TestNetworks.getActiveWires;
+import static io.bulkhead.simulator.TestNetworks.installFlow;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.Group.Fault;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A domain reports a broken first leg ahead of its log, so its next leader may not know of the failure. */
+class UnloggedFailureTest {
+    static LongStream listCrashDelaysNs() {
+        return LongStream.range(0, 12).map(index -> index * MILLISECOND_NS / 4);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCrashDelaysNs")
+    void bystanderOnTheSameRouteKeepsItsPath(long crashDelayNs) {
+        Scheduler scheduler = new Scheduler(crashDelayNs, null);
+        Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), DomainWrapper.NONE);
+        FlowSpec affected = createFlow(1, 1_000);
+        FlowSpec bystander = createFlow(2, 1_000).toBuilder()
+                .setSource(getEndpointId("a", 1))
+                .build();
+        installFlow(simulation, affected);
+        installFlow(simulation, bystander);
+        String firstLink = getActiveWires(simulation, affected).get(0).link().id();
+
+        simulation.fabric().setLinkCut(firstLink, true, 0);
+        scheduler.runFor(crashDelayNs);
+        simulation.cluster().getGroup("a").injectFault(Fault.KILL, SECOND_NS, true);
+        simulation.fabric().setLinkCut(firstLink, false, 0);
+        scheduler.runFor(5 * SECOND_NS);
+        simulation.quiescence().waitUntilResolved();
+
+        assertThat(simulation.getOperator().findState(affected.getId())).isEqualTo(FlowState.INSTALLED);
+    }
+}
