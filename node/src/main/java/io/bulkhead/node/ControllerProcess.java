@@ -76,7 +76,7 @@ public final class ControllerProcess extends ReplicaProcess {
                             new AdminHandler(tier, leadership, replica)));
             loop.start(config.isDomain() ? MAX_DOMAIN_IDLE_WAIT_NS : Controller.MAX_STEP_INTERVAL_NS);
             if (!config.isDomain()) {
-                warmUpRouting(directory.readParentInventory(), workers);
+                warmUpParent(directory.readParentInventory(), workers);
             } else {
                 prepareForStorms(directory.readDomainInventory(), transport, workers);
             }

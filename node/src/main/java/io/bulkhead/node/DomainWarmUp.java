@@ -22,7 +22,7 @@ import org.slf4j.MDC;
  */
 final class DomainWarmUp {
     /** The logging configuration drops what a thread logs while it has this key. */
-    private static final String LOG_CONTEXT_KEY = "warmUp";
+    static final String LOG_CONTEXT_KEY = "warmUp";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DomainWarmUp.class);
     private static final int TERM_COUNT = 3;

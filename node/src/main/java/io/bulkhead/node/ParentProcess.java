@@ -93,7 +93,7 @@ public final class ParentProcess extends ReplicaProcess {
                 effects,
                 decorator.wrapApplication(replay),
                 new SecureRandom().nextLong()));
-        warmUpRouting(inventory, executors.workers());
+        warmUpParent(inventory, executors.workers());
         IdleCollector.start(transport, executors.workers());
 
         ParentMonitor monitor = new ParentMonitor(config, credentials, agreement, loop, replay, services);

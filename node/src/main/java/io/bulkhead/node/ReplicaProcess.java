@@ -91,8 +91,9 @@ public abstract class ReplicaProcess implements AutoCloseable {
         return createThreadPool("worker", MAX_WORKER_COUNT);
     }
 
-    static void warmUpRouting(ParentInventory inventory, Executor workers) {
+    static void warmUpParent(ParentInventory inventory, Executor workers) {
         if (inventory.getEndpointsCount() >= MIN_WARM_UP_ENDPOINT_COUNT) {
+            workers.execute(() -> ParentWarmUp.run(ParentWarmUp.NETWORK_COUNT));
             IntConsumer warmUp = inventory.hasOutsideDomain() ? RoutingWarmUp::runRegion : RoutingWarmUp::run;
             workers.execute(
                     () -> warmUp.accept(RoutingWarmUp.PARENT_NETWORK_COUNT / (inventory.hasOutsideDomain() ? 2 : 1)));

@@ -17,7 +17,7 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
-/** The environment of {@link DomainWarmUp}: a manual clock, a queue of events, and a store in memory. */
+/** The environment of a warm-up: a manual clock, a queue of events, and a store in memory. */
 final class WarmUpEnvironment implements Environment, LeaderLog, StoreContents, Executor {
     private final Queue<Runnable> events = new ArrayDeque<>();
     private final Int2ObjectMap<Long2ObjectMap<ByteString>> tables = new Int2ObjectOpenHashMap<>();

@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** The synthetic input of {@link RoutingWarmUp}: rings with chords, with links that a few dozen flows fill. */
-final class WarmUpNetwork {
+/** The synthetic input of the warm-ups: rings with chords, with links that a few dozen flows fill. */
+public final class WarmUpNetwork {
     private static final int DOMAIN_COUNT = 12;
     private static final int RING_SIZE = 16;
     private static final int SWITCH_COUNT = DOMAIN_COUNT * RING_SIZE;
@@ -24,7 +24,7 @@ final class WarmUpNetwork {
 
     private WarmUpNetwork() {}
 
-    static Inventories createInventories(Random random) {
+    public static Inventories createInventories(Random random) {
         List<Domain> domains = new ArrayList<>();
         List<Switch> switches = new ArrayList<>();
         List<Endpoint> endpoints = new ArrayList<>();
@@ -57,7 +57,7 @@ final class WarmUpNetwork {
         }
     }
 
-    static FlowSpec createFlow(Random random) {
+    public static FlowSpec createFlow(Random random) {
         FlowSpec.Builder spec = FlowSpec.newBuilder()
                 .setSource("e" + random.nextInt(SWITCH_COUNT))
                 .setDestination("e" + random.nextInt(SWITCH_COUNT))

@@ -1,0 +1,149 @@
+package io.bulkhead.node;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressPath;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.Probe;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.routing.InteriorGraph;
+import io.bulkhead.routing.InteriorRouter;
+import io.bulkhead.routing.Leg;
+import io.bulkhead.routing.LegOffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+
+/** A domain of {@link ParentWarmUp}: it searches for real legs, and confirms every change at once. */
+final class WarmUpChild implements Connection<ParentMessage> {
+    private static final long TOKEN = 1;
+    private static final long CHILD_VERSION_BIT = 1L << 62;
+
+    /** One in this many routes, and first legs, fails inside the domain in each cut. */
+    private static final int FAILURE_RATIO = 24;
+
+    private final DomainInventory inventory;
+    private final InteriorRouter router;
+    private final Map<Integer, WarmUpChild> destinationsByLabel;
+    private final Map<Long, Leg> legs = new HashMap<>();
+    private final Map<Long, IngressStatus> statuses = new HashMap<>();
+    private final Queue<ParentMessage> messages = new ArrayDeque<>();
+    private Report.Builder report = Report.newBuilder();
+
+    /** {@code destinationsByLabel} is shared by all children, and takes each probe to the end of its route. */
+    WarmUpChild(DomainInventory inventory, Map<Integer, WarmUpChild> destinationsByLabel) {
+        this.inventory = inventory;
+        this.destinationsByLabel = destinationsByLabel;
+        router = new InteriorRouter(new InteriorGraph(inventory));
+    }
+
+    @Override
+    public void send(ParentMessage message) {
+        messages.add(message);
+    }
+
+    @Override
+    public boolean isWritable() {
+        return true;
+    }
+
+    @Override
+    public void close(String reason) {}
+
+    /** Repairs the last cut, and fails {@code cutLinks} and a sample of the routes and first legs. */
+    void reportCut(int[] cutLinks, Random random) {
+        addPorts(cutLinks);
+        destinationsByLabel.forEach((label, destination) -> {
+            if (destination.equals(this) && random.nextInt(FAILURE_RATIO) == 0) {
+                report.addFailedRoutes(label);
+            }
+        });
+        for (IngressStatus status : statuses.values()) {
+            if (status.getPathsCount() > 0
+                    && status.getPaths(0).getRouteLabel() != 0
+                    && random.nextInt(FAILURE_RATIO) == 0) {
+                report.addBrokenPathsBuilder()
+                        .setFlowKey(status.getFlowKey())
+                        .setVersion(status.getPaths(0).getVersion());
+                report.addIngresses(status.toBuilder().removePaths(0));
+            }
+        }
+    }
+
+    void answerMessages(PeerHandler<ChildMessage, ParentMessage> parent) throws InvalidProtocolBufferException {
+        for (ParentMessage message = messages.poll(); message != null; message = messages.poll()) {
+            ChildMessage.Builder answer = ChildMessage.newBuilder();
+            if (message.hasWelcome()) {
+                addPorts(new int[0]);
+                answer.getHelloBuilder()
+                        .setParentTerm(message.getWelcome().getParentTerm())
+                        .setReport(report);
+            } else {
+                applyCommands(message.getCommands());
+                answer.setReport(report);
+            }
+            report = Report.newBuilder();
+            // A parsed message has other classes of lists than a built one.
+            parent.onMessage(this, ChildMessage.parseFrom(answer.build().toByteArray()));
+        }
+    }
+
+    private void addPorts(int[] cutLinks) {
+        report.setCosts(router.computeAdvertisement());
+        for (BoundaryPort port : inventory.getPortsList()) {
+            report.addPortsBuilder()
+                    .setPort(port.getNumber())
+                    .setDown(Ints.contains(cutLinks, port.getNumber()))
+                    .setSentToken(TOKEN)
+                    .setReceivedToken(TOKEN);
+        }
+    }
+
+    private void applyCommands(Commands commands) {
+        report.setAppliedSequence(commands.getSequence());
+        for (Hop hop : commands.getHopsList()) {
+            if (hop.hasEndpoint()) {
+                destinationsByLabel.put(hop.getRouteLabel(), this);
+            }
+        }
+        commands.getIngressesList().forEach(this::adoptPaths);
+        for (Reserve reserve : commands.getReservesList()) {
+            LegOffer offer = router.answerRequest(reserve.getRequest(), null, null, legs::get);
+            offer.legs().forEach(leg -> legs.put(leg.getId(), leg));
+            report.addRepliesBuilder()
+                    .setFlowKey(reserve.getFlowKey())
+                    .setRequestId(reserve.getRequestId())
+                    .setAnswer(offer.answer());
+        }
+        for (Probe probe : commands.getProbesList()) {
+            destinationsByLabel.getOrDefault(probe.getRouteLabel(), this).report.addReceivedProbes(probe.getNonce());
+        }
+    }
+
+    private void adoptPaths(Ingress ingress) {
+        IngressStatus.Builder status = IngressStatus.newBuilder()
+                .setFlowKey(ingress.getFlowKey())
+                .setEpoch(ingress.getEpoch())
+                .setRevision(ingress.getRevision());
+        for (IngressPath path : ingress.getPathsList()) {
+            status.addPathsBuilder().setVersion(path.getVersion()).setRouteLabel(path.getRouteLabel());
+        }
+        if (ingress.getPathsCount() == 0) {
+            status.addPathsBuilder().setVersion(CHILD_VERSION_BIT | ingress.getFlowKey());
+        }
+        statuses.put(ingress.getFlowKey(), status.build());
+        report.addIngresses(status);
+    }
+}
