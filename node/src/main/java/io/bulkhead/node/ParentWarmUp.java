@@ -1,6 +1,5 @@
 package io.bulkhead.node;
 
-import io.bulkhead.routing.BoundaryTopology;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.model.DomainInventory;
@@ -10,6 +9,7 @@ import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Submit;
+import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.WarmUpNetwork;
 import java.util.ArrayList;
 import java.util.HashMap;
