@@ -3,7 +3,6 @@ package io.bulkhead.agreement;
 import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.agreement.wire.SignedInputOrBuilder;
-import java.security.MessageDigest;
 
 /** An input with its digest, which any thread may compute. */
 public final class HashedInput {
@@ -17,12 +16,7 @@ public final class HashedInput {
 
     /** Returns what the origin signs. */
     public static ByteString computeDigest(SignedInputOrBuilder input) {
-        return computeDigest(input, Digest.createSha256());
-    }
-
-    /** For a JVM without the optimizing compiler, whose own SHA-256 is slow. */
-    public static ByteString computeDigest(SignedInputOrBuilder input, MessageDigest sha256) {
-        return new Digest("bulkhead input", sha256)
+        return new Digest("bulkhead input", input.getBody().size())
                 .add(input.getOriginBytes())
                 .add(input.getGeneration())
                 .add(input.getSession())

@@ -19,7 +19,6 @@ public final class CertificateSigner implements InputSigner {
     public SignedInput signInput(SignedInput.Builder input) {
         DigestSigner.SigningKey key = signer.getKey();
         input.setOrigin(origin).setCredential(key.certificate());
-        return input.setSignature(key.sign(HashedInput.computeDigest(input, DigestSigner.createHash())))
-                .build();
+        return input.setSignature(key.sign(HashedInput.computeDigest(input))).build();
     }
 }

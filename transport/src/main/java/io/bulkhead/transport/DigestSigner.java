@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.Provider;
 import java.security.Signature;
@@ -37,15 +35,6 @@ public final class DigestSigner {
 
     public DigestSigner(Credentials credentials) {
         this.credentials = credentials;
-    }
-
-    /** Returns BoringSSL's SHA-256. The JDK's is as fast only in a JVM that runs the optimizing compiler. */
-    public static MessageDigest createHash() {
-        try {
-            return MessageDigest.getInstance("SHA-256", PROVIDER);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("Conscrypt does not support SHA-256", e);
-        }
     }
 
     public synchronized SigningKey getKey() {
