@@ -31,13 +31,16 @@ was not worth its code.
 | A full link is tested once in a search, not from every entry | Recorded searches: 6.0 s to 4.7 s |
 | After four nodes, a backward search makes the estimates exact | The same: 4.7 s to 2.9 s |
 | A flow that loses the race for a link treats all full links as full | 1,375 flows out of rounds, to none |
-| One row of a correction bounds all ports | Inconclusive corrections: 334 to 30. Negotiations above 10 rounds: about 800 to 340. |
+| One row of a correction bounds all ports | Inconclusive corrections: 334 to 30. Negotiations above 10 rounds: about 900 to 340. |
 | A trial skips the search for a partner | 4.6 rounds to 3.0 |
 | A trial repeats the last corrected requests first | 1.5 s of retries: 14.3 CPU-s to 11.4 |
 | A leg that is full without its SRLGs is corrected without them, and long negotiations wait longer | The same: 15.0 CPU-s to 9.6. Flows out of rounds: 16 to none. |
 
 The correction without SRLGs gained nothing while it covered only requests with one side. The 16 flows sent two, each time with another set of
 avoided SRLGs, and learned 60 times that the same carrier was full.
+
+On a cluster, about 400 refusals a second changed their reason between two retries, and each change was logged and sent to clients. A retry in
+the same topology now keeps its reason, and skips the search that finds it.
 
 ## Waking fewer flows
 

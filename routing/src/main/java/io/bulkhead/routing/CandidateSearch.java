@@ -44,6 +44,10 @@ final class CandidateSearch {
                 hasGroupPaths ? RelatedPathRules.avoidGroup(constraints, related.groupPaths()) : constraints;
     }
 
+    boolean isTruncated() {
+        return truncated;
+    }
+
     boolean needsPair() {
         return demand.spec().getDiversityCount() > 0 && !options.singlePath();
     }

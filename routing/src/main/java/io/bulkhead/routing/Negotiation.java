@@ -48,7 +48,7 @@ public final class Negotiation {
 
     /**
      * Before the first {@code advance}, has the negotiation begin with the requests that led to an earlier refusal of the
-     * flow. Only for one without a survivor or proposals, whose requests hold nothing.
+     * flow. Only in the same topology, and without a survivor, proposals or holds.
      */
     public void replayRefusal(Shortage shortage) {
         earlier = shortage;

@@ -35,6 +35,8 @@ final class Planner {
     /** The directed boundary links that count as full, whatever their residual. */
     private final BitSet contestedLinks = new BitSet(0);
 
+    private final @Nullable Refusal earlierRefusal;
+
     private @Nullable Replay replay;
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
@@ -54,8 +56,9 @@ final class Planner {
         requests = new RequestFactory(demand, options.heldPaths(), related);
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
-        List<Step.DomainRequest> corrected = earlier.getCorrectedRequests(requests, search.needsPair());
-        replay = corrected.isEmpty() ? null : new Replay(demand, corrected);
+        boolean isRetry = earlier.appliesTo(requests, search.needsPair());
+        earlierRefusal = isRetry ? earlier.refusal : null;
+        replay = isRetry ? new Replay(demand, earlier.correctedRequests) : null;
     }
 
     void addAnswer(int domain, LegAnswer answer) {
@@ -119,13 +122,12 @@ final class Planner {
             next = search.findCandidate(view, link -> hasCapacity.test(link) || recordFullLink(link));
         }
         if (next == null) {
-            Shortage shortage = createShortage();
-            Refusal refusal = search.explainRefusal(view, hasCapacity, !shortage.isEmpty());
-            return new Step.Refused(refusal, shortage, !findings.droppedDomains.isEmpty());
+            return createRefusal(view, hasCapacity);
         }
         if (askCount++ >= maxRoundCount) {
             String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
-            return new Step.Refused(Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), createShortage(), true);
+            return new Step.Refused(
+                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), createShortage(null), true);
         }
         return askDomains(next);
     }
@@ -150,8 +152,19 @@ final class Planner {
         return true;
     }
 
-    private Shortage createShortage() {
-        return new Shortage(fullLinks, findings, requests, search.needsPair());
+    /** A retry that still lacks capacity keeps its reason, which costs another search and varies with what is full. */
+    private Step createRefusal(TopologyView view, IntPredicate hasCapacity) {
+        boolean isCapacityLimited = !fullLinks.isEmpty() || !findings.fullDomains.isEmpty();
+        boolean hasDroppedDomains = !findings.droppedDomains.isEmpty();
+        boolean isComplete = !hasDroppedDomains && !findings.inconclusive && !search.isTruncated();
+        Refusal refusal = earlierRefusal != null && isCapacityLimited && isComplete
+                ? earlierRefusal
+                : search.explainRefusal(view, hasCapacity, isCapacityLimited);
+        return new Step.Refused(refusal, createShortage(isComplete ? refusal : null), hasDroppedDomains);
+    }
+
+    private Shortage createShortage(@Nullable Refusal refusal) {
+        return new Shortage(fullLinks, findings, requests, search.needsPair(), refusal);
     }
 
     /** Returns false, as the link's capacity test did. */

@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import io.bulkhead.model.Refusal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * holds until one of these boundary links, or the interior of one of these domains, has room for it.
  */
 public final class Shortage {
-    public static final Shortage NONE = new Shortage(new BitSet(), new Findings(), null, false);
+    public static final Shortage NONE = new Shortage(new BitSet(), new Findings(), null, false, null);
 
     /** A longer list may have gathered requests that no longer matter, and is dropped. */
     private static final int MAX_REPLAY_COUNT = 10;
@@ -21,9 +22,19 @@ public final class Shortage {
     private final @Nullable RequestFactory requests;
 
     private final boolean isForPair;
-    private final List<Step.DomainRequest> correctedRequests;
 
-    Shortage(BitSet directedLinks, Findings findings, @Nullable RequestFactory requests, boolean isForPair) {
+    /** Null unless the search was complete. */
+    final @Nullable Refusal refusal;
+
+    final List<Step.DomainRequest> correctedRequests;
+
+    Shortage(
+            BitSet directedLinks,
+            Findings findings,
+            @Nullable RequestFactory requests,
+            boolean isForPair,
+            @Nullable Refusal refusal) {
+        this.refusal = refusal;
         this.isForPair = isForPair;
         correctedRequests = findings.correctedRequests.size() > MAX_REPLAY_COUNT
                 ? List.of()
@@ -54,9 +65,9 @@ public final class Shortage {
                         && hasMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY)));
     }
 
-    /** Returns the requests that were corrected, if a negotiation with these arguments could have sent them too. */
-    List<Step.DomainRequest> getCorrectedRequests(RequestFactory newRequests, boolean needsPair) {
-        return newRequests.equals(requests) && needsPair == isForPair ? correctedRequests : List.of();
+    /** Returns whether a negotiation with these arguments poses the same problem as the one that was refused. */
+    boolean appliesTo(RequestFactory newRequests, boolean needsPair) {
+        return newRequests.equals(requests) && needsPair == isForPair;
     }
 
     private static boolean hasMatch(int[] values, IntPredicate predicate) {

@@ -5,7 +5,6 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.Shortage;
 import java.util.Comparator;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -113,9 +112,10 @@ final class RetryQueue {
             if (!retry.equals(flow.retry)) {
                 continue;
             }
-            if (nowNs >= retry.expiryNs || isWorthwhile(retry)) {
+            boolean isObsolete = nowNs >= retry.expiryNs || hasTopologyChanged(retry);
+            if (isObsolete || retry.shortage == null || isRelieved(retry, retry.shortage)) {
                 flow.retry = null;
-                flow.shortage = Objects.requireNonNullElse(retry.shortage, Shortage.NONE);
+                flow.shortage = isObsolete || retry.shortage == null ? Shortage.NONE : retry.shortage;
                 retryCount++;
                 if (flow.state == FlowState.REFUSED && flow.failedUpdateCount > 1) {
                     flow.cause = ChangeCause.RETRY;
@@ -128,16 +128,16 @@ final class RetryQueue {
         }
     }
 
-    private boolean isWorthwhile(Retry retry) {
-        Flow flow = retry.flow;
-        int bandwidthClass = Shortage.getBandwidthClass(Integer.toUnsignedLong(flow.spec.getBandwidthKbps()));
-        return retry.shortage == null
-                || topologyVersion > retry.seenVersion
-                || endDomainVersions[flow.source.getDomain()] > retry.seenVersion
-                || endDomainVersions[flow.destination.getDomain()] > retry.seenVersion
-                || retry.shortage.isRelieved(
-                        ledger.getResidualsKbps(),
-                        domain -> capacityVersions[domain][bandwidthClass] > retry.seenVersion);
+    private boolean hasTopologyChanged(Retry retry) {
+        return topologyVersion > retry.seenVersion
+                || endDomainVersions[retry.flow.source.getDomain()] > retry.seenVersion
+                || endDomainVersions[retry.flow.destination.getDomain()] > retry.seenVersion;
+    }
+
+    private boolean isRelieved(Retry retry, Shortage shortage) {
+        int bandwidthClass = Shortage.getBandwidthClass(Integer.toUnsignedLong(retry.flow.spec.getBandwidthKbps()));
+        return shortage.isRelieved(
+                ledger.getResidualsKbps(), domain -> capacityVersions[domain][bandwidthClass] > retry.seenVersion);
     }
 
     /** Returns the delay before the next attempt. */

@@ -1,5 +1,6 @@
 package io.bulkhead.lab.run;
 
+import com.google.common.util.concurrent.Futures;
 import io.bulkhead.client.ApiJson;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.EventStream;
@@ -14,14 +15,19 @@ import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /** The lab's client of the northbound API. It records each request that it sends and each state that it sees. */
 public final class Operator implements AutoCloseable {
     /** Longer than any outage of the parent group that a scenario is expected to have. */
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
 
+    private static final int READER_COUNT = 64;
     private static final Duration LISTING_RETRY_TIMEOUT = Duration.ofSeconds(10);
 
     /** Above this rate a client uses batches. Under faults it does not, since a batch in flight delays the next. */
@@ -76,12 +82,29 @@ public final class Operator implements AutoCloseable {
             listingClient.forEachFlow(FlowQuery.INCLUDING_DELETED, states::recordListedFlow);
             stream.close();
             // A large listing takes seconds. A flow that changed meanwhile would disagree with the switches at the end.
-            for (String flowId : states.copyChangedFlowIds()) {
-                states.recordListedFlow(readFlowOrTombstone(listingClient, flowId));
-            }
+            rereadFlows(listingClient, states.copyChangedFlowIds());
         } catch (IOException e) {
             stream.close();
             progress.report("the final listing failed: " + e.getMessage());
+        }
+    }
+
+    /** Each read waits for the parent's replicas to agree, so one at a time would take a minute for 2,000 flows. */
+    private void rereadFlows(BulkheadClient client, List<String> flowIds) throws IOException {
+        ExecutorService readers = Executors.newFixedThreadPool(READER_COUNT);
+        try {
+            List<Future<?>> reads = new ArrayList<>();
+            for (String flowId : flowIds) {
+                reads.add(readers.submit(() -> {
+                    states.recordListedFlow(readFlowOrTombstone(client, flowId));
+                    return null;
+                }));
+            }
+            for (Future<?> read : reads) {
+                Futures.getChecked(read, IOException.class);
+            }
+        } finally {
+            readers.shutdownNow();
         }
     }
 
