@@ -95,6 +95,12 @@ public enum JvmOptions {
             "-XX:-UseAdaptiveSizePolicy",
             "-XX:InitialTenuringThreshold=1");
 
+    /**
+     * For a small network on a crowded machine. A collector's own threads only compete there, and code that the initial
+     * load leaves in the interpreter would take the CPU time of the first reroute.
+     */
+    private static final List<String> SMALL_MACHINE = List.of("-XX:+UseSerialGC", "-XX:CompileThresholdScaling=0.2");
+
     /** A network with fewer replicas has no storm that would repay an expensive start. */
     private static final int MIN_LARGE_NETWORK_JVM_COUNT = 64;
 
@@ -135,7 +141,11 @@ public enum JvmOptions {
         } else if (this == PARENT) {
             all.addAll(SHARED_PARENT);
         }
-        if (isMemoryShort) {
+        if (isCrowded && jvmCount < MIN_LARGE_NETWORK_JVM_COUNT) {
+            all.removeIf(option -> option.matches("-XX:\\+Use\\w+GC"));
+            all.addAll(SMALL_MACHINE);
+            replaceInitialHeap(all, "-Xms96m", this == PARENT ? "-Xmn32m" : "-Xmn16m");
+        } else if (isMemoryShort) {
             replaceInitialHeap(all, "-Xms96m", "-Xmn32m");
         } else if (startsCheaply && this == PARENT) {
             replaceInitialHeap(all, "-Xms1g", "-Xmn512m");

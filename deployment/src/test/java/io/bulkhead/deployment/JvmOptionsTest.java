@@ -8,8 +8,17 @@ class JvmOptionsTest {
     private static final long GIB = 1L << 30;
 
     @Test
+    void givesEveryProcessOfASmallMachineOnlyTheSerialCollector() {
+        for (JvmOptions kind : JvmOptions.values()) {
+            assertThat(kind.getOptionsForSharedMachine(28, 2, 8 * GIB))
+                    .filteredOn(option -> option.startsWith("-XX:+Use") && option.endsWith("GC"))
+                    .containsExactly("-XX:+UseSerialGC");
+        }
+    }
+
+    @Test
     void shrinksTheYoungGenerationOnlyWhereMemoryIsShort() {
-        assertThat(JvmOptions.DOMAIN.getOptionsForSharedMachine(27, 2, 8 * GIB))
+        assertThat(JvmOptions.DOMAIN.getOptionsForSharedMachine(27, 8, 8 * GIB))
                 .filteredOn(option -> option.startsWith("-Xmn"))
                 .containsExactly("-Xmn32m");
         assertThat(JvmOptions.DOMAIN.getOptionsForSharedMachine(123, 32, 64 * GIB))

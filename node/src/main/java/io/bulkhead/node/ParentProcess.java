@@ -94,7 +94,10 @@ public final class ParentProcess extends ReplicaProcess {
                 decorator.wrapApplication(replay),
                 new SecureRandom().nextLong()));
         warmUpParent(inventory, executors.workers());
-        IdleCollector.start(transport, executors.workers());
+        // Filling the heap costs a small network more than the collection that it avoids.
+        if (inventory.getEndpointsCount() >= MIN_WARM_UP_ENDPOINT_COUNT) {
+            IdleCollector.start(transport, executors.workers());
+        }
 
         ParentMonitor monitor = new ParentMonitor(config, credentials, agreement, loop, replay, services);
         addResource(new MonitoringServer(

@@ -26,7 +26,7 @@ public abstract class ReplicaProcess implements AutoCloseable {
     private static final int MAX_WORKER_COUNT = 16;
 
     /** Compiling the path search takes about 17 s of CPU time, which only the storms of a large network repay. */
-    private static final int MIN_WARM_UP_ENDPOINT_COUNT = 5_000;
+    static final int MIN_WARM_UP_ENDPOINT_COUNT = 5_000;
 
     /** In the order of closing. */
     private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();

@@ -21,6 +21,9 @@ public final class HostStarter {
     private static final int HEAP_KIB_PER_SWITCH = 512;
     private static final int SWITCHES_PER_THREAD = 375;
 
+    /** A smaller machine runs networks whose forwarding saves less CPU time than the optimizing compiler takes. */
+    private static final int MIN_CORE_COUNT_FOR_OPTIMIZING = 4;
+
     /** Dozens of such processes share each core, so they must be small and start cheaply. */
     private static final List<String> SINGLE_SWITCH_OPTIONS = List.of(
             "-Xms24m",
@@ -84,6 +87,9 @@ public final class HostStarter {
         List<String> options = new ArrayList<>(JvmOptions.SWITCH_HOST.getOptions());
         options.addAll(List.of(
                 "-Xms" + heapMib + "m", "-Xmn" + (heapMib / 2 - BASE_HEAP_MIB / 4) + "m", "-XX:+AlwaysPreTouch"));
+        if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT_FOR_OPTIMIZING) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
         return options;
     }
 }

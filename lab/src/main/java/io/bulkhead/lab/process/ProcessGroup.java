@@ -15,8 +15,8 @@ import java.util.Objects;
 
 /** The named child processes of one lab. None outlives this JVM. Thread-safe. */
 public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
-    /** With fewer cores, the processes that are not nice can starve a gateway past its timeouts. */
-    private static final int MIN_CORE_COUNT_FOR_NICENESS = 8;
+    /** With fewer cores, a switch thread that gets an equal share falls seconds behind its packets. */
+    private static final int MIN_LARGE_CORE_COUNT = 8;
 
     private static final List<String> WATCHDOG_OPTIONS =
             List.of("-Xmx16m", "-XX:+UseSerialGC", "-Xint", "-XX:-UsePerfData");
@@ -70,10 +70,15 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
         return process.toHandle();
     }
 
-    /** In a deployment each process has cores of its own. Here the gateways yield, since no reroute waits for them. */
+    /**
+     * In a deployment each process has cores of its own. On a large machine the gateways yield, since no reroute waits for
+     * them. On a small one all processes yield to the switches, which stand for hardware.
+     */
     private static int getNiceness(String name) {
-        boolean hasSpareCores = Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT_FOR_NICENESS;
-        return hasSpareCores && name.startsWith("gateway-") ? 5 : 0;
+        if (Runtime.getRuntime().availableProcessors() < MIN_LARGE_CORE_COUNT) {
+            return name.startsWith("switch-host-") ? 0 : 10;
+        }
+        return name.startsWith("gateway-") ? 5 : 0;
     }
 
     /** Sends SIGKILL, and returns the processes, which may take a moment to release their ports and files. */

@@ -1,0 +1,72 @@
+# Switch speed
+
+## Problem
+
+In the fiber cut of the reference workload, the switch host and the domains' I/O threads took about 20 of 45 CPU-seconds, and flows with
+a surviving standby were out for 550 ms at the 99th percentile. Nobody knew why a switchover took so long.
+
+## Method
+
+All machines are AMD EPYC virtual machines, and each figure is one run unless a range is given.
+
+| Setup | What it runs |
+| --- | --- |
+| Forwarding | A recorded run's 3.1 million table changes, and then its 139,000 packets a second, on 16 threads without controllers; an idle machine with 8 vCPUs |
+| One thread | The same tables and packets in virtual time; a loaded machine |
+| Quarter | `lab run` with 10 domains, 1,500 switches and 30,000 flows, with the large network's JVM options; 8 vCPUs |
+
+A dependent cache miss costs 190 to 220 ns there, even within 16 MB. Independent misses cost 19 ns each.
+
+## Why switchovers were slow
+
+The cut and the port status took less than one tick. After that, every thread of the chain waited for a core. In the first 500 ms of the
+quarter run, the domains' controllers ran for 0.6 s and waited for 7 s, and the switch threads ran for 0.45 s and waited for 1.2 s. Their timers were up to
+540 ms late. Three things added up:
+
+- The lab ran domains at niceness 10 and switches at 5, behind the parent's searches.
+- The first failed link took a branch that the compiler had omitted, and 16 compiled methods of the forwarding path were discarded within 6 ms.
+- A switch thread forwards the frames that are due before it executes a message. With a quarter of a core and slow code, little was left for messages.
+
+## Changes
+
+| Change | Setup | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| Flow-mods, meter-mods, packets and table reads as bytes, instead of openflowj's objects | Forwarding, on a loaded machine | 2.0 µs a change | 0.8 µs | yes |
+| An event heap with its times in an array | Forwarding | 3.0 to 3.1 cores | 2.4 to 3.0 | yes |
+| Traffic grouped by source and destination domain | One thread | 2.2 to 2.6 µs a hop | 0.8 to 1.1 | yes |
+| The same | Forwarding | 2.4 to 3.0 cores | 2.6 | |
+| Prefetching lookups in batches, level by level (18d822b) | One thread, random order | 4.1 µs a hop | 1.8 | no |
+| The same | Forwarding | 2.4 to 2.6 cores | 2.4 to 2.5 | |
+| No uncommon traps in the switch host | Quarter | 0.60 s of compilation in the storm; standby p99 921 ms | 0.14 s; 424 ms | yes |
+| Twice the young generation | Quarter | 2 or 3 pauses of 34 to 151 ms in the storm | 0 or 1 | yes |
+| Two missed hellos instead of four | Unit test | detection in 300 to 400 ms | 100 to 200 ms | yes |
+| Port status as bytes | Quarter | 16 ms of class loading in all domains | not measured | yes |
+| An entry's key in its fields; a message and its length in one buffer | | | not measured alone | yes |
+
+An earlier trial had found no gain from removing the traps (`reroute-speed.md`). It ran at the old niceness, and its spread was larger than the gain.
+
+## What did not work
+
+- **Prefetching** overlaps the misses, but reads every table that a frame might visit, and hashes twice. That cost 0.5 µs a hop, as much as it saved.
+- **False sharing** was the guess for why grouping gains less on 16 threads than on one. Tuples for each thread and conditional card marks changed
+  nothing. The likelier cause is the sample: 14% of the packets, on 1,000 unrelated paths, which no order can group.
+- **Ticks of 10 ms** instead of 1 ms saved only the wake-ups, about 5%.
+- **Netty's pooled allocator**, without accessibility checks, left the domains' I/O time at 0.73 s in 2 s.
+- We guessed that the kernel left cores idle while threads waited. It did not: our accounting had missed threads that started during the storm.
+
+## What remains
+
+| Work | Cost | Floor |
+| --- | --- | --- |
+| A hop, of 1.8 million a second | 1.3 µs | 0.35 µs with every line cached. The 775,000 entries are each used about twice a second, so a bucket and an entry must come from memory: 0.4 µs more, unless the misses overlap. |
+| A batch of messages to one switch, in the domain | 30 µs to write, 14 µs to read the reply | about 21 µs in the kernel and BoringSSL |
+| The same, in the switch | 20 µs, mostly the kernel's send | |
+
+The quarter run's storm has about 100,000 messages in 11,000 batches, so batches cost ten times as much as the messages in them. Forwarding
+in under 1 µs a hop would need flat tables, with an entry in its bucket, and a pipeline that runs many frames at once. That was not built.
+
+## Open vSwitch on a loaded machine
+
+`fiber-cut` failed with packets on paths that the tables did not have yet. All of the storm's first changes had one timestamp, 75 ms after the first
+packet on a new path. The monitor read until no socket had data and decoded as it read, so in a storm the read did not end. It now decodes after
+the run. One run at a load average of 30 to 70 then passed; before, one of three had failed.
