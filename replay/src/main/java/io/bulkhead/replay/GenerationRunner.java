@@ -145,6 +145,9 @@ final class GenerationRunner {
     }
 
     private void resumeExecution() {
+        if (postponedBatches.size() > 1) {
+            LOG.info("Executing {} postponed batches", postponedBatches.size());
+        }
         postponedBatches.forEach(this::runOnController);
         postponedBatches.clear();
     }
