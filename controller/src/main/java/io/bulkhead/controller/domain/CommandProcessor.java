@@ -38,7 +38,9 @@ final class CommandProcessor {
             Commands commands = session.queuedCommands.element();
             if (session.reserveIndex < 0) {
                 applyChanges(commands, nowNs);
-                context.pipeline.recordStormEvents(commands.getReservesCount(), nowNs);
+                context.pipeline.recordStormEvents(
+                        commands.getReservesCount() + commands.getReleasedHoldsCount() + commands.getIngressesCount(),
+                        nowNs);
                 budget -= 1 + commands.getRemovedFlowsCount() + commands.getHopsCount() + commands.getIngressesCount();
                 session.reserveIndex = 0;
             }

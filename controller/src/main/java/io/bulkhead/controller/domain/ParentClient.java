@@ -25,11 +25,11 @@ final class ParentClient implements PeerHandler<ParentMessage, ChildMessage> {
     /** For counters and heartbeats, which no update waits for. */
     static final long BACKGROUND_REPORT_INTERVAL_NS = 30_000_000;
 
-    private static final long BUSY_REPORT_INTERVAL_NS = 8_000_000;
+    private static final long BUSY_REPORT_INTERVAL_NS = 25_000_000;
     /** Other domains can send probes. A report for each would use up this domain's message rate at the parent. */
-    private static final long PROBE_REPORT_INTERVAL_NS = 4_000_000;
+    private static final long PROBE_REPORT_INTERVAL_NS = 20_000_000;
 
-    private static final int PROBE_REPORT_BURST_COUNT = 200;
+    private static final int PROBE_REPORT_BURST_COUNT = 3;
     private static final Logger LOGGER = LoggerFactory.getLogger(ParentClient.class);
 
     private final DomainContext context;

@@ -23,12 +23,12 @@ final class UpdatePipeline {
     static final long MAX_DELAY_NS = 100_000_000;
 
     /** Events that are more frequent than this show a storm. */
-    private static final long STORM_EVENT_INTERVAL_NS = 500_000;
+    private static final long STORM_EVENT_INTERVAL_NS = 1_000_000;
 
-    private static final long MIN_STORM_BACKLOG_NS = 8 * STORM_EVENT_INTERVAL_NS;
+    private static final long MIN_STORM_BACKLOG_NS = 16 * STORM_EVENT_INTERVAL_NS;
 
-    /** A storm has paused when it has had no event for about this long. */
-    private static final long MAX_STORM_BACKLOG_NS = 30_000_000;
+    /** A storm has paused when it has had no event for 50 ms. */
+    private static final long MAX_STORM_BACKLOG_NS = MIN_STORM_BACKLOG_NS + 50_000_000;
 
     /** Enough for all the batches of one update. */
     private static final int BURST_COUNT = 3;
@@ -119,7 +119,7 @@ final class UpdatePipeline {
     }
 
     /**
-     * Notes broken paths or requests for legs. While these are frequent, batches are {@link #MAX_DELAY_NS} apart: more
+     * Notes broken paths or commands. While these are frequent, batches are {@link #MAX_DELAY_NS} apart: more
      * changes are sure to follow, and the switchovers and the storm's last flows need the CPU time that a batch takes.
      */
     void recordStormEvents(int eventCount, long nowNs) {
