@@ -39,6 +39,8 @@ The trace showed four causes.
 | Broken paths also hold back batches, and a switchover's flush carries no segments: switchovers sent, p99 | 217 to 569 ms | 69 to 195 ms |
 | A takeover reads each switch once: reads of 129 switches | 129 to 228 | 129 |
 | Domains and switches at niceness 0: outage p99 with a standby | 217 to 1,216 ms (five runs) | 84 to 295 ms (three) |
+| Prepares and commits also hold back batches, from 1,000 a second and until a pause of 50 ms: commits | 110 to 232 (three runs) | 83 to 99 (seven) |
+| Reports of probes 20 ms apart in place of 4: such reports | 170 | 121 |
 
 Two more were measured in a profile of the simulator, which ran the whole reference cut with C1, once before and once after.
 
@@ -75,6 +77,11 @@ Taking the commit out of a batch needs a new leader that adopts unlogged hops an
 
 With four parent replicas and no niceness, the last two runs took 3.3 and 3.6 s, of which I/O was 1.3 and 1.6; they also got further in the 1.5 s. In the full workload the
 busiest domain answers 23,000 requests, so its one controller thread alone needs about 0.3 s by these costs.
+
+The last change of pacing did not move the p99 beyond the noise: 1,460 to 2,162 ms against 1,362 to 2,433. With four replicas each report costs a signature and four TLS writes, about
+0.5 ms, and each command four reads. Even without a cut a domain sends 24 reports a second, mostly for probes, counters and heartbeats.
+
+A replica's resident memory is 357 to 375 MiB in the model.
 
 Without a cut, a domain answers a request for legs within 1 ms and an ingress command in 4 to 24 ms (median 7), of which the commit takes about 5.
 

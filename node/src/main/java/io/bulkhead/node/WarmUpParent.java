@@ -99,7 +99,7 @@ final class WarmUpParent implements Connection<ChildMessage> {
 
     private void addReserve(int flowKey, int entry, int sideCount) {
         LegRequest.Builder request = LegRequest.newBuilder()
-                .setBandwidthKbps(BANDWIDTH_KBPS)
+                .setBandwidthKbps(random.nextInt(6) == 0 ? Integer.MAX_VALUE : BANDWIDTH_KBPS)
                 .setNodeDisjoint(random.nextBoolean())
                 .setSrlgDisjoint(random.nextBoolean())
                 .setNeedsAllRows(random.nextBoolean());
