@@ -33,6 +33,9 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     /** Five times the replicas' keep-alive interval. Ticks are counted, so that a pause of this process ends nothing. */
     private static final long MAX_STALLED_TICK_COUNT = 5_000 / QuorumClient.TICK_INTERVAL_MS;
 
+    /** The replicas read about this many inputs a second, and the next session would wait behind them. */
+    private static final long MAX_ABANDONED_INPUT_COUNT = 1_000;
+
     private static final int MAX_UNMATCHED_TICK_COUNT = 2;
     private static final long CALL_INTERVAL_TICKS = 1_000 / QuorumClient.TICK_INTERVAL_MS;
 
@@ -103,6 +106,9 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
         LOG.info("Ending session {} of generation {}: {}", number, generation, reason);
         sendInput(SessionInput.newBuilder().setCloseReason(reason));
         hasEnded = true;
+        if (sentCount - executedCount > MAX_ABANDONED_INPUT_COUNT) {
+            links.closeConnections("they hold the backlog of an ended session");
+        }
         if (executedCount > 0) {
             protocol.executor().execute(() -> protocol.listener().onDisconnected(this));
         }

@@ -74,6 +74,13 @@ final class ReplicaLinks {
                 .orElse(0L);
     }
 
+    void closeConnections(String reason) {
+        for (Connection<SignedInput> connection : connections) {
+            removeConnection(connection);
+            connection.close(reason);
+        }
+    }
+
     void broadcast(SignedInput input) {
         connections.forEach(connection -> connection.send(input));
     }

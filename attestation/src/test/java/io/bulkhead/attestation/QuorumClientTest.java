@@ -16,8 +16,10 @@ import io.bulkhead.transport.Role;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,7 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     private final FakeReplica first = new FakeReplica("first");
     private final FakeReplica second = new FakeReplica("second");
     private final FakeReplica liar = new FakeReplica("liar");
+    private @Nullable Connection<StringValue> session;
 
     @BeforeEach
     void openSession() {
@@ -110,6 +113,21 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     }
 
     @Test
+    void dropsConnectionsThatHoldTheBacklogOfAnEndedSession() {
+        List.of(first, second).forEach(replica -> replica.sendMessage(0, "a"));
+        for (int count = 0; count < 2_000; count++) {
+            Objects.requireNonNull(session).send(StringValue.of("flood"));
+        }
+        runTasks();
+        assertThat(first.isClosed).isFalse();
+
+        Objects.requireNonNull(session).close("test");
+        runTasks();
+
+        assertThat(List.of(first, second, liar)).allMatch(replica -> replica.isClosed);
+    }
+
+    @Test
     void callsForOutputsThatOnlyOneReplicaHasSentForTwoTicks() throws InvalidProtocolBufferException {
         first.sendMessage(0, "a");
         client.tick();
@@ -133,6 +151,7 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     @Override
     public void onConnected(Connection<StringValue> connection, Identity peer) {
         events.add("connected");
+        session = connection;
     }
 
     @Override

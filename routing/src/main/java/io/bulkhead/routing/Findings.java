@@ -18,7 +18,7 @@ final class Findings {
     private static final int MAX_SRLG_CONFLICT_COUNT = 6;
 
     final List<Correction> corrections = new ArrayList<>();
-    final List<Step.DomainRequest> correctedRequests = new ArrayList<>();
+    final List<CorrectedRequest> correctedRequests = new ArrayList<>();
     final List<SrlgConflict> srlgConflicts = new ArrayList<>();
 
     /** One conflict for each two domains that had too many. The paths must not use both as transit domains. */
@@ -40,6 +40,8 @@ final class Findings {
 
     /** Legs were excluded without proof that they cannot be used. */
     boolean inconclusive;
+
+    record CorrectedRequest(int domain, LegRequest request, CostCorrection correction) {}
 
     /** Legs of the two paths, in two domains, had the same shared SRLG. */
     record SrlgConflict(int srlg, int firstDomain, int secondDomain, boolean isBetweenEndDomains) {
@@ -67,7 +69,7 @@ final class Findings {
                     InvalidClaimException.MALFORMED, "a correction for one side has several alternatives");
         }
         corrections.add(correction);
-        correctedRequests.add(new Step.DomainRequest(domain, request));
+        correctedRequests.add(new CorrectedRequest(domain, request, message));
         if (message.getCapacityLimited()) {
             fullDomains.set(domain);
         }

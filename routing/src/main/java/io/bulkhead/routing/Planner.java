@@ -35,7 +35,7 @@ final class Planner {
     /** The directed boundary links that count as full, whatever their residual. */
     private final BitSet contestedLinks = new BitSet(0);
 
-    private final @Nullable Refusal earlierRefusal;
+    private final Shortage earlier;
 
     private @Nullable Replay replay;
     private @Nullable PathRecord survivor;
@@ -57,8 +57,8 @@ final class Planner {
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
         boolean isRetry = earlier.appliesTo(requests, search.needsPair());
-        earlierRefusal = isRetry ? earlier.refusal : null;
-        replay = isRetry ? new Replay(demand, earlier.correctedRequests) : null;
+        this.earlier = isRetry ? earlier : Shortage.NONE;
+        replay = isRetry && earlier.correctedRequests != null ? new Replay(demand, earlier.correctedRequests) : null;
     }
 
     void addAnswer(int domain, LegAnswer answer) {
@@ -89,7 +89,7 @@ final class Planner {
     }
 
     Step advance(TopologyView view, long[] residualKbps, int @Nullable [] proposedLinks) {
-        Step step = replay == null ? null : replay.advance(view, findings);
+        Step step = replay == null ? null : advanceReplay(replay, view, residualKbps);
         if (step == null) {
             replay = null;
             step = closeRound(view);
@@ -132,6 +132,18 @@ final class Planner {
         return askDomains(next);
     }
 
+    /** Returns null if a search must follow. With the same corrections and full links, it would only repeat the last. */
+    private @Nullable Step advanceReplay(Replay running, TopologyView view, long[] residualKbps) {
+        Step step = running.advance(view, findings);
+        if (step != null
+                || running.isChanged()
+                || earlier.refusal == null
+                || earlier.isRelieved(residualKbps, domain -> false)) {
+            return step;
+        }
+        return new Step.Refused(earlier.refusal, earlier, false);
+    }
+
     void recordContention(long[] residualKbps) {
         IntPredicate hasCapacity = createCapacityTest(residualKbps);
         for (int link = 0; link < residualKbps.length; link++) {
@@ -157,8 +169,8 @@ final class Planner {
         boolean isCapacityLimited = !fullLinks.isEmpty() || !findings.fullDomains.isEmpty();
         boolean hasDroppedDomains = !findings.droppedDomains.isEmpty();
         boolean isComplete = !hasDroppedDomains && !findings.inconclusive && !search.isTruncated();
-        Refusal refusal = earlierRefusal != null && isCapacityLimited && isComplete
-                ? earlierRefusal
+        Refusal refusal = earlier.refusal != null && isCapacityLimited && isComplete
+                ? earlier.refusal
                 : search.explainRefusal(view, hasCapacity, isCapacityLimited);
         return new Step.Refused(refusal, createShortage(isComplete ? refusal : null), hasDroppedDomains);
     }

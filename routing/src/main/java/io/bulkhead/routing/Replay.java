@@ -1,6 +1,7 @@
 package io.bulkhead.routing;
 
 import io.bulkhead.protocol.LegAnswer;
+import io.bulkhead.routing.Findings.CorrectedRequest;
 import io.bulkhead.routing.Step.DomainRequest;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -16,13 +17,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replay {
     private final Demand demand;
-    private final List<DomainRequest> remainingRequests;
-    private final List<DomainRequest> roundRequests = new ArrayList<>();
+    private final List<CorrectedRequest> remainingRequests;
+    private final List<CorrectedRequest> roundRequests = new ArrayList<>();
     private final Int2ObjectMap<LegAnswer> answersByDomain = new Int2ObjectArrayMap<>();
+    private boolean isChanged;
 
-    Replay(Demand demand, List<DomainRequest> requests) {
+    Replay(Demand demand, List<CorrectedRequest> requests) {
         this.demand = demand;
         remainingRequests = new ArrayList<>(requests);
+    }
+
+    /** Returns whether an answer so far differs from the earlier one. */
+    boolean isChanged() {
+        return isChanged;
     }
 
     void addAnswer(int domain, LegAnswer answer) {
@@ -32,8 +39,11 @@ final class Replay {
     /** Adds the last round's corrections to {@code findings}, and returns the next step; null once it has ended. */
     @Nullable
     Step advance(TopologyView view, Findings findings) {
-        for (DomainRequest asked : roundRequests) {
+        for (CorrectedRequest asked : roundRequests) {
             LegAnswer answer = answersByDomain.get(asked.domain());
+            isChanged |= answer == null
+                    || !answer.hasCorrection()
+                    || !answer.getCorrection().equals(asked.correction());
             try {
                 if (answer != null && answer.hasCorrection()) {
                     findings.addCorrection(demand, asked.domain(), asked.request(), answer.getCorrection());
@@ -44,16 +54,23 @@ final class Replay {
         }
         roundRequests.clear();
         answersByDomain.clear();
-        remainingRequests.removeIf(request -> !view.isAvailable(request.domain()));
+        isChanged |= remainingRequests.removeIf(request -> !view.isAvailable(request.domain()));
         BitSet domains = new BitSet();
-        for (Iterator<DomainRequest> requests = remainingRequests.iterator(); requests.hasNext(); ) {
-            DomainRequest request = requests.next();
+        for (Iterator<CorrectedRequest> requests = remainingRequests.iterator(); requests.hasNext(); ) {
+            CorrectedRequest request = requests.next();
             if (!domains.get(request.domain())) {
                 domains.set(request.domain());
                 roundRequests.add(request);
                 requests.remove();
             }
         }
-        return roundRequests.isEmpty() ? null : new Step.Ask(IntSets.EMPTY, List.copyOf(roundRequests), domains);
+        return roundRequests.isEmpty()
+                ? null
+                : new Step.Ask(
+                        IntSets.EMPTY,
+                        roundRequests.stream()
+                                .map(asked -> new DomainRequest(asked.domain(), asked.request()))
+                                .toList(),
+                        domains);
     }
 }

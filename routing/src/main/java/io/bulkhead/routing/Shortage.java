@@ -26,7 +26,8 @@ public final class Shortage {
     /** Null unless the search was complete. */
     final @Nullable Refusal refusal;
 
-    final List<Step.DomainRequest> correctedRequests;
+    /** Null if there were too many. */
+    final @Nullable List<Findings.CorrectedRequest> correctedRequests;
 
     Shortage(
             BitSet directedLinks,
@@ -36,9 +37,8 @@ public final class Shortage {
             @Nullable Refusal refusal) {
         this.refusal = refusal;
         this.isForPair = isForPair;
-        correctedRequests = findings.correctedRequests.size() > MAX_REPLAY_COUNT
-                ? List.of()
-                : List.copyOf(findings.correctedRequests);
+        correctedRequests =
+                findings.correctedRequests.size() > MAX_REPLAY_COUNT ? null : List.copyOf(findings.correctedRequests);
         this.directedLinks = directedLinks.stream().toArray();
         domains = findings.fullDomains.stream().toArray();
         this.requests = requests;
