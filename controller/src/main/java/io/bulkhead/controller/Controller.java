@@ -3,8 +3,8 @@ package io.bulkhead.controller;
 import java.util.function.ObjDoubleConsumer;
 
 /**
- * The state machine of a group's leader. It is built from the committed store when a replica is elected, and
- * discarded when the term ends. One thread calls every method.
+ * The state machine of a group: of its leader on Raft, and of every replica in the parent. It is built from the committed
+ * store when a term or generation starts, and discarded when that ends. One thread calls every method.
  */
 public interface Controller {
     /** The longest time between two calls of {@link #step}, except in a domain that has been idle for that long. */

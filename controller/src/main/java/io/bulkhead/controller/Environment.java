@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * All that a controller takes from outside, apart from messages. A process implements it with clocks, threads and
- * Raft, and the simulator with virtual time. Every callback runs on the controller's thread, in a later event.
+ * Raft, the parent's replay with agreed batches, and the simulator with virtual time. Every callback runs on the controller's thread, in a later event.
  */
 public interface Environment {
     /** Returns monotonic time. */
