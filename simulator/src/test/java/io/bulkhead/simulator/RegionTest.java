@@ -226,7 +226,18 @@ class RegionTest {
     }
 
     @Test
-    void quarantinesDomainInsideRegion() {
+    void refusesDelegatedFlowThatRegionIgnores() {
+        FlowSpec flow = createFlow(1, "a", "b");
+        List.of("a", "b").forEach(fixture::compromiseDomain);
+        fixture.liar.getScript("west").commandFilter = commands ->
+                Commands.newBuilder().setSequence(commands.getSequence()).build();
+
+        fixture.putFlow(flow, 3_000);
+
+        assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.DOMAIN_UNAVAILABLE);
+    }
+
+    @Test void quarantinesDomainInsideRegion() {
         simulation
                 .getOperator()
                 .sendRequest(

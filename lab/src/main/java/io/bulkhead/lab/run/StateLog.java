@@ -37,9 +37,7 @@ final class StateLog implements FlowEventListener {
     @Override
     public synchronized void onEvent(FlowEvent event) {
         entries.add(new Entry(LabClock.getTimeNs(), event.id(), event.revision(), event.state(), event.reason()));
-        if (changedFlowIds != null && event.state() == FlowState.DELETED) {
-            changedFlowIds.remove(event.id());
-        } else if (changedFlowIds != null) {
+        if (changedFlowIds != null) {
             changedFlowIds.add(event.id());
         }
     }
@@ -48,7 +46,7 @@ final class StateLog implements FlowEventListener {
         changedFlowIds = new HashSet<>();
     }
 
-    /** Returns the flows that have had an event since {@link #trackChanges}, except the deleted ones. */
+    /** Returns the flows that have had an event since {@link #trackChanges}. A listed row may be older than its delete. */
     synchronized List<String> copyChangedFlowIds() {
         return changedFlowIds == null ? List.of() : List.copyOf(changedFlowIds);
     }
