@@ -237,7 +237,8 @@ class RegionTest {
         assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.DOMAIN_UNAVAILABLE);
     }
 
-    @Test void quarantinesDomainInsideRegion() {
+    @Test
+    void quarantinesDomainInsideRegion() {
         simulation
                 .getOperator()
                 .sendRequest(

@@ -27,7 +27,8 @@ final class Child {
     @Nullable
     Session session;
 
-    long sessionLostNs; long lastFlowStatusNs;
+    long sessionLostNs;
+    long lastFlowStatusNs;
     List<ChildAlarm> alarms = List.of();
 
     /** What a region says of the domains in it, unchecked. */
@@ -37,7 +38,8 @@ final class Child {
         number = entry.getNumber();
         id = entry.getId();
         isRegion = entry.getMemberDomainsCount() > 0;
-        sessionLostNs = nowNs; lastFlowStatusNs = nowNs;
+        sessionLostNs = nowNs;
+        lastFlowStatusNs = nowNs;
         foreignStatusLimit = new TokenBucket(500, 1_000 * Timing.MS, nowNs);
         welcomeLimit = new TokenBucket(8, 500 * Timing.MS, nowNs);
     }

@@ -11,8 +11,6 @@ import io.bulkhead.routing.DomainCosts;
 final class PendingFlows {
     private static final long CHECK_INTERVAL_NS = Timing.STEP_TIMEOUT_NS;
 
-    
-
     private final FlowTable flows;
     private final Children children;
     private final AbstractNetwork network;
@@ -39,7 +37,8 @@ final class PendingFlows {
             return;
         }
         if (isProvenLiar(children.getSource(flow)) || isProvenLiar(children.getChild(flow.destination.getDomain()))) {
-            (flow.cause == ChangeCause.PATH_FAILURE && !flow.isDeleteRequested ? damagedFlows : liarRequests).add(flow, nowNs);
+            (flow.cause == ChangeCause.PATH_FAILURE && !flow.isDeleteRequested ? damagedFlows : liarRequests)
+                    .add(flow, nowNs);
         }
         if (!flow.isWatched) {
             flow.isWatched = true;
@@ -53,7 +52,9 @@ final class PendingFlows {
         watchedFlows.drainDue(nowNs - congestionNs, flow -> {
             flow.isWatched = false;
             if (isPending(flow)) {
-                markUnresponsiveRegion(flow, congestionNs, nowNs); checkFlow(flow, nowNs); watchFlow(flow, nowNs);
+                markUnresponsiveRegion(flow, congestionNs, nowNs);
+                checkFlow(flow, nowNs);
+                watchFlow(flow, nowNs);
             }
         });
     }
@@ -105,7 +106,12 @@ final class PendingFlows {
 
     /** A region that is absent, or says that one of its domains is, may be honest. Its deletes stay pending. */
     private boolean ignoresRemovals(Child child, long nowNs) {
-        if (isProvenLiar(child)) { return true; } return child.isRegion && child.session != null && child.session.getLagNs(nowNs) < Timing.STEP_TIMEOUT_NS / 4
+        if (isProvenLiar(child)) {
+            return true;
+        }
+        return child.isRegion
+                && child.session != null
+                && child.session.getLagNs(nowNs) < Timing.STEP_TIMEOUT_NS / 4
                 && isSlowOrDistrusted(child, nowNs)
                 && !child.hasUnreachableDomain();
     }

@@ -145,7 +145,8 @@ final class ReportHandler {
     private void handleIngressStatus(Child child, IngressStatus status, long nowNs) {
         Flow flow = flows.findByKey(status.getFlowKey());
         if (flow != null && flow.source.getDomain() == child.number) {
-            child.lastFlowStatusNs = nowNs; damper.handleStatus(flow, status, nowNs);
+            child.lastFlowStatusNs = nowNs;
+            damper.handleStatus(flow, status, nowNs);
         } else if (flow != null) {
             ignoredClaimCount++;
             if (!child.foreignStatusLimit.tryAcquire(nowNs)) {
