@@ -30,6 +30,7 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
     private long intervalMs;
     private long lastTickNs;
     private double silentTicks;
+    private boolean hasSentSinceTick;
 
     /** Starts the heartbeats, or changes their interval. Must be called on the channel's thread. */
     void setInterval(Channel channel, long newIntervalMs) {
@@ -41,6 +42,11 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
             timer = channel.eventLoop()
                     .scheduleWithFixedDelay(() -> onTick(channel), intervalMs, intervalMs, TimeUnit.MILLISECONDS);
         }
+    }
+
+    /** A message stands for the next heartbeat. Must be called on the channel's thread. */
+    void recordSend() {
+        hasSentSinceTick = true;
     }
 
     @Override
@@ -72,6 +78,8 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
             channel.pipeline()
                     .fireExceptionCaught(
                             new SocketTimeoutException("no heartbeat for " + MAX_SILENT_TICKS * intervalMs + " ms"));
+        } else if (hasSentSinceTick) {
+            hasSentSinceTick = false;
         } else if (channel.isWritable()) {
             // The write fails once a revocation has ended the TLS session.
             channel.writeAndFlush(channel.alloc().ioBuffer(Integer.BYTES).writeInt(0))

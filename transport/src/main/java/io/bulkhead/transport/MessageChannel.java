@@ -82,7 +82,7 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
             BiFunction<Identity, MessageChannel<I, O>, RateLimiter> admission) {
         tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
         tls.setCloseNotifyFlushTimeoutMillis(100);
-        channel.config().setWriteBufferWaterMark(WATER_MARK);
+        channel.config().setWriteBufferWaterMark(WATER_MARK).setAllocator(RecyclingAllocator.INSTANCE);
         int maxFrameBytes = protocol.limits().maxMessageBytes() + LENGTH_BYTES;
         MessageChannel<I, O> handler = new MessageChannel<>(channel, tls, protocol, admission);
         channel.pipeline()
@@ -180,6 +180,7 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
         } while (unencodedCount.decrementAndGet() > 0);
         channel.flush();
         hasSent = true;
+        heartbeats.recordSend();
         updateHeartbeatInterval();
         if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
             close("more than " + MAX_UNSENT_BYTES + " bytes are unsent");

@@ -3,6 +3,7 @@ package io.bulkhead.transport;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -36,7 +37,10 @@ public final class Transport implements AutoCloseable {
 
     /** Returns a bootstrap with which the server of another protocol shares the I/O threads. */
     public ServerBootstrap createServerBootstrap() {
-        return new ServerBootstrap().group(group).channel(Sockets.PLATFORM.serverChannelClass());
+        return new ServerBootstrap()
+                .group(group)
+                .channel(Sockets.PLATFORM.serverChannelClass())
+                .childOption(ChannelOption.ALLOCATOR, RecyclingAllocator.INSTANCE);
     }
 
     public <I extends Message, O extends MessageLite> MessageServer listen(

@@ -6,7 +6,6 @@ import com.google.common.base.Throwables;
 import io.bulkhead.openflow.session.SwitchChannel;
 import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.openflow.session.SwitchSession;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -155,6 +154,6 @@ final class SwitchConnection extends SimpleChannelInboundHandler<MessageDecoder.
         for (int index = 0; index < messages.size(); index++) {
             bytes.put(messages.get(index));
         }
-        channel.writeAndFlush(Unpooled.wrappedBuffer(bytes.array()), channel.voidPromise());
+        channel.writeAndFlush(channel.alloc().ioBuffer(length).writeBytes(bytes.array()), channel.voidPromise());
     }
 }
