@@ -39,6 +39,15 @@ public final class CommandClient {
         R execute(T target) throws IOException;
     }
 
+    /** The server has answered that it cannot execute a command. */
+    public static final class RejectionException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        RejectionException(String message) {
+            super(message);
+        }
+    }
+
     private static final ExecutorService EXECUTOR =
             Executors.newCachedThreadPool(new DefaultThreadFactory("lab-command", true));
 
@@ -81,6 +90,8 @@ public final class CommandClient {
     }
 
     public <R> R sendCommand(Address server, Object command, ReplyReader<R> reader) throws IOException {
+        String prefix = command.getClass().getSimpleName() + " failed at " + server + ": ";
+        String error;
         try (Socket socket = new Socket(Proxy.NO_PROXY)) {
             socket.connect(server.toSocketAddress(), CONNECT_TIMEOUT_MS);
             socket.setSoTimeout(REPLY_TIMEOUT_MS);
@@ -91,13 +102,13 @@ public final class CommandClient {
             output.flush();
             socket.shutdownOutput();
             DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-            String error = input.readUTF();
-            if (!error.isEmpty()) {
-                throw new IOException(error);
+            error = input.readUTF();
+            if (error.isEmpty()) {
+                return reader.readReply(input);
             }
-            return reader.readReply(input);
         } catch (IOException e) {
-            throw new IOException(command.getClass().getSimpleName() + " failed at " + server + ": " + e, e);
+            throw new IOException(prefix + e, e);
         }
+        throw new RejectionException(prefix + error);
     }
 }

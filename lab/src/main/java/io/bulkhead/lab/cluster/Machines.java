@@ -113,6 +113,8 @@ final class Machines {
             String failure;
             try {
                 failure = fetchFailure(machine);
+            } catch (CommandClient.RejectionException e) {
+                throw e;
             } catch (IOException unreachable) {
                 return Optional.empty();
             }

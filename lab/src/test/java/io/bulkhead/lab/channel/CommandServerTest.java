@@ -73,7 +73,10 @@ final class CommandServerTest {
 
     @Test
     void rejectsTheTokenOfAnotherLab() {
-        assertThatIOException().isThrownBy(() -> sendCommand("SECRET", 2)).withMessageContaining("another lab");
+        assertThatIOException()
+                .isThrownBy(() -> sendCommand("SECRET", 2))
+                .isInstanceOf(CommandClient.RejectionException.class)
+                .withMessageContaining("another lab");
     }
 
     private int sendCommand(String token, int divisor) throws IOException {
