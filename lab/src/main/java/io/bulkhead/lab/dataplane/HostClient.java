@@ -1,5 +1,9 @@
 package io.bulkhead.lab.dataplane;
 
+import java.util.Collections;
+import java.util.Random;
+import java.util.ArrayList;
+
 import io.bulkhead.lab.channel.CommandClient;
 import io.bulkhead.lab.channel.FileTransfer;
 import io.bulkhead.softswitch.host.HostLayout;
@@ -50,15 +54,14 @@ final class HostClient {
     /** Returns the answers of all partitions of {@code hosts}. */
     LongSummaryStatistics sendCommands(Collection<Integer> hosts, IntFunction<HostCommand> getCommand)
             throws IOException {
-        return CommandClient.callAll(hosts, host -> sendCommand(host, getCommand.apply(host))).stream()
+        return CommandClient.callAll(shuffleHosts(hosts), host -> sendCommand(host, getCommand.apply(host))).stream()
                 .flatMapToLong(Arrays::stream)
                 .summaryStatistics();
     }
 
     /** Returns those of {@code hosts} that do not execute {@code command}, such as those that are starting. */
     List<Integer> listFailingHosts(List<Integer> hosts, HostCommand command) throws IOException {
-        List<Optional<Integer>> failures = CommandClient.callAll(hosts, host -> {
-            try {
+        List<Optional<Integer>> failures = CommandClient.callAll(shuffleHosts(hosts), host -> { try {
                 sendCommand(host, command);
                 return Optional.empty();
             } catch (IOException notRunning) {
@@ -71,14 +74,16 @@ final class HostClient {
     /** Copies the recordings of the hosts that are not on {@code localMachine} to {@code directory}. */
     void fetchRecordings(String localMachine, StateDirectory directory) throws IOException {
         CommandClient.callAll(
-                layout.addresses().stream()
-                        .filter(address -> !address.host().equals(localMachine))
+                shuffleHosts(listHosts()).stream().map(layout.addresses()::get).filter(address -> !address.host().equals(localMachine))
                         .toList(),
                 address -> client.sendCommand(
                         address, new HostCommand.SendRecordings(), FileTransfer.createReader(directory.path())));
     }
 
-    private long[] sendCommand(int host, HostCommand command) throws IOException {
+    /** Consecutive hosts share a machine, which would stall its switches if it got all the concurrent commands. */
+private static List<Integer> shuffleHosts(Collection<Integer> hosts) { List<Integer> shuffled = new ArrayList<>(hosts); Collections.shuffle(shuffled, new Random(0)); return shuffled; }
+
+private long[] sendCommand(int host, HostCommand command) throws IOException {
         return client.sendCommand(layout.addresses().get(host), command, CommandClient.createJsonReader(long[].class));
     }
 }
