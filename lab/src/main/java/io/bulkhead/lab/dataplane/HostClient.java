@@ -1,19 +1,18 @@
 package io.bulkhead.lab.dataplane;
 
-import java.util.Collections;
-import java.util.Random;
-import java.util.ArrayList;
-
 import io.bulkhead.lab.channel.CommandClient;
 import io.bulkhead.lab.channel.FileTransfer;
 import io.bulkhead.softswitch.host.HostLayout;
 import io.bulkhead.softswitch.link.Wiring;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -61,7 +60,8 @@ final class HostClient {
 
     /** Returns those of {@code hosts} that do not execute {@code command}, such as those that are starting. */
     List<Integer> listFailingHosts(List<Integer> hosts, HostCommand command) throws IOException {
-        List<Optional<Integer>> failures = CommandClient.callAll(shuffleHosts(hosts), host -> { try {
+        List<Optional<Integer>> failures = CommandClient.callAll(shuffleHosts(hosts), host -> {
+            try {
                 sendCommand(host, command);
                 return Optional.empty();
             } catch (IOException notRunning) {
@@ -74,16 +74,22 @@ final class HostClient {
     /** Copies the recordings of the hosts that are not on {@code localMachine} to {@code directory}. */
     void fetchRecordings(String localMachine, StateDirectory directory) throws IOException {
         CommandClient.callAll(
-                shuffleHosts(listHosts()).stream().map(layout.addresses()::get).filter(address -> !address.host().equals(localMachine))
+                shuffleHosts(listHosts()).stream()
+                        .map(layout.addresses()::get)
+                        .filter(address -> !address.host().equals(localMachine))
                         .toList(),
                 address -> client.sendCommand(
                         address, new HostCommand.SendRecordings(), FileTransfer.createReader(directory.path())));
     }
 
     /** Consecutive hosts share a machine, which would stall its switches if it got all the concurrent commands. */
-private static List<Integer> shuffleHosts(Collection<Integer> hosts) { List<Integer> shuffled = new ArrayList<>(hosts); Collections.shuffle(shuffled, new Random(0)); return shuffled; }
+    private static List<Integer> shuffleHosts(Collection<Integer> hosts) {
+        List<Integer> shuffled = new ArrayList<>(hosts);
+        Collections.shuffle(shuffled, new Random(0));
+        return shuffled;
+    }
 
-private long[] sendCommand(int host, HostCommand command) throws IOException {
+    private long[] sendCommand(int host, HostCommand command) throws IOException {
         return client.sendCommand(layout.addresses().get(host), command, CommandClient.createJsonReader(long[].class));
     }
 }
