@@ -30,7 +30,7 @@ final class TrafficSource {
     private static final int SAMPLED_SLOT_COUNT = 2;
 
     /** A lone switch uses few slots, at the times of its hellos, since it costs a wake-up on every hop to use one. */
-    private static final int SINGLE_SWITCH_SLOT_STRIDE = 8;
+    private static final int SINGLE_SWITCH_SLOT_STRIDE = 4;
 
     private static final class Sender {
         final int flowIndex;
