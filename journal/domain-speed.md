@@ -40,7 +40,7 @@ The trace showed four causes.
 | A takeover reads each switch once: reads of 129 switches | 129 to 228 | 129 |
 | Domains and switches at niceness 0: outage p99 with a standby | 217 to 1,216 ms (five runs) | 84 to 295 ms (three) |
 | Prepares and commits also hold back batches, from 1,000 a second and until a pause of 50 ms: commits | 110 to 232 (three runs) | 83 to 99 (seven) |
-| Reports of probes 20 ms apart in place of 4: such reports | 170 | 121 |
+| Reports of probes 20 ms apart in place of 4: such reports | 170 | 121 to 211: no gain shown |
 
 Two more were measured in a profile of the simulator, which ran the whole reference cut with C1, once before and once after.
 
@@ -61,6 +61,9 @@ The controllers' total stayed at 4.1 s in those two runs, so other frames grew b
 - **The first warm-up skipped domains without endpoints,** which are the carriers. A failover's trace showed a leader loading the controller's classes.
 - **The first idle collection fired inside a storm,** when a starved process allocated as slowly as an idle one. It now also needs a steady rate.
 - **Log segments of 128 KiB** bounded a small group's disk, and cost a large one 200 ms of CPU time in the storm.
+- **Reporting a broken first leg ahead of the log broke `FailStatic`.** If the domain's leader then crashed, its successor still listed the path, and the parent failed
+  the whole route, which other flows used. 2,000 simulator seeds missed it; one of 100,000 found it. The parent now reinstates the path (`UnloggedFailureTest`).
+- **Holding all reports for 20 ms in a storm** gave 511 reports against 685 and 967, and a p99 of 1,573 ms against 1,613 and 1,264. It was not kept, nor committed.
 - **Logging a failed route in place of its flows' records** was designed and dropped: by a profile, those records are about 2% of the domains' CPU time.
 
 ## What remains
@@ -88,3 +91,5 @@ Without a cut, a domain answers a request for legs within 1 ms and an ingress co
 A domain's failover during the cut took 1.5 to 1.9 s until the new session opened, and 0.8 and 1.1 s at niceness 0: 0.3 s for the election, 0.1 to 0.2 s to build the controller, and the
 rest to read the switches, all on a saturated machine. A scan of all flows for each switch was a quarter of the controller's time, and is gone. The new leader loads 350 classes and compiles 1,500
 methods, which takes more CPU time than the takeover itself, since the warm-up covers neither Ratis's leader nor the table read.
+
+On the final code, one run each of the model passed the independent checker: a silent cut with a p99 of 1,452 ms (slowest flow 5.7 s), and a cut that kills two domains' leaders with 3,436 ms.
