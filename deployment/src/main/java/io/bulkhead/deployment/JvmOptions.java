@@ -83,19 +83,6 @@ public enum JvmOptions {
             List.of("-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=1");
 
     /**
-     * For four parent replicas on one machine, whose optimizing compilers would take more CPU time from a storm than
-     * their code saves. Without that compiler, the barriers of G1 are slow. See journal/parent-speed.md.
-     */
-    private static final List<String> SHARED_PARENT = List.of(
-            "-XX:TieredStopAtLevel=1",
-            "-XX:CompileThresholdScaling=0.1",
-            "-XX:ReservedCodeCacheSize=96m",
-            "-XX:-UseG1GC",
-            "-XX:+UseParallelGC",
-            "-XX:-UseAdaptiveSizePolicy",
-            "-XX:InitialTenuringThreshold=1");
-
-    /**
      * For a small network on a crowded machine. A collector's own threads only compete there, and code that the initial
      * load leaves in the interpreter would take the CPU time of the first reroute.
      */
@@ -138,8 +125,6 @@ public enum JvmOptions {
         boolean startsCheaply = isMemoryShort || isCrowded || jvmCount < MIN_LARGE_NETWORK_JVM_COUNT;
         if (startsCheaply) {
             all.addAll(CHEAP_START);
-        } else if (this == PARENT) {
-            all.addAll(SHARED_PARENT);
         }
         if (isCrowded && jvmCount < MIN_LARGE_NETWORK_JVM_COUNT) {
             all.removeIf(option -> option.matches("-XX:\\+Use\\w+GC"));
