@@ -52,6 +52,23 @@ Wrong guesses: a child that failed one young route was made a last resort, which
 a failover; it now takes three waves. And two strikes barred a region for a flow, before the region could have learned which domain
 to avoid; it now takes four.
 
+### State of the fault tests
+
+The `regions` workload on one saturated 8-core machine, judged by `check-run`, one run each. The faults hit `region-2`, the only way
+between the two others, or a carrier in it.
+
+| Run | Build | Result |
+| --- | --- | --- |
+| `steady`, `fiber-cut`, `region-blackhole`, `region-leader-kill` | a19815f | pass; p99 3.2 s for the cut, 4.7 s with the leader killed |
+| The region censors; all its replicas are paused | a19815f | pass |
+| The region forges | a19815f | pass, with 937 undetermined; the lab's own judge reports one `path_incomplete`, not investigated |
+| All its replicas are isolated; killed | 20 and 60 minutes older | pass |
+| The region stalls; churns | before ab407be | fail: 4 to 8, and 2 to 11, flows end pending |
+| The region confirms falsely | before ab407be | one false refusal in one run, none in the next |
+| A carrier confirms falsely | before ab407be | fail: 2 or 3 new flows stay refused with `domain_unavailable`, although paths exist |
+
+Until ab407be, a flow that had to cross a censoring region stayed pending through four timeouts, and a forger failed each repair again.
+
 ## Speed
 
 With the customer's size in two regions, the first cut took 4.8 s at p99, against 1.7 s with two tiers. The regions' workers were
@@ -69,7 +86,10 @@ times its bandwidth. Each is one run on a busy machine, so differences under 20%
 | and no such round for partners (dropped) | | 103 | 0.27 | | |
 | **and such a round only above 20%, not 5%** | 145 | 95 | 0.18 | 8.32 ms | 592 |
 
-The last change costs 0.3% of the flows in that overloaded network, because longer pairs use more capacity.
+The last change costs 0.3% of the flows in that overloaded network, because longer pairs use more capacity. At the customer's
+size, refusals after the load rose from 1,476 to 2,694 between builds before and after it (1,051 with two tiers). Other changes lie
+between those builds, so the cause is likely but not proven. The next experiment is 5% for new flows and 20% only for repairs, in
+`Planner.computeToleranceUs`.
 
 Three more changes were not measured alone: a region starts new requests only while fewer than 512 searches wait, so its answers
 leave in order; deadlines grow with the backlog, because the top group restarted updates that were merely queued; and regions warm up
