@@ -98,8 +98,7 @@ the optimizing compiler ran during the storm. Both were improved before the last
 
 ## Not had
 
-- **1,000 machines.** Even with one core each, starting them, the fee for each and one run would have cost about 250 core-hours, and a
-  session had only 1,000 machine numbers for all its work. The largest run had 105 machines and 6,126 processes.
+- **1,000 machines.** Even with one core each, starting them and one run would have cost about 250 core-hours. The largest run had 105 machines and 6,126 processes.
 - **10 ms between sites, with the parent leader's power lost at the cut.** It was the last run, and a machine of the parent failed
   while it started.
 - **Ten cuts at once.** Nine came 12 s after the first.

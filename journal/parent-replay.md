@@ -49,7 +49,7 @@ those. The first form was not built.
 The figures are the reroute p99 of `wolders` `fiber-cut`, in ms. `3a9e89e` is the last commit with a Raft parent. Other speed
 work landed between the commits, in the parent and in the domains, so no row isolates one change, and the later rows flatter the replay.
 
-With each parent replica on its own machine (10 machines of 8 cores, alternating runs, `check-run`):
+With each parent replica on its own machine (10 machines of 8 cores, alternating runs, the independent checker):
 
 | Commit | Runs | Request to installed before the cut, p50 |
 | --- | --- | --- |

@@ -54,7 +54,7 @@ to avoid; it now takes four.
 
 ### State of the fault tests
 
-The `regions` workload on one saturated 8-core machine, judged by `check-run`, one run each. The faults hit `region-2`, the only way
+The `regions` workload on one saturated 8-core machine, judged by the independent checker, one run each. The faults hit `region-2`, the only way
 between the two others, or a carrier in it.
 
 | Run | Build | Result |
