@@ -32,6 +32,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +172,33 @@ final class LabIT {
             assertThat(client.listFlows(FlowQuery.ALL))
                     .hasSize(FLOW_COUNT)
                     .anyMatch(flow -> flow.spec().equals(changed));
+        }
+    }
+
+    @Test
+    void forgingLeaderChangesNoFlowAndIsNamedInAlarms() throws IOException {
+        runCommand("lab", "up", workload, "--directory", lab);
+        String liar = applyFault("compromise", "--controller", "parent", "--replica", "leader", "--behavior", "forge")
+                .replaceAll("(?s).*(controller-parent-\\d).*", "$1");
+
+        try (BulkheadClient client = createClient()) {
+            FlowSpec flow = generated.workload().flows().get(0);
+            AtomicInteger bandwidthKbps = new AtomicInteger();
+            TestDeployment.waitUntil("alarms name " + liar, () -> {
+                client.putFlow(flow.toBuilder()
+                        .setBandwidthKbps(bandwidthKbps.incrementAndGet())
+                        .build());
+                List<String> alarms = runCommand("alarm", "list", "--client", lab.resolve("client.json"))
+                        .lines()
+                        .toList();
+                return Stream.of("replica_deposed", "replica_false_output")
+                        .allMatch(kind ->
+                                alarms.stream().anyMatch(line -> line.matches(".*" + kind + " +" + liar + ".*")));
+            });
+
+            assertThat(client.getFlow(flow.getId(), TIMEOUT.dividedBy(4)).state())
+                    .isEqualTo(FlowState.INSTALLED);
+            assertThat(client.listFlows(FlowQuery.ALL)).hasSize(FLOW_COUNT);
         }
     }
 
