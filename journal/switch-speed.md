@@ -39,11 +39,16 @@ quarter run, the domains' controllers ran for 0.6 s and waited for 7 s, and the 
 | The same | Forwarding | 2.4 to 2.6 cores | 2.4 to 2.5 | |
 | No uncommon traps in the switch host | Quarter | 0.60 s of compilation in the storm; standby p99 921 ms | 0.14 s; 424 ms | yes |
 | Twice the young generation | Quarter | 2 or 3 pauses of 34 to 151 ms in the storm | 0 or 1 | yes |
+| Six recycled buffers for each I/O thread, and no heartbeat after a message | Quarter, two alternating pairs | domains' I/O 1.15 and 1.29 s in the storm's 2 s | 1.04 and 1.06 s | yes |
 | Two missed hellos instead of four | Unit test | detection in 300 to 400 ms | 100 to 200 ms | yes |
 | Port status as bytes | Quarter | 16 ms of class loading in all domains | not measured | yes |
 | An entry's key in its fields; a message and its length in one buffer | | | not measured alone | yes |
 
-An earlier trial had found no gain from removing the traps (`reroute-speed.md`). It ran at the old niceness, and its spread was larger than the gain.
+With these and the domains' own changes, all at niceness 0, the standby p99 was 75 to 190 ms in four quarter runs. That machine is
+saturated throughout the storm, and a barrier's round trip was 56 ms at the median and 639 ms at p99; it was 6 ms before the cut.
+
+An earlier trial had found no gain from removing the traps (`reroute-speed.md`). Single runs of the standby p99 ranged from 420 to 1,380 ms
+at the old niceness, so only the compilation time establishes this gain.
 
 ## What did not work
 
@@ -64,6 +69,30 @@ An earlier trial had found no gain from removing the traps (`reroute-speed.md`).
 
 The quarter run's storm has about 100,000 messages in 11,000 batches, so batches cost ten times as much as the messages in them. Forwarding
 in under 1 µs a hop would need flat tables, with an entry in its bucket, and a pipeline that runs many frames at once. That was not built.
+
+## Two cores
+
+With a parent of four replicas, the fiber cut of 8 domains and 1,500 flows ended with hundreds of false refusals on 2 cores. The one switch thread
+shared them with 30 busy JVMs, and fell 15 s behind its packets. Up to four runs shared a machine, each on two of its vCPUs.
+
+| Settings (cumulative) | Runs that passed | Reroute p99 |
+| --- | --- | --- |
+| Unchanged | 0 of 1 | over 17 s |
+| Other processes at niceness 10; no C2 in the lab and the switch host, where it took 15 CPU-seconds of the start | 1 of 2 | |
+| No idle collections in the parent, whose page faults took a tenth of the CPU time | 0 of 1 | 8.6 s |
+| The serial collector, and young generations of 12 to 32 MB | 1 of 2 | 9.9 s |
+| Compile thresholds times 0.2, which add about 5 s to the start | 5 of 5, three with a further trial setting | 6.8 to 10.8 s |
+
+Niceness 5 still left the switch 5 s behind. Turning off huge pages, `SCHED_BATCH`, and precedence for the parent changed nothing that one run
+could show. A domain replica's main thread takes about 1 CPU-second to start, with no part above a sixth. The demo takes 61 to 63 s.
+
+With these settings as the defaults, 18 of 23 runs passed the lab's judge, with a reroute p99 of 5.4 to 12.9 s. So 2 cores are still not reliably enough.
+
+| Failed runs | Finding |
+| --- | --- |
+| 3 | One or two flows ended falsely refused or pending. |
+| 1 | `path_incomplete`: 1 s after the cut, an ingress switch got a new flow's entry for a route whose next hop was missing, and the switchover to its standby 56 µs later. The parent had probably removed the failed route while the commit was on its way. No packet took it. |
+| 1 | One flow lost a healthy path, and packets. Its evidence was overwritten, and 20 more runs did not repeat it; the cause is unknown. |
 
 ## Open vSwitch on a loaded machine
 
