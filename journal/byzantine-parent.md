@@ -39,6 +39,8 @@ So only one option was built, and the comparison is with the Raft parent that it
   could then have forged a store. Revoked keys are now refused, and replicas sign their idle tips again.
 - Acknowledgements first compared indexes only. Two versions of the controller on two replicas each would have committed two
   histories. They now compare digests.
+- A model's review of the code found that the limit on a session's out-of-order inputs counted their signatures, which no digest
+  covers. A lying child could have made honest replicas deliver different inputs. No simulated child sends 32 MiB, so no seed showed it.
 - A commit first waited for the third-fastest execution. A lagging replica now copies entries.
 - The first pacing, 2 ms, gave 320 to 380 batches a second on `wolders` in normal hours, at about 1 ms of the agreement's
   thread for each batch and replica. On two cores `small` failed its fiber cut. Ordering was not the slow part: in a traced run on a
@@ -81,3 +83,17 @@ The protocol passed its first 3,000 seeds, which proved little. So eleven rules 
 
 Random search is weak against rules that matter in one narrow schedule. `QuorumRulesTest` was written for these, and it or
 `RestartTest` fails for each of the last seven.
+
+## Seeds
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `lab simulate --parent liar`, seeds 1 to 100,000 | e3c9b4d | 1 failed |
+| The same | 1473ecb | all passed |
+| `--parent unattested_liar`, 200 seeds | 1473ecb | 138 failed, as intended |
+| `--parent replicas`, 5,000 seeds | 1473ecb | all passed |
+| `RandomAgreementTest`, 10,000 seeds | 1473ecb | all passed |
+
+The failure, seed 52329, owed nothing to the liar. A domain reported a broken first leg and died before it logged that. Its next leader
+listed the path, and the parent failed the path's route, which a healthy flow shared. The seed passes on the old build with the fix
+(`Synchronizer.reinstateBrokenPaths`). A seed takes about 0.4 s of CPU time.

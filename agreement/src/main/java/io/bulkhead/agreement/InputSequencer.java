@@ -1,5 +1,6 @@
 package io.bulkhead.agreement;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.bulkhead.agreement.wire.SignedInput;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +29,13 @@ final class InputSequencer {
 
     private final Map<String, Session> sessionsByOrigin = new HashMap<>();
 
-    /** Adds to {@code ready} the inputs that {@code input} makes deliverable. */
-    void addInput(SignedInput input, List<SignedInput> ready) {
+    /** Adds to {@code ready} the inputs that {@code copy} makes deliverable. */
+    void addInput(SignedInput copy, List<SignedInput> ready) {
+        // The digest covers neither of these, so a lying origin can give each replica different ones.
+        SignedInput input = copy.toBuilder()
+                .clearSignature()
+                .setUnknownFields(UnknownFieldSet.getDefaultInstance())
+                .build();
         Session session = sessionsByOrigin.get(input.getOrigin());
         if (session == null || input.getSession() > session.number) {
             session = new Session(input.getSession());

@@ -2,6 +2,7 @@ package io.bulkhead.agreement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.SignedInput;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,27 @@ class InputSequencerTest {
         assertThat(add("a", 1, 0)).containsExactly(0L);
         assertThat(add("a", 2, 0)).containsExactly(0L);
         assertThat(add("a", 1, 1)).isEmpty();
+    }
+
+    @Test
+    void deliveryDoesNotDependOnTheSignatures() {
+        assertThat(deliverInReverse(ByteString.copyFrom(new byte[8 << 20])))
+                .hasSize(10)
+                .isEqualTo(deliverInReverse(ByteString.EMPTY));
+    }
+
+    private static List<SignedInput> deliverInReverse(ByteString signature) {
+        InputSequencer own = new InputSequencer();
+        List<SignedInput> ready = new ArrayList<>();
+        for (int sequence = 9; sequence >= 0; sequence--) {
+            own.addInput(
+                    SignedInput.newBuilder()
+                            .setSequence(sequence)
+                            .setSignature(signature)
+                            .build(),
+                    ready);
+        }
+        return ready;
     }
 
     private List<Long> add(String origin, long session, long sequence) {

@@ -8,7 +8,6 @@ import io.bulkhead.agreement.Application;
 import io.bulkhead.agreement.Deposition;
 import io.bulkhead.agreement.GenerationStart;
 import io.bulkhead.agreement.OrderedBatch;
-import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import io.bulkhead.simulator.runtime.Scheduler;
@@ -90,23 +89,7 @@ public final class HistoryChecker {
             batch.depositions().forEach(deposition -> scheduler.trace(deposition::toString));
             depositions.addAll(batch.depositions());
         }
-        check(first == null || isSameBatch(first, batch), () -> "replicas disagree on batch " + batch.index());
-    }
-
-    /** Two copies of one input may have different signatures. */
-    private static boolean isSameBatch(OrderedBatch first, OrderedBatch second) {
-        return first.timeNs() == second.timeNs()
-                && first.wallTimeMs() == second.wallTimeMs()
-                && first.leader() == second.leader()
-                && first.leaderData().equals(second.leaderData())
-                && first.depositions().equals(second.depositions())
-                && listUnsignedInputs(first).equals(listUnsignedInputs(second));
-    }
-
-    private static List<SignedInput> listUnsignedInputs(OrderedBatch batch) {
-        return batch.inputs().stream()
-                .map(input -> input.toBuilder().clearSignature().build())
-                .toList();
+        check(first == null || first.equals(batch), () -> "replicas disagree on batch " + batch.index());
     }
 
     private void recordCommit(GenerationRecord record, long generation, long appendCount) {
