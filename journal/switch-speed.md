@@ -92,7 +92,12 @@ With these settings as the defaults, 18 of 23 runs passed the lab's judge, with 
 | --- | --- |
 | 3 | One or two flows ended falsely refused or pending. |
 | 1 | `path_incomplete`: 1 s after the cut, an ingress switch got a new flow's entry for a route whose next hop was missing, and the switchover to its standby 56 µs later. The parent had probably removed the failed route while the commit was on its way. No packet took it. |
-| 1 | One flow lost a healthy path, and packets. Its evidence was overwritten, and 20 more runs did not repeat it; the cause is unknown. |
+| 1 | One flow lost a healthy path, and packets. Its evidence was overwritten, and 20 more runs did not repeat it. |
+
+The last two probably have one cause, which is an inference from the code and is not fixed. `FailureHandler.failRoute` removes a broken route's hops
+at once, even while a commit on that route is on its way to a slow ingress. The ingress then installs a path that ends at the missing hop, before the cut link,
+so the judge cannot see that the cut damaged it. Without a standby, that gives exactly the three findings of the last run. A fix would keep the hops until the
+ingress has acknowledged the failure.
 
 ## Open vSwitch on a loaded machine
 
