@@ -526,7 +526,7 @@ components:
         Retry-After: {schema: {type: integer}, description: "Seconds, on 429 and 503."}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Acknowledgement:
-      description: A majority of the parent group has the request on disk.
+      description: A quorum of the parent's replicas has the request on disk.
       headers: {ETag: {$ref: "#/components/headers/ETag"}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Acknowledgement"}}}
     Quarantine:

@@ -15,13 +15,13 @@ final class SpeedOfLight {
         double fromLatitude = Math.toRadians(from.getLatitude());
         double toLatitude = Math.toRadians(to.getLatitude());
         double haversine = computeHaversine(toLatitude - fromLatitude)
-                + Math.cos(fromLatitude)
-                        * Math.cos(toLatitude)
+                + StrictMath.cos(fromLatitude)
+                        * StrictMath.cos(toLatitude)
                         * computeHaversine(Math.toRadians(to.getLongitude() - from.getLongitude()));
-        return (int) (2 * EARTH_RADIUS_KM * Math.asin(Math.sqrt(Math.min(1, haversine))) / KM_PER_US);
+        return (int) (2 * EARTH_RADIUS_KM * StrictMath.asin(Math.sqrt(Math.min(1, haversine))) / KM_PER_US);
     }
 
     private static double computeHaversine(double angle) {
-        return (1 - Math.cos(angle)) / 2;
+        return (1 - StrictMath.cos(angle)) / 2;
     }
 }

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
 import java.security.Provider;
-import java.security.Security;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,11 +100,6 @@ public final class Credentials implements AutoCloseable {
         context.getServerSessionContext().setSessionTimeout(1);
         context.getClientSessionContext().setSessionTimeout(1);
         return context;
-    }
-
-    /** Returns a JDK context for an HTTPS server whose clients present no certificate. */
-    public SSLContext createHttpsContext() throws SSLException {
-        return buildJdkContext(Security.getProvider("SunJSSE"));
     }
 
     @Override
