@@ -64,7 +64,7 @@ Most flows send one packet a second, so waiting for each route to lose three too
 | The same, against at most two liars, when nearly all transit is silent | Chosen. With enough independent witnesses it fails every transit route in one step. |
 | Poll a sample of busy routes every 50 ms | Estimated to save 250 ms, for as many messages as the full rounds cost. The liar sees which routes are polled. Not built. |
 
-On `small`, p99 became 1.5 s. Two mistakes on the way: audit probes made single legs seem to work, so their flows stayed a second longer;
+On `small`, p99 became 1.0 to 1.5 s. Two mistakes on the way: audit probes made single legs seem to work, so their flows stayed a second longer;
 and the lag of idle children, 60 ms with four parent replicas, was taken for congestion and added a quarter of a second to every deadline.
 
 The analysis of a round took 0.6 CPU-s on `wolders`, and so set the period of the rounds. It was cache misses: a dozen objects for each route.
@@ -80,6 +80,11 @@ Two false suspects then made seven more, because each explains only some of the 
 
 A stalled switch does not answer counter reads, and a stall hits unrelated domains at once. Both now lengthen the wait. A liar can use the first
 to gain 3 s; that is the price of not moving healthy flows.
+
+## A flood that outlived its sender
+
+With four parent replicas, a session is no longer a connection. After `churn`, the next session waited 12 s behind the flood that was still in the sockets,
+and 51 flows of `small` ended refused. A peer now reconnects when it abandons more than 1,000 inputs, and is back in 0.4 s.
 
 ## Not closed
 

@@ -55,5 +55,27 @@ several times a second. Only 37% of retries got exactly the answers of the one b
 | Retries by priority | Priority 0 starved while higher ones were woken again: 134 false refusals on a cluster. Flows now take turns. |
 | 256 retries at a time instead of 512 | With four parent replicas, the rounds were too few for their latency. Reverted. |
 
-A pass over the 7,000 flows still costs about 9 CPU-s, more than half of it in every parent replica. The next step would be for domains to
-advertise costs for each bandwidth, so that a retry needs no round at all.
+Keeping the reason, and ending a retry whose answers are unchanged, took a retry from 1.3 ms to 0.7 ms; that compares two machines.
+
+## Still open
+
+`covert-blackhole` on `wolders`, single runs on one shared 32-vCPU machine. Only the row with the initial load of 17 s and four replicas had it alone.
+
+| Version | Parent replicas | Initial load | False refusals | Left the blackhole, p99 |
+| --- | ---: | ---: | ---: | ---: |
+| Before | 3 (Raft) | | 84 | 9.4 s |
+| Shortages, depth first | 3 (Raft) | 23 s | 135 | 10.1 s |
+| Evacuation in one step, inferred bounds, turns | 3 (Raft) | 17 s | 3 | 4.4 s |
+| All changes above, and 1,536 retries at a time | 4 | 17 s | 29 | 5.8 s |
+| 1,024 at a time, and a successful trial passes on its corrections | 4 | 28 s | 54 violations | 13.2 s |
+
+Neither of the last two changes was kept: no run showed that it helps. With four replicas the routes fail 1.2 s after the compromise, the first flows are
+back a second later, and the parent then uses 16 cores for as long as the run lasts. A pass over the refused flows takes about 2 s. Two of the 29 were
+installed in the last second of the run, more than 3 s after their capacity was free; a round took about 130 ms, and such flows need many.
+
+What a trace of the simulator suggests next:
+
+- Most notices in the last seconds seem to come from holds: one real attempt fills about 20 links for a moment, concurrent trials see that, and the release wakes every
+  flow of that bandwidth. A notice could name the oldest request that found the link full, and wake only flows refused since.
+- Domains could advertise costs for each bandwidth, so that a retry needs no round.
+- `fiber-cut-churn` has the same failure, because quarantining the flooding carrier leaves 7,400 more flows refused. Its packets still arrive, so it could stay a last resort.
