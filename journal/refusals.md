@@ -67,7 +67,7 @@ Keeping the reason, and ending a retry whose answers are unchanged, took a retry
 | Shortages, depth first | 3 (Raft) | 23 s | 135 | 10.1 s |
 | Evacuation in one step, inferred bounds, turns | 3 (Raft) | 17 s | 3 | 4.4 s |
 | All changes above, and 1,536 retries at a time | 4 | 17 s | 29 | 5.8 s |
-| 1,024 at a time, and a successful trial passes on its corrections | 4 | 28 s | 54 violations | 13.2 s |
+| 1,024 at a time, and a successful trial passes on its corrections | 4 | 28 s | 54 | 13.2 s |
 
 Neither of the last two changes was kept: no run showed that it helps. With four replicas the routes fail 1.2 s after the compromise, the first flows are
 back a second later, and the parent then uses 16 cores for as long as the run lasts. A pass over the refused flows takes about 2 s. Two of the 29 were
