@@ -1,5 +1,4 @@
 package io.bulkhead.simulator;
-import io.bulkhead.model.network.Network;
 
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
@@ -13,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.runtime.Scheduler;
@@ -26,11 +26,19 @@ class UnloggedFailureTest {
         return LongStream.range(0, 12).map(index -> index * MILLISECOND_NS / 4);
     }
 
-    @ParameterizedTest @MethodSource("listCrashDelaysNs") void bystanderOnTheSameRouteKeepsItsPath(long crashDelayNs) { cutAndCrash(crashDelayNs, false); }
+    @ParameterizedTest
+    @MethodSource("listCrashDelaysNs")
+    void bystanderOnTheSameRouteKeepsItsPath(long crashDelayNs) {
+        cutAndCrash(crashDelayNs, false);
+    }
 
-@ParameterizedTest @MethodSource("listCrashDelaysNs") void bystanderKeepsItsPathWhenTheParentFailsOverToo(long crashDelayNs) { cutAndCrash(crashDelayNs, true); }
+    @ParameterizedTest
+    @MethodSource("listCrashDelaysNs")
+    void bystanderKeepsItsPathWhenTheParentFailsOverToo(long crashDelayNs) {
+        cutAndCrash(crashDelayNs, true);
+    }
 
-private static void cutAndCrash(long crashDelayNs, boolean parentFailsOver) {
+    private static void cutAndCrash(long crashDelayNs, boolean parentFailsOver) {
         Scheduler scheduler = new Scheduler(crashDelayNs, null);
         Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), DomainWrapper.NONE);
         FlowSpec affected = createFlow(1, 1_000);
@@ -46,8 +54,10 @@ private static void cutAndCrash(long crashDelayNs, boolean parentFailsOver) {
         simulation.cluster().getGroup("a").injectFault(Fault.KILL, 3 * SECOND_NS, true);
         simulation.fabric().setLinkCut(firstLink, false, 0);
         scheduler.runFor(2 * SECOND_NS);
-if (parentFailsOver) { simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Fault.KILL, 0, false); }
-scheduler.runFor(5 * SECOND_NS);
+        if (parentFailsOver) {
+            simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Fault.KILL, 0, false);
+        }
+        scheduler.runFor(5 * SECOND_NS);
         simulation.quiescence().waitUntilResolved();
 
         assertThat(simulation.getOperator().findState(affected.getId())).isEqualTo(FlowState.INSTALLED);

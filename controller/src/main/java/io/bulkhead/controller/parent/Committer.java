@@ -205,8 +205,10 @@ final class Committer {
             }
         }
         flow.brokenPaths = List.copyOf(listedPaths);
-// An installed flow's record is about to be written by its repair.
-if (flow.owner.state != FlowState.INSTALLED) { flows.markDirty(flow.owner); }
+        // An installed flow's record is about to be written by its repair.
+        if (flow.owner.state != FlowState.INSTALLED) {
+            flows.markDirty(flow.owner);
+        }
     }
 
     /** Brings the flow's paths in line with what its ingress has. */

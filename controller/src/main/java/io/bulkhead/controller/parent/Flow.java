@@ -288,7 +288,7 @@ final class Flow {
         }
         paths.forEach(path -> record.addPaths(path.record));
         offeredPaths.forEach(path -> record.addOfferedPaths(path.record));
-brokenPaths.forEach(path -> record.addBrokenPaths(path.record));
+        brokenPaths.forEach(path -> record.addBrokenPaths(path.record));
         return record.build();
     }
 

@@ -70,7 +70,7 @@ final class FlowRules {
                 .setOfferedRevision(reverse.offeredRevision);
         reverse.paths.forEach(path -> record.addPaths(path.record));
         reverse.offeredPaths.forEach(path -> record.addOfferedPaths(path.record));
-reverse.brokenPaths.forEach(path -> record.addBrokenPaths(path.record));
+        reverse.brokenPaths.forEach(path -> record.addBrokenPaths(path.record));
         return record.build();
     }
 
@@ -81,7 +81,7 @@ reverse.brokenPaths.forEach(path -> record.addBrokenPaths(path.record));
         reverse.restoreFields(record);
         reverse.paths = restorePaths.apply(reverse, record.getPathsList());
         reverse.offeredPaths = restorePaths.apply(reverse, record.getOfferedPathsList());
-reverse.brokenPaths = restorePaths.apply(reverse, record.getBrokenPathsList());
+        reverse.brokenPaths = restorePaths.apply(reverse, record.getBrokenPathsList());
         reverse.isAwaitingIngress = reverse.epoch > 0;
         flow.reverse = reverse;
         copyRequestToReverse(flow);

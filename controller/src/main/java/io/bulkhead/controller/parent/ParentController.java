@@ -204,7 +204,7 @@ public final class ParentController implements Controller {
             flow.restoreFields(record);
             flow.paths = restorePaths(flow, record.getPathsList(), nowNs);
             flow.offeredPaths = restorePaths(flow, record.getOfferedPathsList(), nowNs);
-flow.brokenPaths = restorePaths(flow, record.getBrokenPathsList(), nowNs);
+            flow.brokenPaths = restorePaths(flow, record.getBrokenPathsList(), nowNs);
             // Until the source's Hello shows whether it has the last Ingress.
             flow.isAwaitingIngress = flow.epoch > 0;
             if (record.hasReverse()) {

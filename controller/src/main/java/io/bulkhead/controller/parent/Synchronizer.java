@@ -141,11 +141,13 @@ final class Synchronizer {
     }
 
     /** The ingress may have missed the failure of a route; an update replaces the paths that it keeps on one. */
-    private static void reportFailedRoutes(Flow flow, IngressStatus status, Session session) {
+    private void reportFailedRoutes(Flow flow, IngressStatus status, Session session) {
         for (LivePath live : status.getPathsList()) {
             boolean isKnown = Path.findVersion(flow.paths, live.getVersion()) != null
                     || Path.findVersion(flow.offeredPaths, live.getVersion()) != null;
-            if (!isKnown && live.getRouteLabel() != DataPlane.NO_LABEL) {
+            // An unconfirmed status may be older than what the ingress has, so it says nothing against a live route.
+            Route route = status.getUnconfirmed() ? routes.findRoute(live.getRouteLabel()) : null;
+            if (!isKnown && live.getRouteLabel() != DataPlane.NO_LABEL && (route == null || !route.isInUse())) {
                 session.getOutbox().addFailedRoutes(live.getRouteLabel());
             }
         }
