@@ -133,6 +133,27 @@ their 48 JVMs were still starting on six cores, and showed 376 deletes as pendin
 Two gaps of 9 and 12 s, during the parent replicas' restarts in turn, are not explained, because a restart overwrote the logs. A likely cause is that the
 previous replica had not finished starting on its one core.
 
+Two more soaks followed. Seed 14 passed both checkers on f914755. **Seed 15 failed** on 16342ff, with four `standby_path_incomplete` of one flow.
+The parent was cut off and a domain was dead while an SRLG failed for 1 s. When the parent returned, 4 s after the repair, it acted on the delayed report
+and removed a healthy standby. The active path was untouched. That is the remaining limit of `FailStatic`, and it is not fixed. In that run the gateways stayed at 472 to 483 MiB
+from minute 10, and the parent's replicas rose from 3,402 to 3,670 MiB.
+
+## Every scenario
+
+On 4bac66c, one run each, all passed the lab's judge and the independent checker: the 32 scenarios of `small`, `forge` and `censor` of a follower too, the 4 of
+`regions`, and the 8 of `wolders` below. The small ones had one 8-core machine. `wolders` had nine, with all switches on one: with the switches on two, the tunnels lost millions of packets, and
+the lab rejected the evidence. The lab cannot compromise a group on another machine, so the other 4 scenarios of `wolders` were not run here.
+
+| Workload | Reroute p99 |
+| --- | --- |
+| `wolders` | `link-cut` 0.9 s, `fiber-cut` 1.6 s, `-silent` 2.2 s, `-repair` 2.5 s, `-leader-kill` 3.6 s, `-parent-down` 18.3 s; `steady` and `parent-outage` have no cut |
+| `regions` | `fiber-cut` 2.5 s, `region-leader-kill` 5.2 s |
+| `small` | 2.6 s in `stall` and `false-ack`, and under 1 s in the others |
+
+With the fixes below, seeds 1 to 100,000 of the simulator pass with two tiers. With three tiers, 8 of seeds 1 to 50,000 fail, and are not fixed.
+Seven leave the directions of a bidirectional flow with different paths: in the two that were traced (3746 and 40559), a region answered the parent's
+alignment without passing it to a domain that had been compromised. Seed 23216 breaks `WholePath`, and was not traced.
+
 ## What failed
 
 | Seen in | Fault | Fix |
@@ -140,6 +161,8 @@ previous replica had not finished starting on its one core.
 | Soak, seed 3 | The parent was down, and a transit domain was electing a leader during the three announcements of a failed route. The source never switched over. After the repair, the returning parent removed the route under traffic. | A domain without a parent repeats its announcements. |
 | 3 of 100,000 seeds | Probes that a broken OpenFlow connection had lost were counted as sent, so the parent failed a healthy route. | A probe counts once the switch has answered a later request. |
 | 1 of 100,000 seeds, after the storm's rewrite | A domain reported a broken first leg ahead of its log, and its leader crashed. The parent told the next leader that the whole route had failed, which removed a bystander's healthy path. | The parent takes such a path back. |
+| 1 of the next 100,000 seeds | The same, when the parent failed over too: its record had dropped the path and its reservation. | The record keeps them until a status omits the path. |
+| 1 of 50,000 seeds with three tiers | A region's new leader listed older versions in an unconfirmed status, and the parent failed their live routes. | An unconfirmed status fails no live route. Only that seed tested this. |
 | A run under CPU starvation | A path that failed while it was in the domain's log never reached the switch, but was reported as installed. The first guess, a new leader's Hello, was wrong: the election preceded the request. | That status is withheld. |
 | Separate machines | `client.json` had an absolute `ca_file`, so a copied lab did not start. | It is relative. |
 | Separate machines | The lab's client took an earlier delete's revision for the acknowledgement of a later one. | It requires a higher revision. Only a scripted run tests this. |
