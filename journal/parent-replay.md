@@ -66,6 +66,11 @@ With all processes on one machine of 32 vCPUs, the four executions compete with 
 | `6d0a7b8` | The first replay | 2,729, 2,722, 3,008 |
 | `6be53a8` | Two replicas execute at niceness 19; no collection in the storm | 2,212, 2,768, 3,028 |
 | `d8acc25` | Full searches off the critical path, steps omitted, four output threads, paced batches | 2,184, 2,220, 2,413 |
+| `f8e1bca` | Postponed execution, hashes in BoringSSL, and a warm-up of the parent | 1,395, 1,336, 1,319 |
+| `3a9e89e` | Raft again, alternating with the row above | 1,261, 1,284, 1,556 |
+
+The last two medians differ by 4%. In those runs a request outside the storm took 75 to 83 ms (p50) against 37 to 44, and the machine
+needed 64 GiB against 52. Postponement by itself, with the parent on the C1 compiler, took the runs from 1,851, 2,007 and 2,076 to 1,672, 1,740 and 1,852.
 
 In a profiled storm the first replay's four processes took 33 of the machine's 76 CPU-seconds: compilation 6, collection 5.8, the
 controllers 5, the proposed searches 4.7, I/O 3.6, the workers 2.9, the agreement 2.5 and encoding 2.4.
