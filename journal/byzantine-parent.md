@@ -97,3 +97,10 @@ Random search is weak against rules that matter in one narrow schedule. `QuorumR
 The failure, seed 52329, owed nothing to the liar. A domain reported a broken first leg and died before it logged that. Its next leader
 listed the path, and the parent failed the path's route, which a healthy flow shared. The seed passes on the old build with the fix
 (`Synchronizer.reinstateBrokenPaths`). A seed takes about 0.4 s of CPU time.
+
+On a0b5eb3, 2 of the 100,000 liar seeds failed. In seed 33461 the controller answered requests, but none of its timers expired, so it welcomed no
+domain for 30 s: the ordered time was ahead of the group's clock, presumably pulled back by restarts. `GroupClock.catchUp` fixes that seed.
+**Seed 12160 is not fixed:** a bidirectional flow stays refused for capacity although it fits. It looks like a missed wake-up of its retry, and was not traced.
+
+With the lie at the moment of the reference fiber cut, one run each on 86111fb had no violation. The reroute p99 was 2,569 ms for a forging leader,
+2,464 for a censoring one, and 1,821 and 1,757 for a follower, on a machine that is slower than the one of the headline figure.

@@ -180,6 +180,7 @@ public final class Agreement {
         Generation current = generations.getCurrent();
         if (current != null) {
             current.views.followPeers();
+            replica.clock().catchUp(current.views.getLock().getStatement().getTimeNs());
             calls.forEach(call -> call.accept(current));
         }
         calls.clear();

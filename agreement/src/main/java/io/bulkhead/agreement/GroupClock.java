@@ -14,6 +14,9 @@ import java.util.TreeMap;
 final class GroupClock {
     private static final long ROUND_NS = MILLISECONDS.toNanos(100);
 
+    /** Far above the lead that a leader may give its time stamps, so that it cannot push this clock forward. */
+    private static final long MAX_ORDERED_LEAD_NS = MILLISECONDS.toNanos(1_000);
+
     private final Peers peers;
     private final Map<Integer, Long> offsetsNsByReplica = new TreeMap<>();
     private long offsetNs;
@@ -45,6 +48,16 @@ final class GroupClock {
             long lowestNs = status.getTiming().getGroupTimeNs() - peers.getNowNs();
             long highestNs = lowestNs + Peer.measureRoundTripNs(status, peers.getNowNs());
             offsetsNsByReplica.put(peer.getIndex(), Math.max(lowestNs, Math.min(offsetNs, highestNs)));
+        }
+    }
+
+    /**
+     * Restarted replicas can pull this clock back, behind a time that a quorum has ordered. The controller's time would then
+     * stand still, and none of its timers would expire.
+     */
+    void catchUp(long orderedTimeNs) {
+        if (orderedTimeNs - getTimeNs() > MAX_ORDERED_LEAD_NS) {
+            offsetNs = orderedTimeNs - peers.getNowNs();
         }
     }
 

@@ -29,6 +29,12 @@ class RandomScenarioTest {
     }
 
     @Test
+    void keepsTimersRunningAfterRestartsPullTheGroupClockBack() {
+        assertThat(RandomScenario.run(33_461, ParentMode.LIAR, 2, null).failure())
+                .isNull();
+    }
+
+    @Test
     void findsViolationWithoutAttestation() {
         assertThat(LongStream.rangeClosed(1, 20)
                         .mapToObj(seed -> RandomScenario.run(seed, ParentMode.UNATTESTED_LIAR, 2, null))
