@@ -1,0 +1,30 @@
+package io.bulkhead.model;
+
+/**
+ * The queue classes of routes. A class is also the OpenFlow queue ID on every link. There are few, because flows share
+ * a route only within one class.
+ */
+public final class QueueClasses {
+    /** Priorities 3 to 5, and routes that were stored without a class. It is the default queue of a port. */
+    public static final int STANDARD = 0;
+
+    /** Priorities 0 to 2. Served last. */
+    public static final int BULK = 1;
+
+    /** Priorities 6 and 7. Served first. */
+    public static final int EXPEDITED = 2;
+
+    public static final int COUNT = 3;
+
+    private static final int MIN_STANDARD_PRIORITY = 3;
+    private static final int MIN_EXPEDITED_PRIORITY = 6;
+
+    private QueueClasses() {}
+
+    public static int fromPriority(int priority) {
+        if (priority >= MIN_EXPEDITED_PRIORITY) {
+            return EXPEDITED;
+        }
+        return priority >= MIN_STANDARD_PRIORITY ? STANDARD : BULK;
+    }
+}
