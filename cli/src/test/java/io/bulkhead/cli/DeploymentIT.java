@@ -35,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -108,7 +109,7 @@ final class DeploymentIT {
         client = new BulkheadClient(ClientConfig.readFile(servers.deployment.getClientFile()), TIMEOUT);
         switches.putFlows(List.of(PHASORS));
         installFlow(PHASORS);
-        switches.startTraffic(1);
+        switches.startTraffic(Set.of(PHASORS.getId()));
         timeZeroNs = LabClock.getTimeNs();
     }
 

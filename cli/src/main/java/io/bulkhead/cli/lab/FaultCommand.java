@@ -58,6 +58,9 @@ final class FaultCommand implements Callable<Integer> {
     @Option(names = "--replica", description = "kill, pause, isolate: leader, follower or all.")
     private @Nullable String replica;
 
+    @Option(names = "--from", description = "isolate: lose only the switches, the parent or the children.")
+    private @Nullable String from;
+
     @Option(names = "--disk", description = "restart: kept (default), empty, or old (as after the initial load).")
     private @Nullable String disk;
 
@@ -76,12 +79,18 @@ final class FaultCommand implements Callable<Integer> {
 
     private Action parseAction() {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
-        json.put("action", action).put("srlg", srlg).put("switch", switchId).put("silent", isSilent);
-        json.put("controller", controller).put("replica", replica).put("disk", disk);
-        json.put("behavior", behavior).put("honest_costs", hasHonestCosts);
+        json.put("action", action).put("srlg", srlg).put("switch", switchId).put("silent", isSilent ? true : null);
+        json.put("controller", controller)
+                .put("replica", replica)
+                .put("from", from)
+                .put("disk", disk);
+        json.put("behavior", behavior).put("honest_costs", hasHonestCosts ? true : null);
         if (links != null) {
             links.forEach(json.putArray("links")::add);
         }
-        return EventJson.parseAction(new JsonFields(json));
+        JsonFields fields = new JsonFields(json);
+        Action parsed = EventJson.parseAction(fields);
+        EventJson.checkFieldNames(fields, parsed);
+        return parsed;
     }
 }

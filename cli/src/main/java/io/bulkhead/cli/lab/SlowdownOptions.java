@@ -21,6 +21,18 @@ final class SlowdownOptions {
     private double replicaRoundTripMs;
 
     @Option(
+            names = "--switch-round-trip-ms",
+            paramLabel = "MS",
+            description = "Adds this round trip between the switches and their controllers.")
+    private double switchRoundTripMs;
+
+    @Option(
+            names = "--counter-age-ms",
+            paramLabel = "MS",
+            description = "Each software switch refreshes its flow and meter counters only this often.")
+    private int counterAgeMs;
+
+    @Option(
             names = "--switch-changes-per-second",
             paramLabel = "N",
             description = "Limits each software switch to this many rule changes a second.")
@@ -31,9 +43,14 @@ final class SlowdownOptions {
             throw new IllegalArgumentException(
                     "--switch-changes-per-second=" + switchChangesPerSecond + "; expected at least 1");
         }
+        if (counterAgeMs < 0) {
+            throw new IllegalArgumentException("--counter-age-ms=" + counterAgeMs + "; expected at least 0");
+        }
         return new Slowdown(
                 convertToUs("--tier-round-trip-ms", tierRoundTripMs),
                 convertToUs("--replica-round-trip-ms", replicaRoundTripMs),
+                convertToUs("--switch-round-trip-ms", switchRoundTripMs),
+                counterAgeMs,
                 switchChangesPerSecond);
     }
 

@@ -61,7 +61,7 @@ public final class Cluster implements AutoCloseable {
             proxy.addRoute(
                     route.listenAddress().toSocketAddress(),
                     route.target().toSocketAddress(),
-                    route.processes(),
+                    route.isolationKeys(),
                     route.oneWayDelayUs());
         }
         if (hasOtherMachines()) {

@@ -5,6 +5,7 @@ import io.bulkhead.lab.process.ProcessGroup.Signal;
 import io.bulkhead.lab.proxy.ControlProxy;
 import io.bulkhead.lab.workload.Action.Disk;
 import io.bulkhead.lab.workload.Action.Failure;
+import io.bulkhead.lab.workload.Action.Peers;
 import io.bulkhead.lab.workload.Action.ReplicaSelector;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas of one controller group, and the failures that are in effect on them. Thread-safe. */
 public final class ControllerGroup {
@@ -79,12 +81,12 @@ public final class ControllerGroup {
                 .toList();
     }
 
-    synchronized void applyFailure(List<Layout.Replica> targets, Failure failure)
+    synchronized void applyFailure(List<Layout.Replica> targets, Failure failure, @Nullable Peers from)
             throws IOException, InterruptedException {
         switch (failure) {
             case KILL -> machines.commandReplicas(targets, ShareCommand.Kill::new);
             case PAUSE -> sendSignal(targets, Signal.STOP);
-            case ISOLATE -> proxy.isolate(getNames(targets));
+            case ISOLATE -> proxy.isolate(getIsolationKeys(targets, from));
         }
         targets.forEach(replica -> activeFailures.add(new ActiveFailure(replica, failure)));
     }
@@ -97,7 +99,12 @@ public final class ControllerGroup {
         switch (failure) {
             case KILL -> restartReplicas(targets, disk);
             case PAUSE -> sendSignal(targets, Signal.CONT);
-            case ISOLATE -> proxy.reconnect(getNames(targets));
+            case ISOLATE -> {
+                proxy.reconnect(getIsolationKeys(targets, null));
+                for (Peers from : Peers.values()) {
+                    proxy.reconnect(getIsolationKeys(targets, from));
+                }
+            }
         }
         activeFailures.removeIf(active -> active.failure() == failure);
         return targets;
@@ -105,6 +112,12 @@ public final class ControllerGroup {
 
     static List<String> getNames(List<Layout.Replica> replicas) {
         return replicas.stream().map(Layout.Replica::name).toList();
+    }
+
+    private static List<String> getIsolationKeys(List<Layout.Replica> replicas, @Nullable Peers from) {
+        return replicas.stream()
+                .map(replica -> Layout.getIsolationKey(replica.name(), from))
+                .toList();
     }
 
     private void restartReplicas(List<Layout.Replica> targets, Disk disk) throws IOException, InterruptedException {

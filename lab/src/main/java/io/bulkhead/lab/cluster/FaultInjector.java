@@ -108,7 +108,7 @@ public final class FaultInjector {
             ControllerGroup group = cluster.getGroup(fail.controller());
             List<Layout.Replica> replicas = group.selectReplicas(fail.replica());
             Deadlines.sleepUntil(notBeforeNs);
-            group.applyFailure(replicas, fail.failure());
+            group.applyFailure(replicas, fail.failure(), fail.from());
             return createEffect(replicas);
         } else if (action instanceof Action.Restore restore) {
             Deadlines.sleepUntil(notBeforeNs);

@@ -1,9 +1,11 @@
 package io.bulkhead.lab.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.bulkhead.lab.workload.Action.Peers;
 import io.bulkhead.transport.Address;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a lab's processes run.
@@ -30,8 +32,13 @@ public record Layout(
 
     public record Gateway(String name, String host) {}
 
-    /** A proxy that carries traffic while none of {@code processes} is isolated. */
-    public record ProxyRoute(Address listenAddress, Address target, Set<String> processes, int oneWayDelayUs) {}
+    /** A proxy that carries traffic while none of {@code isolationKeys} is isolated. */
+    public record ProxyRoute(Address listenAddress, Address target, Set<String> isolationKeys, int oneWayDelayUs) {}
+
+    /** Names the connections between {@code process} and {@code peers}, or all of its connections for null. */
+    static String getIsolationKey(String process, @Nullable Peers peers) {
+        return peers == null ? process : process + "/" + peers;
+    }
 
     @JsonIgnore
     public String getFirstMachine() {

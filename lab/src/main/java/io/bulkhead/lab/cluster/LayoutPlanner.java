@@ -5,24 +5,28 @@ import io.bulkhead.deployment.ApiToken;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.deployment.Service;
+import io.bulkhead.lab.workload.Action.Peers;
 import io.bulkhead.softswitch.host.HostLayout;
 import io.bulkhead.transport.Address;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds proxies to another address plan while a deployment is written, and then yields the {@link Layout}. */
 final class LayoutPlanner implements AddressPlan {
-    private record RouteKey(Address target, Set<String> processes, int oneWayDelayUs) {}
+    private record RouteKey(Address target, Set<String> isolationKeys, int oneWayDelayUs) {}
+
+    private static final Map<Service, Peers> CALLERS_BY_SERVICE =
+            Map.of(Service.OPENFLOW, Peers.SWITCHES, Service.CHILDREN, Peers.CHILDREN);
 
     private final List<String> groups;
     private final AddressPlan placement;
@@ -60,14 +64,15 @@ final class LayoutPlanner implements AddressPlan {
     @Override
     public Address getDialAddress(String caller, String process, Service service, Address listenAddress) {
         Address target = new Address(getHost(process), listenAddress.port());
-        Set<String> isolatable =
-                Stream.of(caller, process).filter(this::isIsolatable).collect(Collectors.toUnmodifiableSet());
+        Set<String> isolationKeys = new HashSet<>();
+        addIsolationKeys(isolationKeys, caller, service == Service.CHILDREN ? Peers.PARENT : null);
+        addIsolationKeys(isolationKeys, process, CALLERS_BY_SERVICE.get(service));
         int delayUs = slowdown.getOneWayDelayUs(service);
-        if ((isolatable.isEmpty() && delayUs == 0) || caller.equals(process)) {
+        if ((isolationKeys.isEmpty() && delayUs == 0) || caller.equals(process)) {
             return target;
         }
         return proxyAddresses.computeIfAbsent(
-                new RouteKey(target, isolatable, delayUs), key -> placement.getListenAddress(process, service));
+                new RouteKey(target, isolationKeys, delayUs), key -> placement.getListenAddress(process, service));
     }
 
     /** The first machine is that of the first gateway. */
@@ -89,7 +94,7 @@ final class LayoutPlanner implements AddressPlan {
                 .toList();
         List<Layout.ProxyRoute> routes = new ArrayList<>();
         proxyAddresses.forEach((key, address) ->
-                routes.add(new Layout.ProxyRoute(address, key.target(), key.processes(), key.oneWayDelayUs())));
+                routes.add(new Layout.ProxyRoute(address, key.target(), key.isolationKeys(), key.oneWayDelayUs())));
         List<Address> machines = Stream.of(
                         gateways.stream().map(Layout.Gateway::host),
                         replicas.stream().map(Layout.Replica::host),
@@ -103,6 +108,13 @@ final class LayoutPlanner implements AddressPlan {
 
     private String getHost(String process) {
         return Objects.requireNonNull(hostsByProcess.get(process));
+    }
+
+    private void addIsolationKeys(Set<String> keys, String process, @Nullable Peers peers) {
+        if (isIsolatable(process)) {
+            keys.add(Layout.getIsolationKey(process, null));
+            keys.add(Layout.getIsolationKey(process, peers));
+        }
     }
 
     private boolean isIsolatable(String process) {

@@ -30,7 +30,8 @@ public enum SwitchKind {
             return new SoftwareNetwork(network, directory.getSwitchState(), layout.getFirstMachine());
         }
         if (!layout.slowdown().createSwitchLimits().equals(SwitchLimits.NONE)) {
-            throw new IllegalArgumentException("--switch-changes-per-second needs --switch software");
+            throw new IllegalArgumentException(
+                    "--switch-changes-per-second and --counter-age-ms need --switch software");
         }
         Path stateDirectory = directory.getLabFile("ovs");
         Directories.deleteTree(stateDirectory);

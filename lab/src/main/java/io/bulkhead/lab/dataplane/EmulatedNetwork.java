@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A handle to the running switches, links and endpoints of a deployment. Elements are named by their IDs in
@@ -51,10 +52,10 @@ public interface EmulatedNetwork extends AutoCloseable {
     void removeFlow(String flowId) throws IOException;
 
     /**
-     * Starts one packet a second for every present and future flow, and 20 a second for 1,000 present flows that
-     * {@code seed} selects. Returns once all endpoints send, so time 0 can follow.
+     * Starts one packet a second for every present and future flow, and 20 a second for {@code sampledFlowIds}.
+     * Returns once all endpoints send, so time 0 can follow.
      */
-    void startTraffic(long seed) throws IOException;
+    void startTraffic(Set<String> sampledFlowIds) throws IOException;
 
     /** Stops the flows' traffic, and waits until every packet has an outcome. */
     void stopTraffic() throws IOException;

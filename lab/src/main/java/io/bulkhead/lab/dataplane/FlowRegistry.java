@@ -5,17 +5,15 @@ import io.bulkhead.lab.dataplane.replay.FlowHeaders;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The flows that the lab has declared, their matches over time, and the traffic that each should send. */
 public final class FlowRegistry {
-    static final int SAMPLED_FLOW_COUNT = 1000;
 
     /**
      * The traffic of one flow.
@@ -54,14 +52,19 @@ public final class FlowRegistry {
         return setHeaders(flowId, null);
     }
 
-    /** Selects the sampled flows among the present ones, and returns the traffic of all present flows. */
-    public List<Traffic> selectSample(long seed) {
+    /** Marks the sampled flows, and returns the traffic of all present flows. */
+    public List<Traffic> setSample(Set<String> sampledFlowIds) {
         List<Traffic> present = new ArrayList<>(trafficById.values());
         present.removeIf(traffic -> traffic.headers() == null);
-        Collections.shuffle(present, new Random(seed));
+
         for (int index = 0; index < present.size(); index++) {
             Traffic traffic = present.get(index);
-            present.set(index, new Traffic(traffic.flowIndex(), traffic.headers(), index < SAMPLED_FLOW_COUNT));
+            present.set(
+                    index,
+                    new Traffic(
+                            traffic.flowIndex(),
+                            traffic.headers(),
+                            sampledFlowIds.contains(getFlowId(traffic.flowIndex()))));
             trafficById.put(getFlowId(traffic.flowIndex()), present.get(index));
         }
         return present;

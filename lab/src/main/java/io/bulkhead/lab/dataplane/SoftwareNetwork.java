@@ -85,9 +85,9 @@ public final class SoftwareNetwork implements EmulatedNetwork {
     }
 
     @Override
-    public synchronized void startTraffic(long seed) throws IOException {
+    public synchronized void startTraffic(Set<String> sampledFlowIds) throws IOException {
         isSendingTraffic = true;
-        flows.selectSample(seed).forEach(trafficUpdater::addChange);
+        flows.setSample(sampledFlowIds).forEach(trafficUpdater::addChange);
         trafficUpdater.awaitChanges();
     }
 

@@ -38,7 +38,7 @@ final class ContainmentCheck {
         for (PacketRecord packets : flow.getPackets()) {
             if (packets.outcome() != PacketRecord.Outcome.DELIVERED
                     && packets.lastSentUs() >= 0
-                    && packets.firstSentUs() < untilUs) {
+                    && packets.firstSentUs() + run.computeFlightTimeUs(packets.links()) < untilUs) {
                 run.violations()
                         .add(
                                 Violation.BYSTANDER_PACKET_LOST,

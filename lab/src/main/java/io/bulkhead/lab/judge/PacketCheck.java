@@ -5,6 +5,7 @@ import static io.bulkhead.lab.judge.Tolerances.NEVER;
 
 import io.bulkhead.lab.evidence.PacketRecord;
 import io.bulkhead.lab.evidence.PacketRecord.Outcome;
+import io.bulkhead.lab.workload.TrafficSample;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowState;
 import java.util.List;
@@ -44,7 +45,10 @@ final class PacketCheck {
     void checkSampling(long durationMs) {
         List<FlowHistory> steadyFlows = run.flows().stream()
                 .filter(flow -> flow.hasStateAt(0, FlowState.INSTALLED)
-                        && flow.getRequests().size() == 1)
+                        && flow.getRequests().size() == 1
+                        && flow.getRevisions().stream()
+                                .allMatch(revision ->
+                                        revision.flow().getBandwidthKbps() >= TrafficSample.MIN_BANDWIDTH_KBPS))
                 .toList();
         long sampledCount = steadyFlows.stream()
                 .mapToLong(flow -> flow.getPackets().stream()
@@ -71,14 +75,12 @@ final class PacketCheck {
             violations.add(Violation.PACKET_LINKS_MISMATCH, flow, timeUs, "forwarded without a path");
         }
         int crossedCount = packet.links().size() - (packet.outcome() == Outcome.LINK_DOWN ? 1 : 0);
-        for (int i = 0; i < crossedCount; i++) {
-            if (getDowntime(packet.links().get(i)).findEndUs(timeUs - CLOCK_SLACK_US) > timeUs + CLOCK_SLACK_US) {
-                violations.add(
-                        Violation.PACKET_CROSSED_FAILED_LINK,
-                        flow,
-                        timeUs,
-                        "link " + packet.links().get(i));
+        long entryUs = timeUs;
+        for (String linkId : packet.links().subList(0, Math.max(0, crossedCount))) {
+            if (getDowntime(linkId).findEndUs(entryUs - CLOCK_SLACK_US) > entryUs + CLOCK_SLACK_US) {
+                violations.add(Violation.PACKET_CROSSED_FAILED_LINK, flow, timeUs, "link " + linkId);
             }
+            entryUs += run.network().getNetwork().getLink(linkId).latencyUs();
         }
         if (packet.outcome() != Outcome.DELIVERED && !isLossExplained(flow, packet, timeUs)) {
             violations.add(
@@ -110,7 +112,8 @@ final class PacketCheck {
 
     private boolean isLossExplained(FlowHistory flow, PacketRecord packet, long timeUs) {
         long fromUs = timeUs - CLOCK_SLACK_US;
-        long toUs = timeUs + CLOCK_SLACK_US;
+        long lossUs = timeUs + run.computeFlightTimeUs(packet.links());
+        long toUs = lossUs + CLOCK_SLACK_US;
         TracedPath path = findPath(flow, packet.pathId(), toUs);
         if (path != null && run.faults().findCompromiseUs(path, timeUs - Tolerances.GRACE_US) <= toUs) {
             return true;
@@ -128,7 +131,9 @@ final class PacketCheck {
             default ->
                 path == null
                         || run.isDamaged(flow, path.id(), timeUs)
+                        || run.isDamaged(flow, path.id(), lossUs)
                         || flow.isMatchWithdrawn(timeUs)
+                        || flow.isMatchWithdrawn(lossUs)
                         || flow.hasStateAt(toUs, FlowState.REFUSED)
                         || flow.hasStateAt(fromUs, FlowState.REFUSED)
                         || (packet.pathId() == null && findPath(flow, null, fromUs) == null)

@@ -56,6 +56,13 @@ record Run(
         return new Run(network, faults, flows, evidence.endUs(), new Findings(), new Findings());
     }
 
+    /** Returns the time that a packet takes to cross {@code linkIds}. */
+    long computeFlightTimeUs(List<String> linkIds) {
+        return linkIds.stream()
+                .mapToLong(id -> network.getNetwork().getLink(id).latencyUs())
+                .sum();
+    }
+
     /** Returns the start of the final grace period. */
     long getSettledUs() {
         return endUs - GRACE_US;

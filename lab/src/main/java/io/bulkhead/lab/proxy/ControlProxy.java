@@ -40,12 +40,12 @@ public final class ControlProxy implements AutoCloseable {
     /** Epoll, because NIO rounds each delay up to a whole millisecond. */
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
 
-    private final Set<String> isolatedProcesses = new HashSet<>();
+    private final Set<String> isolatedKeys = new HashSet<>();
     private final Set<Relay> suspendedRelays = new HashSet<>();
 
-    /** Relays {@code listenAddress} to {@code target} while none of {@code processes} is isolated. */
+    /** Relays {@code listenAddress} to {@code target} while none of {@code isolationKeys} is isolated. */
     public void addRoute(
-            InetSocketAddress listenAddress, InetSocketAddress target, Set<String> processes, int oneWayDelayUs)
+            InetSocketAddress listenAddress, InetSocketAddress target, Set<String> isolationKeys, int oneWayDelayUs)
             throws IOException {
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoop)
@@ -53,7 +53,7 @@ public final class ControlProxy implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel client) {
-                        new Relay(processes, oneWayDelayUs).start(client, target);
+                        new Relay(isolationKeys, oneWayDelayUs).start(client, target);
                     }
                 })
                 .bind(listenAddress)
@@ -63,14 +63,14 @@ public final class ControlProxy implements AutoCloseable {
         }
     }
 
-    public void isolate(Collection<String> processes) {
-        eventLoop.submit(() -> isolatedProcesses.addAll(processes)).syncUninterruptibly();
+    public void isolate(Collection<String> isolationKeys) {
+        eventLoop.submit(() -> isolatedKeys.addAll(isolationKeys)).syncUninterruptibly();
     }
 
-    public void reconnect(Collection<String> processes) {
+    public void reconnect(Collection<String> isolationKeys) {
         eventLoop
                 .submit(() -> {
-                    isolatedProcesses.removeAll(processes);
+                    isolatedKeys.removeAll(isolationKeys);
                     List<Relay> relays = new ArrayList<>(suspendedRelays);
                     suspendedRelays.clear();
                     relays.forEach(Relay::runPendingSteps);
@@ -86,13 +86,13 @@ public final class ControlProxy implements AutoCloseable {
     /** One proxied connection. Whatever a side could observe is a step, and isolation holds the steps back. */
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
     private final class Relay {
-        private final Set<String> processes;
+        private final Set<String> isolationKeys;
         private final int oneWayDelayUs;
         private final Queue<Runnable> pendingSteps = new ArrayDeque<>();
         private boolean isConnecting;
 
-        Relay(Set<String> processes, int oneWayDelayUs) {
-            this.processes = processes;
+        Relay(Set<String> isolationKeys, int oneWayDelayUs) {
+            this.isolationKeys = isolationKeys;
             this.oneWayDelayUs = oneWayDelayUs;
         }
 
@@ -127,7 +127,7 @@ public final class ControlProxy implements AutoCloseable {
         }
 
         void runPendingSteps() {
-            if (!Collections.disjoint(isolatedProcesses, processes)) {
+            if (!Collections.disjoint(isolatedKeys, isolationKeys)) {
                 suspendedRelays.add(this);
                 return;
             }

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -57,6 +58,10 @@ public final class Operator implements AutoCloseable {
         load.waitUntilResolved(progress, cluster);
         Status.FlowCounts counts = client.getStatus().flows();
         progress.report("%,d flows installed, %,d refused".formatted(counts.installed(), counts.refused()));
+    }
+
+    Set<String> getInstalledFlowIds() {
+        return states.getInstalledFlowIds();
     }
 
     ChangeSender createChangeSender(Scenario scenario) {

@@ -12,6 +12,7 @@ import io.bulkhead.lab.workload.Action;
 import io.bulkhead.lab.workload.Change;
 import io.bulkhead.lab.workload.Event;
 import io.bulkhead.lab.workload.Scenario;
+import io.bulkhead.lab.workload.TrafficSample;
 import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,10 +21,10 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /** Loads flows into a ready cluster, plays one scenario, and writes the evidence. */
 final class ScenarioPlayer {
-    private static final long TRAFFIC_SEED = 1;
 
     /** Half the judge's grace period, so that a request sent at the last instant is still within it at the end. */
     private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(1);
@@ -56,10 +57,11 @@ final class ScenarioPlayer {
             dataPlane.putFlows(flows);
             operator.loadFlows(flows);
             saveDisks();
-
+            Set<String> sampledFlowIds =
+                    TrafficSample.selectFlowIds(flows, scenario.changes(), operator.getInstalledFlowIds());
             // This moves the load's records to the old generation, where no collection during a reroute copies them.
             System.gc();
-            dataPlane.startTraffic(TRAFFIC_SEED);
+            dataPlane.startTraffic(sampledFlowIds);
 
             long timeZeroNs = LabClock.getTimeNs();
             Instant timeZero = Instant.now();

@@ -74,6 +74,18 @@ final class StateLog implements FlowEventListener {
         return resolvedFlowIds.size();
     }
 
+    synchronized Set<String> getInstalledFlowIds() {
+        Set<String> flowIds = new HashSet<>();
+        for (Entry entry : entries) {
+            if (entry.state() == FlowState.INSTALLED) {
+                flowIds.add(entry.flowId());
+            } else {
+                flowIds.remove(entry.flowId());
+            }
+        }
+        return flowIds;
+    }
+
     /** Returns the time of the latest state, or that of this log's creation. */
     synchronized long getLastEventTimeNs() {
         return entries.isEmpty()

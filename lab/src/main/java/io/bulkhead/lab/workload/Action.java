@@ -15,8 +15,20 @@ public sealed interface Action {
 
     record Repair(Target target) implements Action {}
 
-    /** The actions {@code kill}, {@code pause} and {@code isolate}. */
-    record Fail(String controller, Failure failure, ReplicaSelector replica) implements GroupAction {}
+    /**
+     * The actions {@code kill}, {@code pause} and {@code isolate}.
+     *
+     * @param from the only peers that an isolated replica loses; null for all
+     */
+    record Fail(
+            String controller,
+            Failure failure,
+            ReplicaSelector replica,
+            @Nullable Peers from) implements GroupAction {
+        public Fail(String controller, Failure failure, ReplicaSelector replica) {
+            this(controller, failure, replica, null);
+        }
+    }
 
     /**
      * The actions {@code restart}, {@code resume} and {@code reconnect}, which undo {@code failure} for the replicas
@@ -40,6 +52,12 @@ public sealed interface Action {
         PAUSE,
         /** Silent loss of all the process's control traffic. */
         ISOLATE
+    }
+
+    enum Peers {
+        SWITCHES,
+        PARENT,
+        CHILDREN
     }
 
     enum ReplicaSelector {

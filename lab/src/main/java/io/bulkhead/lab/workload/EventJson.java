@@ -5,16 +5,43 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.bulkhead.lab.workload.Action.Behavior;
 import io.bulkhead.lab.workload.Action.Disk;
 import io.bulkhead.lab.workload.Action.Failure;
+import io.bulkhead.lab.workload.Action.Peers;
 import io.bulkhead.lab.workload.Action.ReplicaSelector;
 import io.bulkhead.model.io.JsonFields;
 import io.bulkhead.model.network.Network;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The JSON form of an event, which scenario files and {@code events.jsonl} share. */
 public final class EventJson {
+    /** By action: the fields that {@link #formatAction} omits when they have their default values. */
+    private static final Map<String, List<String>> OPTIONAL_FIELDS = Map.of(
+            "cut", List.of("silent"),
+            "isolate", List.of("from"),
+            "restart", List.of("disk"),
+            "compromise", List.of("replica", "honest_costs"));
+
     private EventJson() {}
+
+    /** Parses an event of a scenario. Ignoring an unknown field would play a different fault, so that is an error. */
+    public static Event parseStrictly(JsonFields fields) {
+        Event event = parse(fields);
+        checkFieldNames(fields, event.action());
+        return event;
+    }
+
+    /** Throws an {@link IllegalArgumentException} if a field does not apply to {@code action}, which was parsed from them. */
+    public static void checkFieldNames(JsonFields fields, Action action) {
+        List<String> names = new ArrayList<>(List.of("at_ms"));
+        formatAction(action).fieldNames().forEachRemaining(names::add);
+        OPTIONAL_FIELDS.getOrDefault(fields.getString("action").toLowerCase(Locale.ROOT), List.of()).stream()
+                .filter(name -> !names.contains(name))
+                .forEach(names::add);
+        fields.checkFieldNames(names);
+    }
 
     public static Event parse(JsonFields fields) {
         return new Event(fields.getLong("at_ms", 0, Integer.MAX_VALUE), parseAction(fields));
@@ -24,7 +51,13 @@ public final class EventJson {
         return switch (fields.getString("action").toLowerCase(Locale.ROOT)) {
             case "cut" -> new Action.Cut(parseTarget(fields), fields.getFlag("silent"));
             case "repair" -> new Action.Repair(parseTarget(fields));
-            case "kill", "pause", "isolate" ->
+            case "isolate" ->
+                new Action.Fail(
+                        fields.getString("controller"),
+                        Failure.ISOLATE,
+                        fields.getEnum("replica", ReplicaSelector.class),
+                        fields.has("from") ? fields.getEnum("from", Peers.class) : null);
+            case "kill", "pause" ->
                 new Action.Fail(
                         fields.getString("controller"),
                         fields.getEnum("action", Failure.class),
@@ -64,6 +97,11 @@ public final class EventJson {
                 throw new IllegalArgumentException(
                         "controller=\"" + group + "\"; expected parent, a region ID or a domain ID");
             }
+            Peers from = action instanceof Action.Fail fail ? fail.from() : null;
+            if (from != null && !hasPeers(group, from, network)) {
+                throw new IllegalArgumentException(
+                        "from=\"" + getName(from) + "\" does not apply to controller=\"" + group + "\"");
+            }
         }
     }
 
@@ -82,6 +120,10 @@ public final class EventJson {
         } else if (action instanceof Action.Fail fail) {
             json.put("action", getName(fail.failure())).put("controller", fail.controller());
             json.put("replica", getName(fail.replica()));
+            Peers from = fail.from();
+            if (from != null) {
+                json.put("from", getName(from));
+            }
         } else if (action instanceof Action.Restore restore) {
             json.put("action", getRestoreName(restore.failure())).put("controller", restore.controller());
             if (restore.disk() != Disk.KEPT) {
@@ -111,6 +153,14 @@ public final class EventJson {
                 .append('=')
                 .append(value.toString().replace("\"", "")));
         return description.toString();
+    }
+
+    private static boolean hasPeers(String group, Peers peers, Network network) {
+        return switch (peers) {
+            case SWITCHES -> network.hasDomain(group);
+            case PARENT -> !group.equals(Network.PARENT_GROUP);
+            case CHILDREN -> !network.hasDomain(group);
+        };
     }
 
     private static Target parseTarget(JsonFields fields) {

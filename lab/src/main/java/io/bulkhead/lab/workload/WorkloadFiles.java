@@ -100,7 +100,7 @@ public final class WorkloadFiles {
     private static ScenarioFile parseScenario(JsonFields fields, Network network) {
         long durationMs = fields.getLong("duration_ms", 0, Integer.MAX_VALUE);
         List<Event> events = fields.getObjects("events", eventFields -> {
-            Event event = EventJson.parse(eventFields);
+            Event event = EventJson.parseStrictly(eventFields);
             if (event.atMs() > durationMs) {
                 throw eventFields.reject("at_ms", "at most duration_ms=" + durationMs);
             }

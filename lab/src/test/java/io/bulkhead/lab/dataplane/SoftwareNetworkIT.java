@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,7 +91,7 @@ final class SoftwareNetworkIT {
         getController("d").execute(createEntry("d", 80, 1, 0, "dc"));
         getController("c").execute(createEntry("c", 80, 1, 0, "y"));
         getController("a").execute(createEntry("a", 80, 1, 2, "ad"), createEntry("a", 80, 2, 1, "ab"));
-        network.startTraffic(1);
+        network.startTraffic(Set.of("f"));
         timeZeroNs = LabClock.getTimeNs();
         Thread.sleep(PHASE_MS);
     }

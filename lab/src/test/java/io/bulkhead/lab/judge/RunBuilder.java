@@ -37,25 +37,13 @@ final class RunBuilder {
     static final TablePath VIA_B = createPath("2", "sb", "bt");
     static final TablePath VIA_C = createPath("3", "sc", "ct");
 
-    private static final Network NETWORK = new Network(
-            Stream.of("s", "a", "b", "c", "t")
-                    .map(id -> new Domain(id, null, null))
-                    .toList(),
-            Stream.of("s", "a", "b", "c", "t").map(id -> new Switch(id, id)).toList(),
-            Stream.of("sa", "at", "sb", "bt", "sc", "ct", "ab")
-                    .map(RunBuilder::createLink)
-                    .toList(),
-            List.of(
-                    new Endpoint("source", "s", 1),
-                    new Endpoint("destination", "t", 2),
-                    new Endpoint("other", "a", 3)));
-
     final List<FlowSpec> flows = new ArrayList<>();
     final List<Change> changes = new ArrayList<>();
     final List<RequestRecord> requests = new ArrayList<>();
     final List<StateRecord> states = new ArrayList<>();
     final List<PacketRecord> packets = new ArrayList<>();
 
+    int linkLatencyUs = 100;
     private final List<EventRecord> events = new ArrayList<>();
     private final List<PathRecord> paths = new ArrayList<>();
 
@@ -134,7 +122,7 @@ final class RunBuilder {
 
     Report judge() {
         return Judge.judge(
-                new Workload(NETWORK, flows),
+                new Workload(createNetwork(linkLatencyUs), flows),
                 new Scenario(
                         "test",
                         END_MS,
@@ -143,8 +131,23 @@ final class RunBuilder {
                 new Evidence("test", 1000 * END_MS, events, requests, states, paths, packets));
     }
 
-    private static Link createLink(String id) {
+    private static Link createLink(String id, int latencyUs) {
         List<String> srlgs = id.equals("sa") || id.equals("sb") ? List.of("duct") : List.of();
-        return new Link(id, id.substring(0, 1), id.substring(1), 100, 1000, srlgs, 0, 0);
+        return new Link(id, id.substring(0, 1), id.substring(1), latencyUs, 1000, srlgs, 0, 0);
+    }
+
+    private static Network createNetwork(int linkLatencyUs) {
+        return new Network(
+                Stream.of("s", "a", "b", "c", "t")
+                        .map(id -> new Domain(id, null, null))
+                        .toList(),
+                Stream.of("s", "a", "b", "c", "t").map(id -> new Switch(id, id)).toList(),
+                Stream.of("sa", "at", "sb", "bt", "sc", "ct", "ab")
+                        .map(id -> createLink(id, linkLatencyUs))
+                        .toList(),
+                List.of(
+                        new Endpoint("source", "s", 1),
+                        new Endpoint("destination", "t", 2),
+                        new Endpoint("other", "a", 3)));
     }
 }

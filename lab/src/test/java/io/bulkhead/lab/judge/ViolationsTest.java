@@ -59,6 +59,31 @@ class ViolationsTest {
     }
 
     @Test
+    void allowsForThePacketsTimeInFlight() {
+        RunBuilder intercontinental = new RunBuilder().install(createFlow("f").setMaxLatencyUs(400_000), VIA_A, null);
+        intercontinental.linkLatencyUs = 150_000;
+        intercontinental
+                .cut(6000, "at")
+                .addPacket("f", 5860, "1", LINK_DOWN, "sa", "at")
+                .addEvent(7000, new Action.Repair(new Target.Links(List.of("at"))))
+                .addPacket("f", 6860, "1", DELIVERED, "sa", "at");
+        assertThat(intercontinental.judge().getViolationCounts()).isEmpty();
+
+        intercontinental.addPacket("f", 5600, "1", LINK_DOWN, "sa", "at");
+        assertThat(intercontinental.judge().getViolationCounts())
+                .containsOnlyKeys(Violation.UNEXPLAINED_LOSS, Violation.BYSTANDER_PACKET_LOST);
+    }
+
+    @Test
+    void doesNotExpectTheSampleRateOfASlowFlow() {
+        run.install(createFlow("g").setBandwidthKbps(1), VIA_B, null);
+        run.packets.removeIf(packets -> packets.flowId().equals("g"));
+        run.addPacket("g", 1000, "2", DELIVERED, "sb", "bt");
+
+        assertThat(run.judge().getViolationCounts()).isEmpty();
+    }
+
+    @Test
     void repairedPathIsHealthyAgain() {
         run.cut(5000, "at")
                 .addEvent(5500, new Action.Repair(new Target.Links(List.of("at"))))

@@ -74,6 +74,9 @@ class WorkloadFilesTest {
             "at_ms": 1, "action": "kill", "controller": "west", "replica": "all" | controller="west"
             "at_ms": 1, "action": "pause", "controller": "north"                 | replica is missing
             "at_ms": 1, "action": "restart", "controller": "north", "disk": "x"  | disk="x"
+            "at_ms": 1, "action": "cut", "srlg": "duct", "silnet": true          | unknown field "silnet"
+            "at_ms": 1, "action": "kill", "controller": "north", "replica": "all", "from": "parent"       | unknown field "from"
+            "at_ms": 1, "action": "isolate", "controller": "parent", "replica": "all", "from": "switches" | from="switches"
             """)
     void namesTheInvalidFieldOfAnEvent(String fields, String expectedMessage) throws IOException {
         Files.writeString(

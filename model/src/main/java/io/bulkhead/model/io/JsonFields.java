@@ -1,6 +1,7 @@
 package io.bulkhead.model.io;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +27,16 @@ public final class JsonFields {
 
     public boolean has(String name) {
         return node.hasNonNull(name);
+    }
+
+    /** Rejects a field whose name is not in {@code knownNames}. */
+    public void checkFieldNames(List<String> knownNames) {
+        node.fieldNames().forEachRemaining(name -> {
+            if (has(name) && !knownNames.contains(name)) {
+                throw new IllegalArgumentException(
+                        "unknown field " + quote(TextNode.valueOf(name)) + "; expected one of " + knownNames);
+            }
+        });
     }
 
     public JsonNode getNode(String name) {

@@ -39,7 +39,7 @@ import org.projectfloodlight.openflow.types.TableId;
 import org.projectfloodlight.openflow.types.U64;
 
 /** Answers one multipart request from a switch's state at {@code nowNs}. */
-record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, long nowNs) {
+record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, CounterCache counters, long nowNs) {
     private static final int TYPE_OFFSET = 8;
     private static final int HEADER_LENGTH = 16;
 
@@ -52,6 +52,7 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
     /** Flow entries and meters are numerous, so their replies are written without openflowj's objects. */
     void sendReplies(byte[] request, ControllerSession session) throws OpenFlowException {
         Bytes.checkLength(request, HEADER_LENGTH);
+        counters.refreshIfDue(tables, nowNs);
         switch (Bytes.readU16(request, TYPE_OFFSET)) {
             case OFStatsTypeSerializerVer13.FLOW_VAL ->
                 sendItems(
@@ -59,14 +60,14 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
                         session,
                         tables.selectEntries(request),
                         FlowEntry::getStatisticsLength,
-                        (entry, part) -> entry.writeStatistics(part, nowNs));
+                        (entry, part) -> counters.writeStatistics(entry, part, nowNs));
             case OFStatsTypeSerializerVer13.METER_VAL ->
                 sendItems(
                         request,
                         session,
                         selectMeters(request),
                         meter -> Meter.STATISTICS_LENGTH,
-                        (meter, part) -> meter.writeStatistics(part, nowNs));
+                        (meter, part) -> counters.writeStatistics(meter, part, nowNs));
             case OFStatsTypeSerializerVer13.METER_CONFIG_VAL ->
                 sendItems(request, session, selectMeters(request), meter -> Meter.CONFIG_LENGTH, Meter::writeConfig);
             default -> sendParts(request, session);

@@ -51,6 +51,7 @@ public final class OpenFlowSwitch {
 
     private final long datapathId;
     private final SwitchLimits limits;
+    private final CounterCache counters;
     private final SwitchOutput output;
     private final List<Port> ports = new ArrayList<>();
     private final Int2ObjectOpenHashMap<Port> portsByNumber = new Int2ObjectOpenHashMap<>();
@@ -64,6 +65,7 @@ public final class OpenFlowSwitch {
     public OpenFlowSwitch(long datapathId, SwitchLimits limits, SwitchOutput output) {
         this.datapathId = datapathId;
         this.limits = limits;
+        counters = new CounterCache(datapathId, limits.counterAgeMs());
         this.output = output;
         tables = new SwitchTables(limits.maxEntryCount(), limits.maxMeterCount(), this::reportRemoval);
         pipeline = new Pipeline(tables, new Datapath());
@@ -103,6 +105,7 @@ public final class OpenFlowSwitch {
     public void receiveFrame(Port port, Frame frame, long nowNs) {
         port.receivedPacketCount++;
         port.receivedByteCount += frame.getLength();
+        counters.refreshIfDue(tables, nowNs);
         pipeline.forwardFrame(frame, port.getNumber(), nowNs);
     }
 
@@ -212,7 +215,7 @@ public final class OpenFlowSwitch {
                                     .put(request, Messages.HEADER_LENGTH, request.length - Messages.HEADER_LENGTH)
                                     .array());
                 case Messages.MULTIPART_REQUEST ->
-                    new MultipartReplies(datapathId, ports, tables, nowNs).sendReplies(request, session);
+                    new MultipartReplies(datapathId, ports, tables, counters, nowNs).sendReplies(request, session);
                 default -> executeSessionRequest(session, Messages.decodeRequest(request));
             }
         } catch (OpenFlowException e) {
@@ -277,6 +280,7 @@ public final class OpenFlowSwitch {
         if (frameLength < Frame.ETHERNET_HEADER_LENGTH || frameLength > Frame.MAX_LENGTH) {
             throw new OpenFlowException(OFBadRequestCode.BAD_PACKET);
         }
+        counters.refreshIfDue(tables, nowNs);
         pipeline.injectFrame(
                 new Frame(packetOut, frameOffset, frameLength), inPort, packetOut, ACTIONS_OFFSET, frameOffset, nowNs);
     }

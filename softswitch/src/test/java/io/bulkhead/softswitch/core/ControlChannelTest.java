@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,7 @@ import org.projectfloodlight.openflow.protocol.OFGroupModFailedCode;
 import org.projectfloodlight.openflow.protocol.OFGroupType;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
+import org.projectfloodlight.openflow.protocol.OFMeterStatsReply;
 import org.projectfloodlight.openflow.protocol.OFPacketIn;
 import org.projectfloodlight.openflow.protocol.OFPortDescStatsReply;
 import org.projectfloodlight.openflow.protocol.OFPortState;
@@ -392,6 +394,35 @@ final class ControlChannelTest {
         assertThat(limited.controller.takeMessages())
                 .extracting(OFMessage::getType)
                 .containsExactly(OFType.BARRIER_REPLY);
+    }
+
+    @Test
+    void reportsCountersAsOfTheLastRefresh() {
+        SwitchFixture hardware = new SwitchFixture(new SwitchLimits(UNLIMITED, UNLIMITED, UNLIMITED, 1_000));
+        hardware.install(
+                createPacketMeter(OFMeterModCommand.ADD, 1, 1_000, 1_000),
+                buildEntry(0, 1, matchPort(1), FACTORY.instructions().meter(1), applyActions(outputTo(2)))
+                        .build());
+        TreeSet<Long> reportedCounts = new TreeSet<>();
+
+        for (; hardware.nowNs <= 3_000_000_000L; hardware.nowNs += 100_000_000) {
+            hardware.forwardFrame(1, UDP_FRAME);
+            U64 entryCount = hardware.controller
+                    .request(requestAllEntries(), OFFlowStatsReply.class)
+                    .getEntries()
+                    .get(0)
+                    .getPacketCount();
+            U64 meterCount = hardware.controller
+                    .request(FACTORY.buildMeterStatsRequest().setMeterId(1).build(), OFMeterStatsReply.class)
+                    .getEntries()
+                    .get(0)
+                    .getPacketInCount();
+            assertThat(meterCount).isEqualTo(entryCount);
+            reportedCounts.add(entryCount.getValue());
+        }
+
+        long lastCount = reportedCounts.last();
+        assertThat(reportedCounts).containsExactly(0L, lastCount - 20, lastCount - 10, lastCount);
     }
 
     private static OFMessage requestMaster(long generationId) {

@@ -121,12 +121,12 @@ public final class OvsNetwork implements EmulatedNetwork {
     }
 
     @Override
-    public synchronized void startTraffic(long seed) throws IOException {
+    public synchronized void startTraffic(Set<String> sampledFlowIds) throws IOException {
         for (int domainIndex = 0; domainIndex < network.domains().size(); domainIndex++) {
             captures.add(new DomainCapture(topology, domainIndex));
         }
         traffic = new HostTraffic(topology);
-        flows.selectSample(seed).forEach(this::applyTraffic);
+        flows.setSample(sampledFlowIds).forEach(this::applyTraffic);
     }
 
     @Override
