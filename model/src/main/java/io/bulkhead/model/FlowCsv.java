@@ -1,4 +1,5 @@
 package io.bulkhead.model;
+import java.util.ArrayList;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,14 +22,16 @@ final class FlowCsv {
     private static final int MAX_HEADER_LINE_NUMBER = 50;
     private static final Pattern LIST_SEPARATOR = Pattern.compile("[|,;\\s]+");
     private static final Pattern SURROUNDING_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+$");
-    private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^a-z0-9]");
-    private static final Map<String, FlowField> FIELDS_BY_HEADING = FlowField.ALL.stream()
-            .collect(Collectors.toMap(field -> normalizeHeading(field.getName()), field -> field));
+    private static final Pattern DIVERSITY_LIST =
+            Pattern.compile("(?i)(link|node|srlg|domain)([|,;\\s]+(link|node|srlg|domain)){0,3}");
+    private static final String COMMENT_PREFIX = "#";
 
     private record Header(int lineIndex, String delimiter) {}
 
     private final FlowSheet sheet = new FlowSheet();
-    private final Map<FlowField, Integer> columnIndexes = new LinkedHashMap<>();
+    private final Map<Integer, FlowColumn> columnsByIndex = new LinkedHashMap<>();
+    private final List<FlowField> absentFields = new ArrayList<>(FlowField.ALL);
+    private final List<Integer> unknownIndexes = new ArrayList<>();
     private List<String> headings = List.of();
 
     private FlowCsv() {}
@@ -58,7 +61,7 @@ final class FlowCsv {
         for (int index = 0; index < Math.min(lines.size(), MAX_HEADER_LINE_NUMBER); index++) {
             for (String delimiter : DELIMITERS) {
                 long fieldCount = Arrays.stream(lines.get(index).split(Pattern.quote(delimiter), -1))
-                        .filter(cell -> FIELDS_BY_HEADING.containsKey(normalizeHeading(cell)))
+                        .filter(cell -> FlowColumn.findColumn(cell) != null)
                         .count();
                 if (fieldCount >= 3) {
                     return new Header(index, delimiter);
@@ -96,19 +99,51 @@ final class FlowCsv {
     private void readHeader(long lineNumber, List<String> cells) throws IOException {
         headings = cells;
         for (int index = 0; index < cells.size(); index++) {
-            FlowField field = FIELDS_BY_HEADING.get(normalizeHeading(cells.get(index)));
-            if (field == null) {
-                if (!cells.get(index).isEmpty()) {
-                    sheet.addIgnoredColumn(cells.get(index));
+            FlowColumn column = FlowColumn.findColumn(cells.get(index));
+            if (column == null) {
+                if (!cells.get(index).startsWith(COMMENT_PREFIX)) {
+                    unknownIndexes.add(index);
                 }
-            } else if (columnIndexes.put(field, index) != null) {
-                throw new IOException("line " + lineNumber + ": the header has column " + field.getName() + " twice");
+            } else if (absentFields.remove(column.field())) {
+                columnsByIndex.put(index, column);
+            } else {
+                throw new IOException("line " + lineNumber + ": the header has column " + column.field().getName() + " twice");
             }
         }
-        for (FlowField field : FlowField.ALL) {
-            if (field.isRequired() && !columnIndexes.containsKey(field)) {
+        for (FlowField field : absentFields) {
+            if (field.isRequired()) {
                 throw new IOException("line " + lineNumber + ": the header lacks column " + field.getName());
             }
+        }
+        List<String> misspellings = new ArrayList<>();
+        for (int index : unknownIndexes) {
+            FlowField rule = FlowColumn.findSimilarRule(cells.get(index));
+            if (rule != null) {
+                misspellings.add(createHeadingError(index, rule).getMessage());
+            } else if (!cells.get(index).isEmpty()) {
+                sheet.addIgnoredColumn(cells.get(index));
+            }
+        }
+        if (!misspellings.isEmpty()) {
+            throw new IOException("line " + lineNumber + ": " + String.join("; ", misspellings));
+        }
+    }
+
+    private InvalidFieldException createHeadingError(int index, FlowField rule) {
+        return new InvalidFieldException(
+                "column " + (index + 1),
+                headings.get(index),
+                "is not a field, but resembles " + rule.getName() + " (rename it, or start its heading with "
+                        + COMMENT_PREFIX + " to ignore it)");
+    }
+
+    /** Recognizes a diversity column by its values, and reports values that have no heading. */
+    private void checkUnknownCell(int index, String cell) {
+        if (absentFields.contains(FlowField.DIVERSITY) && DIVERSITY_LIST.matcher(cell).matches()) {
+            throw createHeadingError(index, FlowField.DIVERSITY);
+        }
+        if (headings.get(index).isEmpty() && !cell.isEmpty()) {
+            sheet.addIgnoredColumn("number " + (index + 1));
         }
     }
 
@@ -123,15 +158,24 @@ final class FlowCsv {
         try {
             FlowSpec.Builder builder = FlowSpec.newBuilder();
             FieldErrors errors = new FieldErrors();
-            columnIndexes.forEach((field, index) ->
-                    errors.runCheck(() -> readCell(builder, field, index < cells.size() ? cells.get(index) : "")));
-            sheet.addRow(lineNumber, FlowSpecs.validate(builder.build(), errors));
+            List<FlowField> omittedFields = cells.size() < headings.size() ? new ArrayList<>(absentFields) : absentFields;
+            columnsByIndex.forEach((index, column) -> {
+                errors.runCheck(() -> readCell(builder, column, index < cells.size() ? cells.get(index) : ""));
+                if (index >= cells.size()) {
+                    omittedFields.add(column.field());
+                }
+            });
+            for (int index : unknownIndexes) {
+                errors.runCheck(() -> checkUnknownCell(index, index < cells.size() ? cells.get(index) : ""));
+            }
+            sheet.addRow(lineNumber, FlowSpecs.validate(builder.build(), errors), omittedFields);
         } catch (InvalidFieldException e) {
             sheet.addError(lineNumber, e.getMessage());
         }
     }
 
-    private static void readCell(FlowSpec.Builder builder, FlowField field, String cell) {
+    private static void readCell(FlowSpec.Builder builder, FlowColumn column, String cell) {
+FlowField field = column.field();
         if (cell.isEmpty()) {
             if (field.isRequired()) {
                 throw new InvalidFieldException(field.getName(), "", "is required");
@@ -139,7 +183,7 @@ final class FlowCsv {
         } else if (field.descriptor().isRepeated()) {
             LIST_SEPARATOR.splitAsStream(cell).forEach(element -> field.addValue(builder, element));
         } else {
-            field.addValue(builder, cell);
+            field.addValue(builder, column.convertCell(cell));
         }
     }
 
@@ -147,8 +191,5 @@ final class FlowCsv {
         return SURROUNDING_SPACE.matcher(cell).replaceAll("");
     }
 
-    /** Makes "Bandwidth (kbps)" and "bandwidth_kbps" equal. */
-    private static String normalizeHeading(String heading) {
-        return NON_ALPHANUMERIC.matcher(heading.toLowerCase(Locale.ROOT)).replaceAll("");
-    }
+    
 }

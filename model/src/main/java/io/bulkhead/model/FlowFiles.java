@@ -1,4 +1,6 @@
 package io.bulkhead.model;
+import org.apache.commons.io.input.ObservableInputStream;
+import com.fasterxml.jackson.databind.JsonNode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -35,13 +37,36 @@ public final class FlowFiles {
     /** After decompression. A million flows take 80 MB as CSV and 200 MB as JSON Lines. */
     private static final int MAX_FILE_BYTES = 512 << 20;
 
+    /** The longest flow, with 256 excluded domains, takes 18 KiB. */
+    private static final int MAX_LINE_BYTES = 1 << 20;
+
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .addModule(FlowSpecJson.createModule())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    private FlowFiles() {}
+    /** Rejects an oversized line before it fills the heap. */
+    private static final class LineLengthCheck extends ObservableInputStream.Observer {
+        private int lineBytes;
+
+        @Override
+        public void data(int value) throws IOException {
+            lineBytes = value == '\n' || value == '\r' ? 0 : lineBytes + 1;
+            if (lineBytes > MAX_LINE_BYTES) {
+                throw new IOException("a line exceeds " + (MAX_LINE_BYTES >> 20) + " MiB");
+            }
+        }
+
+        @Override
+        public void data(byte[] buffer, int offset, int length) throws IOException {
+            for (int index = offset; index < offset + length; index++) {
+                data(buffer[index]);
+            }
+        }
+    }
+
+private FlowFiles() {}
 
     /** Returns all flows of {@code file}, or throws an error that names the first invalid line. */
     public static List<FlowSpec> readFlows(Path file) throws IOException {
@@ -64,7 +89,7 @@ public final class FlowFiles {
     }
 
     public static FlowSheet readSheet(InputStream input, Format format) throws IOException {
-        byte[] bytes = BOMInputStream.builder().setInputStream(input).get().readNBytes(MAX_FILE_BYTES + 1);
+        byte[] bytes = BOMInputStream.builder().setInputStream(new ObservableInputStream(input, new LineLengthCheck())).get().readNBytes(MAX_FILE_BYTES + 1);
         if (bytes.length > MAX_FILE_BYTES) {
             throw new IOException("the content exceeds " + (MAX_FILE_BYTES >> 20) + " MiB");
         }
@@ -103,7 +128,8 @@ public final class FlowFiles {
             lineNumber++;
             try {
                 if (!line.isBlank()) {
-                    sheet.addRow(lineNumber, FlowSpecJson.parseSpec(MAPPER.readTree(line)));
+                    JsonNode flow = MAPPER.readTree(line);
+sheet.addRow(lineNumber, FlowSpecJson.parseSpec(flow), FlowField.ALL.stream().filter(field -> !flow.has(field.getName())).toList());
                 }
             } catch (InvalidFieldException e) {
                 sheet.addError(lineNumber, e.getMessage());

@@ -1,4 +1,7 @@
 package io.bulkhead.model;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,8 +10,19 @@ import java.util.Map;
 
 /** The valid rows of a flow file, and an error for each of the others. */
 public final class FlowSheet {
-    /** A valid flow and the 1-based line on which it starts. */
-    public record Row(long lineNumber, FlowSpec spec) {}
+    /**
+     * A valid flow and the 1-based line on which it starts.
+     *
+     * @param omittedFields the optional fields for which the row has no cell or key, not even an empty one
+     */
+    public record Row(long lineNumber, FlowSpec spec, List<FieldDescriptor> omittedFields) {
+        /** Returns the row's flow with the omitted fields of {@code storedSpec}. */
+        public FlowSpec mergeSpec(FlowSpec storedSpec) {
+            FlowSpec.Builder merged = spec.toBuilder();
+            omittedFields.forEach(field -> merged.setField(field, storedSpec.getField(field)));
+            return merged.build();
+        }
+    }
 
     public record RowError(long lineNumber, String message) {
         @Override
@@ -21,7 +35,10 @@ public final class FlowSheet {
 
     private final List<Row> rows = new ArrayList<>();
     private final List<RowError> errors = new ArrayList<>();
-    private final List<String> ignoredColumns = new ArrayList<>();
+    private final Set<String> ignoredColumns = new LinkedHashSet<>();
+    /** Rows that omit the same fields share one list. */
+    private final Map<List<FlowField>, List<FieldDescriptor>> descriptorLists = new HashMap<>();
+
     private final Map<String, Row> rowsById = new HashMap<>();
     private final Map<Match, Row> rowsByMatch = new HashMap<>();
 
@@ -41,12 +58,12 @@ public final class FlowSheet {
     }
 
     /** Adds a flow, or throws if its ID or its match is that of an earlier row. */
-    void addRow(long lineNumber, FlowSpec spec) {
+    void addRow(long lineNumber, FlowSpec spec, List<FlowField> omittedFields) {
         Row sameId = rowsById.get(spec.getId());
         if (sameId != null) {
             throw new InvalidFieldException("id", spec.getId(), "is also on line " + sameId.lineNumber());
         }
-        Row row = new Row(lineNumber, spec);
+        Row row = new Row(lineNumber, spec, descriptorLists.computeIfAbsent(omittedFields, fields -> fields.stream().map(FlowField::descriptor).toList()));
         Row sameMatch = rowsByMatch.putIfAbsent(
                 new Match(spec.getSource(), spec.getDestination(), spec.getProtocol(), spec.getPort()), row);
         if (sameMatch != null) {

@@ -1,4 +1,8 @@
 package io.bulkhead.cli.api;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.bulkhead.model.FlowState;
+import java.util.TreeMap;
+import java.util.HashMap;
 
 import com.google.common.collect.Lists;
 import io.bulkhead.client.BulkheadClient;
@@ -31,7 +35,8 @@ import picocli.CommandLine.Parameters;
         name = "import",
         description = {
             "Create or replace the flows of a CSV or JSON Lines file.",
-            "Validates every row first, and changes nothing if one is invalid. A rerun leaves unchanged flows alone."
+            "Validates every row first, and changes nothing if one is invalid. A rerun leaves unchanged flows alone.",
+"A stored flow keeps each rule for which the file has no column."
         })
 final class FlowImportCommand extends ApiCommand {
     private static final int MAX_PRINTED_ERROR_COUNT = 50;
@@ -42,14 +47,16 @@ final class FlowImportCommand extends ApiCommand {
             boolean dryRun,
             int validCount,
             int importedCount,
-            List<RowError> errors,
-            @Nullable Difference difference,
+            List<RowError> errors, Map<String, Integer> keptRuleCounts, @Nullable Difference difference,
             @Nullable States states) {}
 
     /** How the valid rows compare with the stored flows. */
     private record Difference(int newCount, int unchangedCount, List<String> replacedIds) {}
 
-    private record States(long installed, long refused, long pending) {}
+    /** {@code revision} is null for a pending flow, which may be a delete that no precondition matches. */
+private record StoredFlow(FlowSpec spec, @Nullable Long revision) {}
+
+private record States(long installed, long refused, long pending) {}
 
     @Parameters(paramLabel = "FILE", description = "A .csv or .jsonl file, optionally with .gz.")
     private Path file;
@@ -68,6 +75,7 @@ final class FlowImportCommand extends ApiCommand {
     private @Nullable Duration waitTimeout;
 
     private final List<RowError> errors = new ArrayList<>();
+private final Map<String, StoredFlow> storedFlows = new HashMap<>();
 
     @Override
     protected int execute(BulkheadClient client) throws IOException, InterruptedException {
@@ -79,6 +87,7 @@ final class FlowImportCommand extends ApiCommand {
             printMessage("Warning: ignoring the unknown columns " + String.join(", ", sheet.getIgnoredColumns()));
         }
         errors.addAll(sheet.getErrors());
+client.forEachFlow(FlowQuery.ALL, flow -> storedFlows.put(flow.id(), new StoredFlow(flow.spec(), flow.state() == FlowState.PENDING ? null : flow.revision())));
         List<Row> validRows = validateRows(client, sheet.getRows());
         List<Row> importedRows =
                 !dryRun && (errors.isEmpty() || skipInvalid) ? importRows(client, validRows) : List.of();
@@ -86,8 +95,8 @@ final class FlowImportCommand extends ApiCommand {
                 waitTimeout == null || importedRows.isEmpty() ? null : awaitStates(client, importedRows, waitTimeout);
 
         errors.sort(Comparator.comparingLong(RowError::lineNumber));
-        Difference difference = dryRun ? compareRows(client, validRows) : null;
-        Summary summary = new Summary(dryRun, validRows.size(), importedRows.size(), errors, difference, states);
+        Difference difference = dryRun ? compareRows(validRows) : null;
+        Summary summary = new Summary(dryRun, validRows.size(), importedRows.size(), errors, countKeptRules(dryRun ? validRows : importedRows), difference, states);
         printResult(summary, () -> printSummary(summary));
         if (!errors.isEmpty()) {
             return 1;
@@ -126,8 +135,30 @@ final class FlowImportCommand extends ApiCommand {
         return collectAcceptedRows(rows, results);
     }
 
-    private static List<Change> createPuts(List<Row> rows) {
-        return rows.stream().map(row -> Change.createPut(row.spec())).toList();
+    private List<Change> createPuts(List<Row> rows) {
+        return rows.stream().map(this::createPut).toList();
+    }
+
+    /** The precondition protects a rule that another operator sets during the import. */
+    private Change createPut(Row row) {
+        StoredFlow stored = storedFlows.get(row.spec().getId());
+        return stored == null || row.omittedFields().isEmpty()
+                ? Change.createPut(row.spec())
+                : Change.createPut(row.mergeSpec(stored.spec())).withExpectedRevision(stored.revision());
+    }
+
+    /** Counts, by field, the flows that keep a stored rule because their row omits it. */
+    private Map<String, Integer> countKeptRules(List<Row> rows) {
+        Map<String, Integer> counts = new TreeMap<>();
+        for (Row row : rows) {
+            StoredFlow stored = storedFlows.get(row.spec().getId());
+            for (FieldDescriptor field : row.omittedFields()) {
+                if (stored != null && !stored.spec().getField(field).equals(row.spec().getField(field))) {
+                    counts.merge(field.getName(), 1, Integer::sum);
+                }
+            }
+        }
+        return counts;
     }
 
     /** Also adds an error for each rejected row. */
@@ -144,17 +175,15 @@ final class FlowImportCommand extends ApiCommand {
         return acceptedRows;
     }
 
-    private static Difference compareRows(BulkheadClient client, List<Row> rows) throws IOException {
-        Map<String, FlowSpec> storedSpecs =
-                client.listFlows(FlowQuery.ALL).stream().collect(Collectors.toMap(Flow::id, Flow::spec));
+    private Difference compareRows(List<Row> rows) {
         int newCount = 0;
         List<String> replacedIds = new ArrayList<>();
         for (Row row : rows) {
-            FlowSpec storedSpec = storedSpecs.get(row.spec().getId());
-            if (storedSpec == null) {
+            StoredFlow stored = storedFlows.get(row.spec().getId());
+            if (stored == null) {
                 newCount++;
-            } else if (!storedSpec.equals(row.spec())) {
-                replacedIds.add(storedSpec.getId());
+            } else if (!stored.spec().equals(row.mergeSpec(stored.spec()))) {
+                replacedIds.add(row.spec().getId());
             }
         }
         return new Difference(newCount, rows.size() - newCount - replacedIds.size(), replacedIds);
@@ -194,7 +223,8 @@ final class FlowImportCommand extends ApiCommand {
         } else {
             printLine(counts);
         }
-        Difference difference = summary.difference();
+        summary.keptRuleCounts().forEach((field, count) -> printLine(count + " flows keep their stored " + field + ", which the file omits."));
+Difference difference = summary.difference();
         if (difference != null) {
             printLine("Flows: " + difference.newCount() + " new, "
                     + difference.replacedIds().size() + " replaced, " + difference.unchangedCount() + " unchanged.");
