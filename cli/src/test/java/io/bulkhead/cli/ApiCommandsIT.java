@@ -85,7 +85,8 @@ final class ApiCommandsIT {
     @Test
     void importDropsNoRuleForAbsentOrMisspeltColumn() throws IOException {
         runApiCommand(0, "flow put rules --port 201 --max-latency-us 50000 --priority 5 --bidirectional" + PUT_OPTIONS);
-        String sheet = "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us%s\nrules,pmu,pdc,udp,201,128,50000%s\n";
+        String sheet =
+                "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us%s\nrules,pmu,pdc,udp,201,128,50000%s\n";
         Path file = Files.writeString(root.resolve("rules.csv"), sheet.formatted("", ""));
 
         String output = runApiCommand(0, "flow import --wait 60s", file);
@@ -94,7 +95,8 @@ final class ApiCommandsIT {
         assertThat(output).contains("1 flows keep their stored bidirectional");
 
         Files.writeString(file, sheet.formatted(",Diverse,Excluded domains", ",node,carrier"));
-        assertThat(runApiCommand(1, "flow import --skip-invalid", file)).contains("resembles diversity", "resembles exclude_domains");
+        assertThat(runApiCommand(1, "flow import --skip-invalid", file))
+                .contains("resembles diversity", "resembles exclude_domains");
         assertThat(readJson("flow get rules").path("spec")).isEqualTo(spec);
 
         Files.writeString(file, sheet.formatted(",bidirectional", ","));
@@ -103,7 +105,7 @@ final class ApiCommandsIT {
         runApiCommand(0, "flow delete rules");
     }
 
-@Test
+    @Test
     void quarantineRaisesAlarmUntilRelease() throws IOException {
         runApiCommand(0, "domain quarantine carrier --reason ticket-7");
         assertThat(runApiCommand(0, "domain get carrier")).contains("quarantined", "ticket-7");

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A stored flow.
  *
  * @param detail explains {@code reason} with numbers
- * @param forwarding whether the ingress switch has a path; a refused flow may still have one
+ * @param forwarding whether {@code health} is OK or DEGRADED; a refused flow may still forward
+ * @param healthCause null if {@code health} is OK
  * @param paths the active path, then the standby
  */
 public record Flow(
@@ -21,6 +22,8 @@ public record Flow(
         @Nullable RefusalReason reason,
         @Nullable String detail,
         boolean forwarding,
+        Health health,
+        @Nullable String healthCause,
         List<Path> paths,
         long changedAtMs) {
 

@@ -11,4 +11,6 @@ public record FlowEvent(
         long revision,
         FlowState state,
         @Nullable RefusalReason reason,
-        boolean forwarding) {}
+        boolean forwarding,
+        Health health,
+        @Nullable String healthCause) {}

@@ -10,6 +10,7 @@ public record Status(
         long term,
         long sequence,
         FlowCounts flows,
+        HealthCounts flowHealth,
         DomainCounts domains,
         LinkCounts boundaryLinks,
         int activeUpdateCount,
@@ -17,6 +18,8 @@ public record Status(
         int alarmCount) {
 
     public record FlowCounts(int pending, int installed, int refused) {}
+
+    public record HealthCounts(int ok, int degraded, int down, int unknown) {}
 
     public record DomainCounts(int healthy, int suspect, int quarantined, int unreachable) {}
 

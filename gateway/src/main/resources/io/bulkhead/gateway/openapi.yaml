@@ -92,6 +92,7 @@ paths:
         - $ref: "#/components/parameters/Cursor"
         - {name: state, in: query, schema: {$ref: "#/components/schemas/FlowState"}}
         - {name: reason, in: query, schema: {type: string}, description: A refusal reason.}
+        - {name: health, in: query, schema: {$ref: "#/components/schemas/FlowHealth"}}
         - {name: source, in: query, schema: {type: string}}
         - {name: destination, in: query, schema: {type: string}}
         - {name: domain, in: query, schema: {type: string}, description: "Flows that start in, end in or cross it."}
@@ -582,6 +583,19 @@ components:
         Null unless the flow is refused; otherwise `no_path`, `latency_bound`, `no_capacity`, `no_diverse_path`,
         `domain_unavailable`, `search_limit` or `pinned`.
 
+    FlowHealth:
+      type: string
+      enum: [ok, degraded, down, unknown]
+      description: What is known about the delivery of the flow's packets.
+
+    HealthCause:
+      type: string
+      nullable: true
+      description: >-
+        Null if the health is `ok`; otherwise a cause such as `not_installed`, `no_standby`, `rules_not_met`,
+        `path_failed`, `standby_failed`, `packet_loss`, `latency_exceeded`, `access_port_down`, `rule_missing`,
+        `source_domain_unreachable` or `ingress_switch_disconnected`.
+
     ChangeCause: {type: string, enum: [request, path_failure, retry, maintenance, reoptimization]}
 
     Acknowledgement:
@@ -593,7 +607,7 @@ components:
 
     Flow:
       type: object
-      required: [id, revision, spec, state, forwarding, paths, changed_at_ms]
+      required: [id, revision, spec, state, forwarding, health, paths, changed_at_ms]
       properties:
         id: {type: string}
         revision: {type: integer, format: int64}
@@ -601,7 +615,9 @@ components:
         state: {$ref: "#/components/schemas/FlowState"}
         reason: {$ref: "#/components/schemas/RefusalReason"}
         detail: {type: string, nullable: true, description: Explains the refusal.}
-        forwarding: {type: boolean, description: The ingress switch has a path. A refused flow may still have one.}
+        forwarding: {type: boolean, description: The health is `ok` or `degraded`. A refused flow may still forward.}
+        health: {$ref: "#/components/schemas/FlowHealth"}
+        health_cause: {$ref: "#/components/schemas/HealthCause"}
         paths: {type: array, items: {$ref: "#/components/schemas/FlowPath"}}
         changed_at_ms: {type: integer, format: int64}
 
@@ -624,7 +640,7 @@ components:
 
     FlowEvent:
       type: object
-      required: [sequence, id, revision, state, forwarding, cause]
+      required: [sequence, id, revision, state, forwarding, health, cause]
       properties:
         sequence: {type: integer, format: int64, description: The event ID. It is the same on every gateway.}
         id: {type: string}
@@ -632,6 +648,8 @@ components:
         state: {$ref: "#/components/schemas/FlowState"}
         reason: {$ref: "#/components/schemas/RefusalReason"}
         forwarding: {type: boolean}
+        health: {$ref: "#/components/schemas/FlowHealth"}
+        health_cause: {$ref: "#/components/schemas/HealthCause"}
         cause: {$ref: "#/components/schemas/ChangeCause"}
 
     FlowHistory:
@@ -686,11 +704,12 @@ components:
 
     Status:
       type: object
-      required: [term, sequence, flows, domains, boundary_links, active_update_count, route_count, alarm_count]
+      required: [term, sequence, flows, flow_health, domains, boundary_links, active_update_count, route_count, alarm_count]
       properties:
         term: {type: integer, format: int64, description: The term of the parent's leader.}
         sequence: {type: integer, format: int64, description: The ID of the latest event.}
         flows: {$ref: "#/components/schemas/CountsByState"}
+        flow_health: {$ref: "#/components/schemas/CountsByState"}
         domains: {$ref: "#/components/schemas/CountsByState"}
         boundary_links: {$ref: "#/components/schemas/CountsByState"}
         active_update_count: {type: integer, description: Flows that are queued or in an update.}

@@ -10,6 +10,7 @@ import com.sun.security.auth.module.UnixSystem;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.FlowHealth;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +24,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 
 /** Drives the console in headless Chromium. Skipped unless chromium and chromedriver are on the PATH. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -177,6 +180,89 @@ class ConsoleIT extends GatewayTestBase {
     }
 
     @Test
+    void showsThatAnotherOperatorEndedDrain() throws Exception {
+        signIn(ADMIN_TOKEN);
+        clickButton("Drain");
+        findElement("dialog [name=id]").sendKeys("west-core\n");
+        awaitText("#details", "blocked");
+
+        cluster.send("DELETE", "/v1/drains/link/west-core", "");
+
+        awaitText("#details", "in service");
+    }
+
+    @Test
+    void showsHealthAndWithdrawsItWithoutGateway() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.installFlows(ids);
+        selectFlow(ids.get(0));
+        awaitText("#details", "Health\nok");
+        cluster.parent.updateFlows(
+                ids,
+                flow -> flow.getHealthBuilder()
+                        .setLevel(FlowHealth.Level.DOWN)
+                        .setCause(FlowHealth.Cause.RULE_MISSING));
+        awaitText("#flows", "down (rule_missing)");
+
+        cluster.stopGateway(0);
+
+        awaitText("#details", "State\nunknown");
+        awaitText("#connection-error", "out of date");
+    }
+
+    @Test
+    void raisesAcknowledgedAlarmAgainForAnotherCut() {
+        cluster.parent.updateOverview(overview -> overview.addAlarmsBuilder()
+                .setKind("interior_link_down")
+                .setSubject("core/interior")
+                .setElementCount(1));
+        signIn(ADMIN_TOKEN);
+        clickButton("Acknowledge");
+        awaitText("#alarms", "acknowledged by admin");
+
+        cluster.parent.updateOverview(
+                overview -> overview.getAlarmsBuilder(0).setDetail("2 links").setElementCount(2));
+
+        awaitText("#alarms", "2 links");
+        assertThat(findElement("#alarms").getText()).contains("raised").doesNotContain("acknowledged");
+    }
+
+    @Test
+    void cancelsDeleteThatWaitsForParent() throws Exception {
+        String id = cluster.putFlows(1).get(0);
+        selectFlow(id);
+        clickButton("Delete flow");
+        cluster.parent.setPaused(true);
+        findElement("dialog .primary").click();
+
+        clickButton("Cancel");
+        cluster.parent.setPaused(false);
+
+        clickButton("Quarantine");
+        findElement("dialog [name=domain]").sendKeys("core\n");
+        awaitText("#details", "quarantined");
+        assertThat(listValues("/v1/flows", "flows", "id")).containsExactly(id);
+    }
+
+    @Test
+    void offersNoCancelOnceDeleteIsSent() throws Exception {
+        selectFlow(cluster.putFlows(1).get(0));
+        clickButton("Delete flow");
+        browser.executeScript("""
+                const send = window.fetch;
+                window.fetch = (path, options) => options.method === "DELETE"
+                    ? new Promise((resolve, reject) => window.failDelete = reject) : send(path, options);""");
+        findElement("dialog .primary").click();
+
+        awaitText("dialog", "can no longer be cancelled");
+        assertThat(findElement("dialog [type=button]").isEnabled()).isFalse();
+        new Actions(browser).sendKeys(Keys.ESCAPE).perform();
+        awaitText("dialog", "can no longer be cancelled");
+        browser.executeScript("window.failDelete(new Error('timeout'))");
+        awaitText("dialog .error", "may still take effect");
+    }
+
+    @Test
     void rejectsWrongTokenAndDisablesFormsForViewer() throws Exception {
         signIn("wrong");
         awaitText("#sign-in .error", "the token is unknown");
@@ -188,6 +274,11 @@ class ConsoleIT extends GatewayTestBase {
         assertThat(browser.findElements(By.cssSelector("#actions button")))
                 .isNotEmpty()
                 .noneMatch(WebElement::isEnabled);
+    }
+
+    private void selectFlow(String id) {
+        signIn(ADMIN_TOKEN);
+        clickElement(By.xpath("//div[text()='" + id + "']"));
     }
 
     private void signIn(String token) {

@@ -8,6 +8,7 @@ import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.EventStream;
 import io.bulkhead.client.FlowEvent;
 import io.bulkhead.client.FlowEventListener;
+import io.bulkhead.client.Health;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import java.io.IOException;
@@ -55,15 +56,17 @@ class EventStreamTest extends GatewayTestBase {
         cluster.startGateway(Clock.systemUTC(), TIMEOUT);
         String id = cluster.putFlows(1).get(0);
         streams.add(cluster.createClient().openEventStream(0, recorder));
-        assertThat(events.take()).isEqualTo(new FlowEvent(1, id, 1, FlowState.PENDING, null, false));
+        assertThat(events.take())
+                .isEqualTo(new FlowEvent(1, id, 1, FlowState.PENDING, null, false, Health.DOWN, "not_installed"));
         cluster.installFlows(List.of(id));
-        assertThat(events.take()).isEqualTo(new FlowEvent(2, id, 1, FlowState.INSTALLED, null, true));
+        assertThat(events.take()).isEqualTo(new FlowEvent(2, id, 1, FlowState.INSTALLED, null, true, Health.OK, null));
 
         cluster.stopGateway(0);
         cluster.refuseFlows(List.of(id), "too far");
 
         assertThat(events.take())
-                .isEqualTo(new FlowEvent(3, id, 1, FlowState.REFUSED, RefusalReason.LATENCY_BOUND, false));
+                .isEqualTo(new FlowEvent(
+                        3, id, 1, FlowState.REFUSED, RefusalReason.LATENCY_BOUND, false, Health.DOWN, "not_installed"));
         assertThat(resetCount).hasValue(0);
     }
 

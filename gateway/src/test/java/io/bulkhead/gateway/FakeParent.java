@@ -51,12 +51,15 @@ final class FakeParent implements Environment {
 
     private final Map<Connection<LeaderMessage>, Long> cursors = new LinkedHashMap<>();
 
+    private final List<Runnable> pausedRequests = new ArrayList<>();
     private long term = 1;
     private long revision;
     private long sequence;
     private long purgedSequence;
     private int submitCount;
+    private int sequenceRequestCount;
     private boolean isOverloaded;
+    private boolean isPaused;
     private boolean isReplying = true;
     private boolean isFeeding = true;
 
@@ -88,6 +91,15 @@ final class FakeParent implements Environment {
         isReplying = false;
     }
 
+    /** A paused parent executes its requests when it resumes. */
+    synchronized void setPaused(boolean value) {
+        isPaused = value;
+        if (!value) {
+            pausedRequests.forEach(Runnable::run);
+            pausedRequests.clear();
+        }
+    }
+
     synchronized void setFeeding(boolean value) {
         isFeeding = value;
         sendFeed();
@@ -95,6 +107,10 @@ final class FakeParent implements Environment {
 
     synchronized void setOverloaded(boolean value) {
         isOverloaded = value;
+    }
+
+    synchronized int getSequenceRequestCount() {
+        return sequenceRequestCount;
     }
 
     synchronized int getSubmitCount() {
@@ -127,7 +143,9 @@ final class FakeParent implements Environment {
     }
 
     synchronized void handleMessage(Connection<LeaderMessage> connection, GatewayMessage message) {
-        if (message.hasSubscribe()) {
+        if (isPaused) {
+            pausedRequests.add(() -> handleMessage(connection, message));
+        } else if (message.hasSubscribe()) {
             cursors.put(connection, message.getSubscribe().getAfterSequence());
         } else {
             LeaderMessage reply = access.executeRequest(message, this::executeRoutingRequest);
@@ -149,7 +167,10 @@ final class FakeParent implements Environment {
                     outcomes.addOutcomes(applyChange(change, message.getSubmit().getDryRun()));
                 }
             }
-            case GET_SEQUENCE -> reply.getSequenceReplyBuilder().setSequence(sequence);
+            case GET_SEQUENCE -> {
+                sequenceRequestCount++;
+                reply.getSequenceReplyBuilder().setSequence(sequence);
+            }
             case GET_OVERVIEW -> reply.setOverview(overview);
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
             case COMMAND -> drains.applyChange(message.getCommand().getSetDrain());

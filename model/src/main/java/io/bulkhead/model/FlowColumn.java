@@ -1,12 +1,12 @@
 package io.bulkhead.model;
 
 import java.math.BigDecimal;
-import org.apache.commons.text.similarity.LevenshteinDistance;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +80,8 @@ record FlowColumn(FlowField field, int exponent) {
 
     /** Makes "Max latency (µs)", with the micro sign or the Greek letter, equal to "max_latency_us". */
     private static String normalizeHeading(String heading) {
-        String lowerCase = heading.toLowerCase(Locale.ROOT).replace('\u00b5', 'u').replace('\u03bc', 'u');
+        String lowerCase =
+                heading.toLowerCase(Locale.ROOT).replace('\u00b5', 'u').replace('\u03bc', 'u');
         return NON_ALPHANUMERIC.matcher(lowerCase).replaceAll("");
     }
 }

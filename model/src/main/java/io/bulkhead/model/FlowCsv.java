@@ -1,13 +1,12 @@
 package io.bulkhead.model;
-import java.util.ArrayList;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -107,7 +106,8 @@ final class FlowCsv {
             } else if (absentFields.remove(column.field())) {
                 columnsByIndex.put(index, column);
             } else {
-                throw new IOException("line " + lineNumber + ": the header has column " + column.field().getName() + " twice");
+                throw new IOException("line " + lineNumber + ": the header has column "
+                        + column.field().getName() + " twice");
             }
         }
         for (FlowField field : absentFields) {
@@ -139,7 +139,8 @@ final class FlowCsv {
 
     /** Recognizes a diversity column by its values, and reports values that have no heading. */
     private void checkUnknownCell(int index, String cell) {
-        if (absentFields.contains(FlowField.DIVERSITY) && DIVERSITY_LIST.matcher(cell).matches()) {
+        if (absentFields.contains(FlowField.DIVERSITY)
+                && DIVERSITY_LIST.matcher(cell).matches()) {
             throw createHeadingError(index, FlowField.DIVERSITY);
         }
         if (headings.get(index).isEmpty() && !cell.isEmpty()) {
@@ -158,7 +159,8 @@ final class FlowCsv {
         try {
             FlowSpec.Builder builder = FlowSpec.newBuilder();
             FieldErrors errors = new FieldErrors();
-            List<FlowField> omittedFields = cells.size() < headings.size() ? new ArrayList<>(absentFields) : absentFields;
+            List<FlowField> omittedFields =
+                    cells.size() < headings.size() ? new ArrayList<>(absentFields) : absentFields;
             columnsByIndex.forEach((index, column) -> {
                 errors.runCheck(() -> readCell(builder, column, index < cells.size() ? cells.get(index) : ""));
                 if (index >= cells.size()) {
@@ -175,7 +177,7 @@ final class FlowCsv {
     }
 
     private static void readCell(FlowSpec.Builder builder, FlowColumn column, String cell) {
-FlowField field = column.field();
+        FlowField field = column.field();
         if (cell.isEmpty()) {
             if (field.isRequired()) {
                 throw new InvalidFieldException(field.getName(), "", "is required");
@@ -190,6 +192,4 @@ FlowField field = column.field();
     private static String stripCell(String cell) {
         return SURROUNDING_SPACE.matcher(cell).replaceAll("");
     }
-
-    
 }

@@ -23,9 +23,10 @@ record FlowField(FieldDescriptor descriptor) {
 
     private static final Map<String, FlowField> BY_NAME =
             ALL.stream().collect(Collectors.toUnmodifiableMap(FlowField::getName, Function.identity()));
-    static final FlowField DIVERSITY = new FlowField(FlowSpec.getDescriptor().findFieldByNumber(FlowSpec.DIVERSITY_FIELD_NUMBER));
+    static final FlowField DIVERSITY =
+            new FlowField(FlowSpec.getDescriptor().findFieldByNumber(FlowSpec.DIVERSITY_FIELD_NUMBER));
 
-private static final Set<String> REQUIRED_NAMES =
+    private static final Set<String> REQUIRED_NAMES =
             Set.of("id", "source", "destination", "protocol", "port", "bandwidth_kbps", "max_latency_us");
 
     /** 128.0, 128.00 and 1.28E+02, but not 128.000, whose point may separate thousands. */

@@ -1,12 +1,11 @@
 package io.bulkhead.model;
-import org.apache.commons.io.input.ObservableInputStream;
-import com.fasterxml.jackson.databind.JsonNode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.BufferedWriter;
@@ -22,6 +21,7 @@ import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ObservableInputStream;
 
 /** Reads and writes files of flows. The name selects the format; a {@code .gz} suffix adds gzip. */
 public final class FlowFiles {
@@ -66,7 +66,7 @@ public final class FlowFiles {
         }
     }
 
-private FlowFiles() {}
+    private FlowFiles() {}
 
     /** Returns all flows of {@code file}, or throws an error that names the first invalid line. */
     public static List<FlowSpec> readFlows(Path file) throws IOException {
@@ -89,7 +89,10 @@ private FlowFiles() {}
     }
 
     public static FlowSheet readSheet(InputStream input, Format format) throws IOException {
-        byte[] bytes = BOMInputStream.builder().setInputStream(new ObservableInputStream(input, new LineLengthCheck())).get().readNBytes(MAX_FILE_BYTES + 1);
+        byte[] bytes = BOMInputStream.builder()
+                .setInputStream(new ObservableInputStream(input, new LineLengthCheck()))
+                .get()
+                .readNBytes(MAX_FILE_BYTES + 1);
         if (bytes.length > MAX_FILE_BYTES) {
             throw new IOException("the content exceeds " + (MAX_FILE_BYTES >> 20) + " MiB");
         }
@@ -129,7 +132,12 @@ private FlowFiles() {}
             try {
                 if (!line.isBlank()) {
                     JsonNode flow = MAPPER.readTree(line);
-sheet.addRow(lineNumber, FlowSpecJson.parseSpec(flow), FlowField.ALL.stream().filter(field -> !flow.has(field.getName())).toList());
+                    sheet.addRow(
+                            lineNumber,
+                            FlowSpecJson.parseSpec(flow),
+                            FlowField.ALL.stream()
+                                    .filter(field -> !flow.has(field.getName()))
+                                    .toList());
                 }
             } catch (InvalidFieldException e) {
                 sheet.addError(lineNumber, e.getMessage());

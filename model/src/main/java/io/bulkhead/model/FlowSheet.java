@@ -1,12 +1,12 @@
 package io.bulkhead.model;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The valid rows of a flow file, and an error for each of the others. */
 public final class FlowSheet {
@@ -63,7 +63,12 @@ public final class FlowSheet {
         if (sameId != null) {
             throw new InvalidFieldException("id", spec.getId(), "is also on line " + sameId.lineNumber());
         }
-        Row row = new Row(lineNumber, spec, descriptorLists.computeIfAbsent(omittedFields, fields -> fields.stream().map(FlowField::descriptor).toList()));
+        Row row = new Row(
+                lineNumber,
+                spec,
+                descriptorLists.computeIfAbsent(
+                        omittedFields,
+                        fields -> fields.stream().map(FlowField::descriptor).toList()));
         Row sameMatch = rowsByMatch.putIfAbsent(
                 new Match(spec.getSource(), spec.getDestination(), spec.getProtocol(), spec.getPort()), row);
         if (sameMatch != null) {

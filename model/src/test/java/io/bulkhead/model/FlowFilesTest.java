@@ -23,7 +23,7 @@ class FlowFilesTest {
     private static final String HEADER =
             "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us,priority,diversity,exclude_domains\n";
     private static final String REQUIRED_HEADER = HEADER.substring(0, HEADER.indexOf(",priority"));
-private static final String ROW = "f1,pmu-17,pdc-1,udp,4713,256,20000,6,node|srlg,carrier-3|carrier-5\n";
+    private static final String ROW = "f1,pmu-17,pdc-1,udp,4713,256,20000,6,node|srlg,carrier-3|carrier-5\n";
     private static final String JSON_LINE =
             "{\"id\":\"f1\",\"source\":\"a\",\"destination\":\"b\",\"protocol\":\"udp\","
                     + "\"port\":1,\"bandwidth_kbps\":2,\"max_latency_us\":3}\n";
@@ -49,11 +49,11 @@ private static final String ROW = "f1,pmu-17,pdc-1,udp,4713,256,20000,6,node|srl
                 clean.replace("256", "256.0").replace("20000", "2.00E+04"),
                 clean.replace(',', '\t'),
                 clean.replace(",", " , "),
-HEADER.replace("max_latency_us", "Max latency (µs)") + ROW,
-HEADER.replace("max_latency_us", "Max latency (ms)") + ROW.replace("20000", "20"),
-HEADER.replace("bandwidth_kbps", "Bandwidth [kbit/s]") + ROW,
-HEADER.replace("bandwidth_kbps", "Bandwidth (Mbps)") + ROW.replace("256", "\"0,256\""),
-"# Why this priority," + HEADER + "protection," + ROW,
+                HEADER.replace("max_latency_us", "Max latency (µs)") + ROW,
+                HEADER.replace("max_latency_us", "Max latency (ms)") + ROW.replace("20000", "20"),
+                HEADER.replace("bandwidth_kbps", "Bandwidth [kbit/s]") + ROW,
+                HEADER.replace("bandwidth_kbps", "Bandwidth (Mbps)") + ROW.replace("256", "\"0,256\""),
+                "# Why this priority," + HEADER + "protection," + ROW,
                 "Flows of \"north, 2027\n\n,,,\n" + HEADER + "\n,,,,\n" + ROW + HEADER,
                 HEADER.toUpperCase(Locale.ROOT).replace("_KBPS", " (kbps)") + ROW.replace("udp", "UDP"),
                 HEADER + ROW.replace("node|srlg", "\"SRLG, node, srlg\""),
@@ -90,8 +90,19 @@ HEADER.replace("bandwidth_kbps", "Bandwidth (Mbps)") + ROW.replace("256", "\"0,2
     }
 
     @ParameterizedTest
-    @CsvSource({"Diverse, diversity", "Divresity, diversity", "Redundancy, diversity", "Excluded domains, exclude_domains", "Avoid, exclude_domains",
-      "Bidir, bidirectional", "Bydirectional, bidirectional", "Prio, priority", "Pirority, priority", "Pined, pinned", "Div. group, diversity_group"})
+    @CsvSource({
+        "Diverse, diversity",
+        "Divresity, diversity",
+        "Redundancy, diversity",
+        "Excluded domains, exclude_domains",
+        "Avoid, exclude_domains",
+        "Bidir, bidirectional",
+        "Bydirectional, bidirectional",
+        "Prio, priority",
+        "Pirority, priority",
+        "Pined, pinned",
+        "Div. group, diversity_group"
+    })
     void rejectsHeadingThatResemblesRule(String heading, String field) {
         assertThatThrownBy(() -> parseSheet(REQUIRED_HEADER + "," + heading, Format.CSV))
                 .hasMessageStartingWith("line 1: column 8 '%s': is not a field, but resembles %s ", heading, field);
@@ -99,14 +110,20 @@ HEADER.replace("bandwidth_kbps", "Bandwidth (Mbps)") + ROW.replace("256", "\"0,2
 
     @Test
     void rejectsDiversityValuesUnderAnyHeading() throws IOException {
-        assertThat(parseSheet(REQUIRED_HEADER + ",Schutz\nf1,a,b,udp,1,2,3,node|srlg", Format.CSV).getErrors())
-                .singleElement().asString().startsWith("line 2: column 8 'Schutz': is not a field, but resembles diversity");
+        assertThat(parseSheet(REQUIRED_HEADER + ",Schutz\nf1,a,b,udp,1,2,3,node|srlg", Format.CSV)
+                        .getErrors())
+                .singleElement()
+                .asString()
+                .startsWith("line 2: column 8 'Schutz': is not a field, but resembles diversity");
     }
 
     @Test
     void rejectsAmbiguousNumberAndByteUnit() throws IOException {
-        assertThat(parseSheet(HEADER.replace("_us", "_ms") + ROW.replace("20000", "1.500"), Format.CSV).getErrors())
-                .singleElement().asString().contains("'1.500'", "ambiguous");
+        assertThat(parseSheet(HEADER.replace("_us", "_ms") + ROW.replace("20000", "1.500"), Format.CSV)
+                        .getErrors())
+                .singleElement()
+                .asString()
+                .contains("'1.500'", "ambiguous");
         assertThatThrownBy(() -> parseSheet(HEADER.replace("_kbps", " (MBps)"), Format.CSV))
                 .hasMessage("line 1: the header lacks column bandwidth_kbps");
     }
@@ -114,15 +131,20 @@ HEADER.replace("bandwidth_kbps", "Bandwidth (Mbps)") + ROW.replace("256", "\"0,2
     @Test
     void clearsOnlyRulesThatRowNames() throws IOException {
         FlowSpec stored = SPEC.toBuilder().setBidirectional(true).build();
-        FlowSheet.Row shortRow = parseSheet(HEADER + "f1,pmu-17,pdc-1,udp,4713,256,20000,6,", Format.CSV).getRows().get(0);
-        FlowSheet.Row jsonRow = parseSheet(JSON_LINE.replace("}", ",\"bidirectional\":false}"), Format.JSONL).getRows().get(0);
+        FlowSheet.Row shortRow = parseSheet(HEADER + "f1,pmu-17,pdc-1,udp,4713,256,20000,6,", Format.CSV)
+                .getRows()
+                .get(0);
+        FlowSheet.Row jsonRow = parseSheet(JSON_LINE.replace("}", ",\"bidirectional\":false}"), Format.JSONL)
+                .getRows()
+                .get(0);
 
-        assertThat(shortRow.mergeSpec(stored)).isEqualTo(stored.toBuilder().clearDiversity().build());
+        assertThat(shortRow.mergeSpec(stored))
+                .isEqualTo(stored.toBuilder().clearDiversity().build());
         assertThat(jsonRow.mergeSpec(stored).getBidirectional()).isFalse();
         assertThat(jsonRow.mergeSpec(stored).getDiversityList()).isEqualTo(stored.getDiversityList());
     }
 
-@Test
+    @Test
     void rejectsRepeatedIdAndRepeatedMatch() throws IOException {
         FlowSheet sheet = parseSheet(HEADER + ROW + ROW.replace("4713", "1") + ROW.replace("f1", "f2"), Format.CSV);
 

@@ -12,6 +12,9 @@ final class FlowFilterOptions {
     @Option(names = "--reason", paramLabel = "REASON", description = "A refusal reason, such as no_capacity.")
     private @Nullable String reason;
 
+    @Option(names = "--health", paramLabel = "HEALTH", description = "ok, degraded, down or unknown.")
+    private @Nullable String health;
+
     @Option(names = "--source", paramLabel = "ENDPOINT", description = "Flows from this endpoint.")
     private @Nullable String source;
 
@@ -31,6 +34,7 @@ final class FlowFilterOptions {
         return FlowQuery.ALL
                 .withFilter("state", state)
                 .withFilter("reason", reason)
+                .withFilter("health", health)
                 .withFilter("source", source)
                 .withFilter("destination", destination)
                 .withFilter("domain", domain)

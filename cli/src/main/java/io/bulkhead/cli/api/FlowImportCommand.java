@@ -1,10 +1,7 @@
 package io.bulkhead.cli.api;
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import io.bulkhead.model.FlowState;
-import java.util.TreeMap;
-import java.util.HashMap;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
 import io.bulkhead.client.ChangeResult;
@@ -16,15 +13,18 @@ import io.bulkhead.model.FlowSheet;
 import io.bulkhead.model.FlowSheet.Row;
 import io.bulkhead.model.FlowSheet.RowError;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Create or replace the flows of a CSV or JSON Lines file.",
             "Validates every row first, and changes nothing if one is invalid. A rerun leaves unchanged flows alone.",
-"A stored flow keeps each rule for which the file has no column."
+            "A stored flow keeps each rule for which the file has no column."
         })
 final class FlowImportCommand extends ApiCommand {
     private static final int MAX_PRINTED_ERROR_COUNT = 50;
@@ -47,16 +47,18 @@ final class FlowImportCommand extends ApiCommand {
             boolean dryRun,
             int validCount,
             int importedCount,
-            List<RowError> errors, Map<String, Integer> keptRuleCounts, @Nullable Difference difference,
+            List<RowError> errors,
+            Map<String, Integer> keptRuleCounts,
+            @Nullable Difference difference,
             @Nullable States states) {}
 
     /** How the valid rows compare with the stored flows. */
     private record Difference(int newCount, int unchangedCount, List<String> replacedIds) {}
 
     /** {@code revision} is null for a pending flow, which may be a delete that no precondition matches. */
-private record StoredFlow(FlowSpec spec, @Nullable Long revision) {}
+    private record StoredFlow(FlowSpec spec, @Nullable Long revision) {}
 
-private record States(long installed, long refused, long pending) {}
+    private record States(long installed, long refused, long pending) {}
 
     @Parameters(paramLabel = "FILE", description = "A .csv or .jsonl file, optionally with .gz.")
     private Path file;
@@ -75,7 +77,7 @@ private record States(long installed, long refused, long pending) {}
     private @Nullable Duration waitTimeout;
 
     private final List<RowError> errors = new ArrayList<>();
-private final Map<String, StoredFlow> storedFlows = new HashMap<>();
+    private final Map<String, StoredFlow> storedFlows = new HashMap<>();
 
     @Override
     protected int execute(BulkheadClient client) throws IOException, InterruptedException {
@@ -87,7 +89,11 @@ private final Map<String, StoredFlow> storedFlows = new HashMap<>();
             printMessage("Warning: ignoring the unknown columns " + String.join(", ", sheet.getIgnoredColumns()));
         }
         errors.addAll(sheet.getErrors());
-client.forEachFlow(FlowQuery.ALL, flow -> storedFlows.put(flow.id(), new StoredFlow(flow.spec(), flow.state() == FlowState.PENDING ? null : flow.revision())));
+        client.forEachFlow(
+                FlowQuery.ALL,
+                flow -> storedFlows.put(
+                        flow.id(),
+                        new StoredFlow(flow.spec(), flow.state() == FlowState.PENDING ? null : flow.revision())));
         List<Row> validRows = validateRows(client, sheet.getRows());
         List<Row> importedRows =
                 !dryRun && (errors.isEmpty() || skipInvalid) ? importRows(client, validRows) : List.of();
@@ -96,7 +102,14 @@ client.forEachFlow(FlowQuery.ALL, flow -> storedFlows.put(flow.id(), new StoredF
 
         errors.sort(Comparator.comparingLong(RowError::lineNumber));
         Difference difference = dryRun ? compareRows(validRows) : null;
-        Summary summary = new Summary(dryRun, validRows.size(), importedRows.size(), errors, countKeptRules(dryRun ? validRows : importedRows), difference, states);
+        Summary summary = new Summary(
+                dryRun,
+                validRows.size(),
+                importedRows.size(),
+                errors,
+                countKeptRules(dryRun ? validRows : importedRows),
+                difference,
+                states);
         printResult(summary, () -> printSummary(summary));
         if (!errors.isEmpty()) {
             return 1;
@@ -153,7 +166,8 @@ client.forEachFlow(FlowQuery.ALL, flow -> storedFlows.put(flow.id(), new StoredF
         for (Row row : rows) {
             StoredFlow stored = storedFlows.get(row.spec().getId());
             for (FieldDescriptor field : row.omittedFields()) {
-                if (stored != null && !stored.spec().getField(field).equals(row.spec().getField(field))) {
+                if (stored != null
+                        && !stored.spec().getField(field).equals(row.spec().getField(field))) {
                     counts.merge(field.getName(), 1, Integer::sum);
                 }
             }
@@ -223,8 +237,10 @@ client.forEachFlow(FlowQuery.ALL, flow -> storedFlows.put(flow.id(), new StoredF
         } else {
             printLine(counts);
         }
-        summary.keptRuleCounts().forEach((field, count) -> printLine(count + " flows keep their stored " + field + ", which the file omits."));
-Difference difference = summary.difference();
+        summary.keptRuleCounts()
+                .forEach((field, count) ->
+                        printLine(count + " flows keep their stored " + field + ", which the file omits."));
+        Difference difference = summary.difference();
         if (difference != null) {
             printLine("Flows: " + difference.newCount() + " new, "
                     + difference.replacedIds().size() + " replaced, " + difference.unchangedCount() + " unchanged.");

@@ -26,6 +26,7 @@ final class FlowListCommand extends ApiCommand {
                 .addColumn("PORT", flow -> FlowText.formatPort(flow.spec()))
                 .addColumn("KBPS", flow -> flow.spec().getBandwidthKbps())
                 .addColumn("PRIORITY", flow -> flow.spec().getPriority())
+                .addColumn("HEALTH", FlowText::formatHealth)
                 .addColumn(
                         "ACTIVE PATH",
                         flow -> flow.forwarding()

@@ -20,6 +20,7 @@ final class FlowText {
         addLine(lines, "id", flow.id());
         addLine(lines, "revision", flow.revision() + ", last change " + Instant.ofEpochMilli(flow.changedAtMs()));
         addLine(lines, "state", EnumNames.formatName(flow.state()) + (flow.forwarding() ? ", forwarding" : ""));
+        addLine(lines, "health", formatHealth(flow));
         addLine(lines, "reason", flow.reason() == null ? "" : formatReason(flow) + ": " + flow.detail());
         addLine(
                 lines,
@@ -45,6 +46,10 @@ final class FlowText {
     static String formatReason(Flow flow) {
         RefusalReason reason = flow.reason();
         return reason == null ? "" : EnumNames.formatName(reason);
+    }
+
+    static String formatHealth(Flow flow) {
+        return EnumNames.formatName(flow.health()) + (flow.healthCause() == null ? "" : ":" + flow.healthCause());
     }
 
     static String formatPort(FlowSpec spec) {

@@ -16,6 +16,7 @@ public final class StatusCommand extends ApiCommand {
                         .printf(
                                 """
             flows           %d installed, %d refused, %d pending
+            flow health     %d ok, %d degraded, %d down, %d unknown
             updates         %d in progress, %d routes in use
             domains         %d healthy, %d suspect, %d quarantined, %d unreachable
             boundary links  %d up, %d down, %d unconfirmed
@@ -25,6 +26,10 @@ public final class StatusCommand extends ApiCommand {
                                 status.flows().installed(),
                                 status.flows().refused(),
                                 status.flows().pending(),
+                                status.flowHealth().ok(),
+                                status.flowHealth().degraded(),
+                                status.flowHealth().down(),
+                                status.flowHealth().unknown(),
                                 status.activeUpdateCount(),
                                 status.routeCount(),
                                 status.domains().healthy(),

@@ -15,24 +15,28 @@ final class DomainAlarms {
         ChildAlarms.Builder alarms = ChildAlarms.newBuilder();
         int switchCount = network.countUnreadySwitches();
         if (switchCount > 0) {
-            alarms.addAlarms(createAlarm("switch_unavailable", "switches that are not synchronized: " + switchCount));
+            alarms.addAlarms(createAlarm(
+                    "switch_unavailable", "switches that are not synchronized: " + switchCount, switchCount));
         }
         int linkCount = network.countDownLinks();
         if (linkCount > 0) {
-            alarms.addAlarms(createAlarm("interior_link_down", "interior links that are down: " + linkCount));
+            alarms.addAlarms(
+                    createAlarm("interior_link_down", "interior links that are down: " + linkCount, linkCount));
         }
         List<String> rejections = network.listRejections();
         if (!rejections.isEmpty()) {
-            alarms.addAlarms(createAlarm("switch_rejected_change", "a switch " + String.join("; ", rejections)));
+            alarms.addAlarms(createAlarm(
+                    "switch_rejected_change", "a switch " + String.join("; ", rejections), rejections.size()));
         }
         return alarms.build();
     }
 
-    private static ChildAlarm createAlarm(String kind, String detail) {
+    private static ChildAlarm createAlarm(String kind, String detail, int elementCount) {
         return ChildAlarm.newBuilder()
                 .setKind(kind)
                 .setSubject(SUBJECT)
                 .setDetail(detail)
+                .setElementCount(elementCount)
                 .build();
     }
 }

@@ -2,6 +2,7 @@ package io.bulkhead.gateway.parent;
 
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowFeed;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ public final class FlowMirror {
     private final List<LogEntry> log = new ArrayList<>();
     private final Deque<LogEntry> deletions = new ArrayDeque<>();
     private final int[] stateCounts = new int[FlowState.values().length];
+    private final int[] healthCounts = new int[FlowHealths.LEVELS.size()];
     private final List<Listener> listeners = new ArrayList<>();
     private long sequence;
     private long purgedSequence;
@@ -68,6 +70,11 @@ public final class FlowMirror {
 
     public int getFlowCount(FlowState state) {
         return stateCounts[state.getNumber()];
+    }
+
+    /** Leaves out deleted flows. */
+    public int getFlowCount(FlowHealth.Level level) {
+        return healthCounts[level.getNumber()];
     }
 
     public @Nullable FlowRecord findFlow(String id) {
@@ -126,6 +133,7 @@ public final class FlowMirror {
         log.clear();
         deletions.clear();
         Arrays.fill(stateCounts, 0);
+        Arrays.fill(healthCounts, 0);
         sequence = 0;
         purgedSequence = 0;
         listeners.forEach(listener -> listener.onChangesLost(Long.MAX_VALUE));
@@ -142,15 +150,22 @@ public final class FlowMirror {
             slots.put(id, slot);
             sortedSlots.put(id, slot);
         } else {
-            stateCounts[slot.record.getState().getNumber()]--;
+            adjustCounts(slot.record, -1);
             slot.record = record;
         }
-        stateCounts[record.getState().getNumber()]++;
+        adjustCounts(record, 1);
         sequence = record.getSequence();
         LogEntry entry = new LogEntry(sequence, slot);
         log.add(entry);
         if (record.getState() == FlowState.DELETED) {
             deletions.add(entry);
+        }
+    }
+
+    private void adjustCounts(FlowRecord record, int increment) {
+        stateCounts[record.getState().getNumber()] += increment;
+        if (record.getState() != FlowState.DELETED) {
+            healthCounts[FlowHealths.computeHealth(record).getLevelValue()] += increment;
         }
     }
 

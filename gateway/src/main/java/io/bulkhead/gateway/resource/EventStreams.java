@@ -6,10 +6,12 @@ import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.Json;
 import io.bulkhead.gateway.http.ProblemException;
 import io.bulkhead.gateway.http.Tokens;
+import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -28,7 +30,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class EventStreams implements FlowMirror.Listener {
     private static final int MAX_SUBSCRIBER_COUNT = 128;
     private static final int EVENTS_PER_WRITE = 1_024;
-    private static final int EVENT_BYTES = 192;
+    private static final int EVENT_BYTES = 240;
     private static final long TICK_MS = 1_000;
     private static final int MAX_BLOCKED_TICK_COUNT = 30;
 
@@ -95,6 +97,7 @@ public final class EventStreams implements FlowMirror.Listener {
         try (JsonGenerator json = Json.MAPPER.createGenerator(output).setRootValueSeparator(null)) {
             for (FlowRecord flow : flows) {
                 RefusalReason reason = FlowView.findReason(flow);
+                FlowHealth health = FlowHealths.computeHealth(flow);
                 json.writeRaw("id: " + flow.getSequence() + "\nevent: flow\ndata: ");
                 json.writeStartObject();
                 json.writeNumberField("sequence", flow.getSequence());
@@ -102,7 +105,9 @@ public final class EventStreams implements FlowMirror.Listener {
                 json.writeNumberField("revision", flow.getRevision());
                 json.writeStringField("state", EnumNames.formatName(flow.getState()));
                 json.writeStringField("reason", reason == null ? null : EnumNames.formatName(reason));
-                json.writeBooleanField("forwarding", FlowView.isForwarding(flow));
+                json.writeBooleanField("forwarding", FlowHealths.isForwarding(health));
+                json.writeStringField("health", EnumNames.formatName(health.getLevel()));
+                json.writeStringField("health_cause", FlowHealths.findCauseName(health));
                 json.writeStringField("cause", EnumNames.formatName(flow.getCause()));
                 json.writeEndObject();
                 json.writeRaw("\n\n");

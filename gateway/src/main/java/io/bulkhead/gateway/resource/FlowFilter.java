@@ -1,6 +1,7 @@
 package io.bulkhead.gateway.resource;
 
 import io.bulkhead.gateway.http.ApiRequest;
+import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.EnumNames;
@@ -8,6 +9,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
@@ -39,6 +41,10 @@ final class FlowFilter {
         filter.addCondition("reason", text -> {
             RefusalReason reason = EnumNames.parseName(RefusalReason.class, "reason", text);
             return flow -> FlowView.findReason(flow) == reason;
+        });
+        filter.addCondition("health", text -> {
+            FlowHealth.Level level = EnumNames.parseName(FlowHealth.Level.class, "health", text);
+            return flow -> FlowHealths.computeHealth(flow).getLevel() == level;
         });
         filter.addCondition("source", id -> flow -> flow.getSpec().getSource().equals(id));
         filter.addCondition(

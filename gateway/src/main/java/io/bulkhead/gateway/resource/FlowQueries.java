@@ -66,7 +66,7 @@ public final class FlowQueries {
         boolean includeDeleted = request.getFlagParameter("include_deleted");
         return parent.awaitCurrentMirror()
                 .compose(unused -> waitMs > 0 && requireFlow(id).getState() == FlowState.PENDING
-                        ? waiters.awaitResolution(id, waitMs)
+                        ? awaitResolution(id, waitMs)
                         : Future.succeededFuture())
                 .compose(unused -> {
                     FlowRecord flow = requireFlow(id);
@@ -76,6 +76,14 @@ public final class FlowQueries {
                     request.getResponse().putHeader("ETag", FlowChanges.formatEntityTag(flow.getRevision()));
                     return request.sendJson(200, FlowView.create(flow, parent.getInventory()));
                 });
+    }
+
+    /** A wait that times out may have missed its event because the parent was lost meanwhile. */
+    private Future<Void> awaitResolution(String id, long waitMs) {
+        return waiters.awaitResolution(id, waitMs)
+                .compose(unused -> requireFlow(id).getState() == FlowState.PENDING
+                        ? parent.awaitCurrentMirror()
+                        : Future.succeededFuture());
     }
 
     private Future<?> listFlows(ApiRequest request) {

@@ -1,9 +1,11 @@
 package io.bulkhead.gateway.resource;
 
+import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
 import java.util.ArrayList;
@@ -19,6 +21,8 @@ record FlowView(
         @Nullable RefusalReason reason,
         @Nullable String detail,
         boolean forwarding,
+        FlowHealth.Level health,
+        @Nullable String healthCause,
         List<Path> paths,
         long changedAtMs) {
 
@@ -42,6 +46,7 @@ record FlowView(
                     inventory, spec.getSource(), paths.size(), path.getRoute().getLinksList(), path.getLatencyUs()));
         }
         RefusalReason reason = findReason(flow);
+        FlowHealth health = FlowHealths.computeHealth(flow);
         return new FlowView(
                 spec.getId(),
                 flow.getRevision(),
@@ -49,15 +54,11 @@ record FlowView(
                 flow.getState(),
                 reason,
                 reason == null ? null : flow.getRefusal().getDetail(),
-                isForwarding(flow),
+                FlowHealths.isForwarding(health),
+                health.getLevel(),
+                FlowHealths.findCauseName(health),
                 paths,
                 flow.getChangedAtMs());
-    }
-
-    /** A bidirectional flow forwards only if both its directions do. */
-    static boolean isForwarding(FlowRecord flow) {
-        return flow.getPathsCount() > 0
-                && (!flow.hasReverse() || flow.getReverse().getPathsCount() > 0);
     }
 
     static @Nullable RefusalReason findReason(FlowRecord flow) {

@@ -3,9 +3,12 @@ package io.bulkhead.gateway.resource;
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.ProblemException;
+import io.bulkhead.gateway.parent.FlowHealths;
+import io.bulkhead.gateway.parent.FlowMirror;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.transport.Credentials;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -19,14 +22,19 @@ import io.vertx.core.buffer.Buffer;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Probes and metrics. They need no token, and name no flow, domain or user. */
 public final class MonitoringResource {
+    /** Well below Prometheus's default scrape timeout of 10 s. */
+    private static final long SCRAPE_CHECK_TIMEOUT_MS = 2_000;
+
     private final ParentLink parent;
     private final PrometheusRegistry registry;
-    private @Nullable Future<Void> readinessCheck;
+    private @Nullable Future<Void> mirrorCheck;
+    private boolean isMirrorCurrent;
 
     public MonitoringResource(
             ParentLink parent, EventStreams events, Credentials credentials, PrometheusRegistry registry) {
@@ -54,6 +62,13 @@ public final class MonitoringResource {
                         .forEach(state ->
                                 callback.call(parent.getMirror().getFlowCount(state), EnumNames.formatName(state))))
                 .register(registry);
+        GaugeWithCallback.builder()
+                .name("bulkhead_gateway_flow_health")
+                .help("Flows by health; all are unknown while the parent does not answer")
+                .labelNames("health")
+                .callback(callback -> FlowHealths.LEVELS.forEach(
+                        level -> callback.call(countFlows(level), EnumNames.formatName(level))))
+                .register(registry);
     }
 
     public void bindOperations(ApiRouter router) {
@@ -62,18 +77,42 @@ public final class MonitoringResource {
         router.bindOperation("getMetrics", this::getMetrics);
     }
 
-    /** Concurrent probes share one check, so anonymous callers put at most one request on the parent. */
     private Future<?> getReadiness(ApiRequest request) {
+
+        return checkMirror().compose(unused -> request.sendJson(200, Map.of("ready", true)));
+    }
+
+    /** Concurrent probes share one check, so anonymous callers put at most one request on the parent. */
+    private Future<Void> checkMirror() {
         if (!parent.hasLeader()) {
-            throw new ProblemException(503, "the parent group has no reachable leader");
+            return Future.failedFuture(new ProblemException(503, "the parent group has no reachable leader"));
         }
-        if (readinessCheck == null || readinessCheck.isComplete()) {
-            readinessCheck = parent.awaitCurrentMirror();
+        if (mirrorCheck == null || mirrorCheck.isComplete()) {
+            mirrorCheck = parent.awaitCurrentMirror();
         }
-        return readinessCheck.compose(unused -> request.sendJson(200, Map.of("ready", true)));
+        return mirrorCheck;
+    }
+
+    private int countFlows(FlowHealth.Level level) {
+        FlowMirror mirror = parent.getMirror();
+        if (isMirrorCurrent) {
+            return mirror.getFlowCount(level);
+        }
+        return level == FlowHealth.Level.UNKNOWN
+                ? FlowHealths.LEVELS.stream().mapToInt(mirror::getFlowCount).sum()
+                : 0;
     }
 
     private Future<?> getMetrics(ApiRequest request) {
+        return checkMirror()
+                .timeout(SCRAPE_CHECK_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .transform(check -> {
+                    isMirrorCurrent = check.succeeded();
+                    return sendMetrics(request);
+                });
+    }
+
+    private Future<Void> sendMetrics(ApiRequest request) {
         MetricSnapshots snapshots = registry.scrape();
         return request.runOnWorker(() -> {
                     ByteArrayOutputStream output = new ByteArrayOutputStream();

@@ -11,6 +11,7 @@ import io.bulkhead.gateway.parent.InventoryIndex;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.DomainStatus;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetOverview;
 import io.bulkhead.protocol.LeaderMessage;
@@ -30,6 +31,7 @@ public final class NetworkResource {
             long term,
             long sequence,
             FlowCounts flows,
+            HealthCounts flowHealth,
             DomainCounts domains,
             LinkCounts boundaryLinks,
             int activeUpdateCount,
@@ -37,6 +39,8 @@ public final class NetworkResource {
             int alarmCount) {}
 
     private record FlowCounts(int pending, int installed, int refused) {}
+
+    private record HealthCounts(int ok, int degraded, int down, int unknown) {}
 
     private record DomainCounts(long healthy, long suspect, long quarantined, long unreachable) {}
 
@@ -128,6 +132,11 @@ public final class NetworkResource {
                         mirror.getFlowCount(FlowState.PENDING),
                         mirror.getFlowCount(FlowState.INSTALLED),
                         mirror.getFlowCount(FlowState.REFUSED)),
+                new HealthCounts(
+                        mirror.getFlowCount(FlowHealth.Level.OK),
+                        mirror.getFlowCount(FlowHealth.Level.DEGRADED),
+                        mirror.getFlowCount(FlowHealth.Level.DOWN),
+                        mirror.getFlowCount(FlowHealth.Level.UNKNOWN)),
                 new DomainCounts(
                         frequency(domainStates, TrustState.HEALTHY),
                         frequency(domainStates, TrustState.SUSPECT),

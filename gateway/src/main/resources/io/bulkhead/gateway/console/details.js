@@ -2,6 +2,7 @@ import { callApi, getJson } from "./api.js";
 import {
   createDefinitions,
   createElement,
+  createHealthLabel,
   createHint,
   createStateLabel,
   formatCount,
@@ -29,6 +30,7 @@ async function describeFlow(id, topology, createFormButton) {
   const { spec } = flow;
   const definitions = createDefinitions([
     ["State", createStateLabel(flow.state)],
+    ["Health", createHealthLabel(flow)],
     ["Forwarding", flow.forwarding ? "yes" : "no"],
     ["Reason", flow.reason ? `${flow.reason}: ${flow.detail}` : ""],
     ["Match", `${spec.source} › ${spec.destination}, ${spec.protocol}/${spec.port}`],
@@ -86,7 +88,21 @@ function describeLink(id, topology, createFormButton) {
 }
 
 async function describeDrain(id, topology, createFormButton, { element }) {
-  const status = await callApi("GET", getDrainPath(element));
+  let status;
+  try {
+    status = await callApi("GET", getDrainPath(element));
+  } catch (failure) {
+    if (failure.status !== 404) {
+      throw failure;
+    }
+    return {
+      content: [
+        createDefinitions([["State", createStateLabel("in service")]]),
+        createHint("The drain has ended, and flows may use the element."),
+        createButtonRow(createFormButton(FORMS.drain, element)),
+      ],
+    };
+  }
   const blockedFlows = status.blocked_flows
     .slice(0, MAX_LISTED_FLOW_COUNT)
     .map((flow) => createElement("li", {}, flow.id, createHint(`${flow.reason}: ${flow.detail}`)));
@@ -112,12 +128,21 @@ const KINDS = {
   link: { title: "Boundary link", describe: describeLink },
 };
 
+const createTitle = (selection) => createElement("h2", {}, `${KINDS[selection.kind].title} ${selection.id}`);
+
+/** Replaces details that could not be refreshed, because an operator would act on their last state. */
+export const describeFailure = (selection, failure) => [
+  createTitle(selection),
+  createDefinitions([["State", createStateLabel("unknown")]]),
+  createHint(failure.message),
+];
+
 /** Returns the `content` of the details panel, and the `paths` to draw on the map. */
 export async function describeSelection(selection, topology, createFormButton) {
   if (!selection) {
     return { content: [createHint("Select a domain or link on the map, or a flow in the table.")] };
   }
-  const { title, describe } = KINDS[selection.kind];
+  const { describe } = KINDS[selection.kind];
   const { content, paths } = await describe(selection.id, topology, createFormButton, selection);
-  return { content: [createElement("h2", {}, `${title} ${selection.id}`), ...content], paths };
+  return { content: [createTitle(selection), ...content], paths };
 }

@@ -7,6 +7,9 @@ export function createElement(tag, properties = {}, ...children) {
 
 export const createStateLabel = (state) => createElement("span", { className: `state ${state}` }, state);
 
+export const createHealthLabel = ({ health, health_cause: cause }) =>
+  createElement("span", {}, createStateLabel(health), cause ? ` (${cause})` : "");
+
 export const createHint = (text) => createElement("div", { className: "hint" }, text);
 
 /** Creates a definition list from [term, value] pairs, and omits those with an empty value. */

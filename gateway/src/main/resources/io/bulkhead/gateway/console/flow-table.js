@@ -1,13 +1,14 @@
 import { getJson } from "./api.js";
-import { createStateLabel, formatPath } from "./dom.js";
+import { createHealthLabel, createStateLabel, formatPath } from "./dom.js";
 import { TabulatorFull as Tabulator } from "./tabulator.js";
 
 const PAGE_SIZE = 100;
 
-// Tabulator's default formatter escapes markup, and the only other one returns an element.
+// Tabulator's default formatter escapes markup, and the others return elements.
 const COLUMNS = [
   { title: "ID", field: "id", widthGrow: 1.5 },
   { title: "State", field: "state", width: 85, formatter: (cell) => createStateLabel(cell.getValue()) },
+  { title: "Health", field: "health", widthGrow: 2, formatter: (cell) => createHealthLabel(cell.getData()) },
   { title: "Source", field: "spec.source", widthGrow: 1.5 },
   { title: "Destination", field: "spec.destination", widthGrow: 1.5 },
   { title: "kbit/s", field: "spec.bandwidth_kbps", width: 70, hozAlign: "right" },

@@ -114,9 +114,13 @@ function readValues(form, formElement) {
   );
 }
 
-/** Shows `form` in a dialog, which stays open with the API's message if the request fails. */
+/**
+ * Shows `form` in a dialog, which stays open with the API's message if the request fails. A request cannot be withdrawn,
+ * so it is sent only once the parent has answered a read. Cancel works until then.
+ */
 function openForm(form, initialValues, onSubmitted) {
   const error = createElement("p", { className: "error", role: "alert" });
+  const progress = createElement("p", { className: "hint", role: "status" });
   const submitButton = createElement("button", { className: "primary" }, form.title);
   const cancelButton = createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
   const formElement = createElement(
@@ -125,21 +129,39 @@ function openForm(form, initialValues, onSubmitted) {
     createElement("h2", {}, form.title),
     createHint(form.hint ?? ""),
     ...form.fields.map((field) => createInput(field, initialValues[field.name])),
+    progress,
     error,
     createElement("div", { className: "buttons" }, submitButton, cancelButton),
   );
-  const dialog = createElement("dialog", { onclose: () => dialog.remove() }, formElement);
+  let isSent = false;
+  const setSent = (value) => {
+    isSent = value;
+    cancelButton.disabled = value;
+    progress.textContent = value ? "The request is sent, and can no longer be cancelled." : "";
+  };
+  // Browsers do not let a page ignore a repeated Escape key, so the dialog reopens instead.
+  const dialog = createElement("dialog", { onclose: () => (isSent ? dialog.showModal() : dialog.remove()) }, formElement);
   formElement.onsubmit = async (event) => {
     event.preventDefault();
+    const values = readValues(form, formElement);
     submitButton.disabled = true;
+    error.textContent = "";
+    progress.textContent = "Waiting for the controllers. Nothing is sent yet.";
     try {
-      const selection = await form.submit(readValues(form, formElement));
-      dialog.close();
-      onSubmitted(selection);
+      await callApi("GET", "/v1/status");
+      if (dialog.open) {
+        setSent(true);
+        const selection = await form.submit(values);
+        setSent(false);
+        dialog.close();
+        onSubmitted(selection);
+      }
     } catch (failure) {
-      error.textContent = failure.message;
+      const isOutcomeUnknown = isSent && (failure.status === undefined || failure.status >= 500);
+      error.textContent = failure.message + (isOutcomeUnknown ? ". The request may still take effect." : "");
       formElement.elements.namedItem(failure.field)?.focus();
       submitButton.disabled = false;
+      setSent(false);
     }
   };
   document.body.append(dialog);

@@ -1,5 +1,5 @@
 import { callApi, clearToken, getJson, hasToken, storeToken } from "./api.js";
-import { describeSelection } from "./details.js";
+import { describeFailure, describeSelection } from "./details.js";
 import { updateChildren } from "./dom.js";
 import { FlowTable } from "./flow-table.js";
 import { createFormButtonFactory, FORMS } from "./forms.js";
@@ -9,6 +9,7 @@ import { showAlarms, showCounts, UpdateProgress } from "./status.js";
 // The console polls instead of following the events, so its cost does not grow with the size of a reroute.
 const STATUS_INTERVAL_MS = 300;
 const VIEW_INTERVAL_MS = 1000;
+const STALE_TIMEOUT_MS = 3000;
 
 function signOut() {
   clearToken();
@@ -21,10 +22,11 @@ class Console {
   #map = new NetworkMap(document.getElementById("map"), (selection) => this.#select(selection));
   #table = new FlowTable(
     (selection) => this.#select(selection),
-    () => this.#runTask(() => this.#table.refreshRows()),
+    () => this.#runTask("flows", () => this.#table.refreshRows()),
   );
   #progress = new UpdateProgress();
   #selection = null;
+  #errorsByView = new Map();
 
   constructor(caller) {
     this.#canOperate = caller.role !== "viewer";
@@ -38,31 +40,42 @@ class Console {
   }
 
   startPolling() {
-    this.#poll(STATUS_INTERVAL_MS, () => this.#refreshStatus());
-    this.#poll(VIEW_INTERVAL_MS, () =>
-      Promise.all([this.#refreshMap(), this.#refreshAlarms(), this.#table.refreshRows()]),
-    );
+    this.#poll("status", STATUS_INTERVAL_MS, () => this.#refreshStatus());
+    this.#poll("map", VIEW_INTERVAL_MS, () => this.#refreshMap());
+    this.#poll("alarms", VIEW_INTERVAL_MS, () => this.#refreshAlarms());
+    this.#poll("flows", VIEW_INTERVAL_MS, () => this.#table.refreshRows());
   }
 
-  async #poll(intervalMs, task) {
+  async #poll(view, intervalMs, task) {
     if (!document.hidden) {
-      await this.#runTask(task);
+      await this.#runTask(view, task);
     }
-    setTimeout(() => this.#poll(intervalMs, task), intervalMs);
+    setTimeout(() => this.#poll(view, intervalMs, task), intervalMs);
   }
 
-  async #runTask(task) {
-    const banner = document.getElementById("connection-error");
+  async #runTask(view, task) {
+    const timer = setTimeout(() => this.#setError(view, "the gateway has not answered"), STALE_TIMEOUT_MS);
     try {
       await task();
-      banner.hidden = true;
+      this.#setError(view, null);
     } catch (failure) {
       if (failure.status === 401) {
         signOut();
       }
-      banner.textContent = `This view may be out of date: ${failure.message}`;
-      banner.hidden = false;
+      this.#setError(view, failure.message);
+    } finally {
+      clearTimeout(timer);
     }
+  }
+
+  /** Only the view that failed can clear its error. */
+  #setError(view, message) {
+    this.#errorsByView.set(view, message);
+    const error = [...this.#errorsByView.values()].find(Boolean);
+    const banner = document.getElementById("connection-error");
+    banner.textContent = error ? `This view may be out of date: ${error}` : "";
+    banner.hidden = !error;
+    document.getElementById("console").classList.toggle("stale", Boolean(error));
   }
 
   #select(selection) {
@@ -80,19 +93,28 @@ class Console {
   }
 
   async #refreshMap() {
-    const topology = await getJson("/v1/topology");
-    this.#map.showTopology(topology);
     const selection = this.#selection;
-    const { content, paths } = await describeSelection(selection, topology, this.#createFormButton);
-    if (selection === this.#selection) {
-      updateChildren(document.getElementById("details"), content);
-      this.#map.showSelection(selection, paths);
+    const showDetails = ({ content, paths }) => {
+      if (selection === this.#selection) {
+        updateChildren(document.getElementById("details"), content);
+        this.#map.showSelection(selection, paths);
+      }
+    };
+    try {
+      const topology = await getJson("/v1/topology");
+      this.#map.showTopology(topology);
+      showDetails(await describeSelection(selection, topology, this.#createFormButton));
+    } catch (failure) {
+      if (selection) {
+        showDetails({ content: describeFailure(selection, failure) });
+      }
+      throw failure;
     }
   }
 
   async #refreshAlarms() {
     const acknowledgeAlarm = (id) =>
-      this.#runTask(async () => {
+      this.#runTask("alarms", async () => {
         await callApi("PUT", `/v1/alarms/${id}/acknowledgement`);
         await this.#refreshAlarms();
       });

@@ -2,11 +2,12 @@ import { createElement, createHint, createStateLabel, formatCount, formatTime, u
 
 const sumCounts = (counts) => Object.values(counts).reduce((sum, count) => sum + count, 0);
 
-export function showCounts({ flows, domains, boundary_links: links, alarm_count: alarmCount }) {
+export function showCounts({ flows, flow_health: health, domains, boundary_links: links, alarm_count: alarmCount }) {
   const counts = [
     ["Installed", formatCount(flows.installed)],
     ["Refused", formatCount(flows.refused)],
     ["Pending", formatCount(flows.pending)],
+    ["Degraded / down / unknown", [health.degraded, health.down, health.unknown].map(formatCount).join(" / ")],
     ["Domains healthy", `${domains.healthy} / ${sumCounts(domains)}`],
     ["Links up", `${links.up} / ${sumCounts(links)}`],
     ["Alarms", formatCount(alarmCount)],

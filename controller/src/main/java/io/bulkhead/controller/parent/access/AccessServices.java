@@ -163,7 +163,7 @@ public final class AccessServices {
         long timeNs = environment.getTimeNs();
         nextAlarmTimeNs = timeNs + ALARM_INTERVAL_NS;
         List<Alarm> conditions = conditionSupplier.get();
-        alarms.raiseAlarms(conditions);
+        alarms.raiseAlarms(conditions, environment.getWallTimeMs());
         if (timeNs - firstClearTimeNs >= 0) {
             alarms.clearAlarms(conditions, environment.getWallTimeMs());
         }

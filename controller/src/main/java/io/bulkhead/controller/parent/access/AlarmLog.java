@@ -7,6 +7,7 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +26,8 @@ final class AlarmLog {
     private final Consumer<Write> writer;
     private final NavigableMap<Long, AlarmRecord> alarmsById = new TreeMap<>();
     private final Map<Condition, AlarmRecord> activeAlarms = new LinkedHashMap<>();
+    /** The onset that this generation last saw for each active condition. */
+    private final Map<Condition, Long> onsetTimesMs = new HashMap<>();
 
     AlarmLog(StoreContents contents, Consumer<Write> writer) {
         this.writer = writer;
@@ -34,20 +37,31 @@ final class AlarmLog {
                 .forEachOrdered(this::indexAlarm);
     }
 
-    /** Raises an alarm for each of {@code conditions} that has none. A changed detail alone is not logged. */
-    void raiseAlarms(List<Alarm> conditions) {
+    /**
+     * Raises an alarm for each of {@code conditions} that has none. A condition that has spread to more elements, or that
+     * ended and returned between two calls, gets a new alarm: an acknowledgement covers only what the operator saw.
+     */
+    void raiseAlarms(List<Alarm> conditions, long timeMs) {
         for (Alarm condition : conditions) {
-            AlarmRecord active = activeAlarms.get(new Condition(condition.getKind(), condition.getSubject()));
+            Condition key = new Condition(condition.getKind(), condition.getSubject());
+            AlarmRecord active = activeAlarms.get(key);
+            Long previousOnsetMs = onsetTimesMs.put(key, condition.getRaisedAtMs());
             if (active != null) {
-                indexAlarm(active.toBuilder().setDetail(condition.getDetail()).build());
-                continue;
+                boolean hasReturned = previousOnsetMs != null && previousOnsetMs != condition.getRaisedAtMs();
+                if (!hasReturned && condition.getElementCount() <= Math.max(1, active.getElementCount())) {
+                    updateAlarm(active, condition);
+                    continue;
+                }
+                storeAlarm(
+                        active.toBuilder().setClearedAtMs(Math.max(1, timeMs)).build());
             }
             storeAlarm(AlarmRecord.newBuilder()
                     .setId(alarmsById.isEmpty() ? 1 : alarmsById.lastKey() + 1)
                     .setKind(condition.getKind())
                     .setSubject(condition.getSubject())
                     .setDetail(condition.getDetail())
-                    .setRaisedAtMs(condition.getRaisedAtMs())
+                    .setElementCount(condition.getElementCount())
+                    .setRaisedAtMs(active == null ? condition.getRaisedAtMs() : timeMs)
                     .build());
         }
     }
@@ -59,6 +73,7 @@ final class AlarmLog {
         for (AlarmRecord alarm : List.copyOf(activeAlarms.values())) {
             if (!present.contains(getCondition(alarm))) {
                 activeAlarms.remove(getCondition(alarm));
+                onsetTimesMs.remove(getCondition(alarm));
                 storeAlarm(alarm.toBuilder().setClearedAtMs(Math.max(1, timeMs)).build());
             }
         }
@@ -102,6 +117,19 @@ final class AlarmLog {
         return AlarmList.newBuilder()
                 .addAllAlarms(alarmsById.descendingMap().values())
                 .build();
+    }
+
+    /** A changed detail alone is not logged. */
+    private void updateAlarm(AlarmRecord active, Alarm condition) {
+        AlarmRecord updated = active.toBuilder()
+                .setDetail(condition.getDetail())
+                .setElementCount(condition.getElementCount())
+                .build();
+        if (updated.getElementCount() == active.getElementCount()) {
+            indexAlarm(updated);
+        } else {
+            storeAlarm(updated);
+        }
     }
 
     private void storeAlarm(AlarmRecord alarm) {

@@ -93,11 +93,11 @@ class AccessTablesTest {
         Alarm lasting = Alarm.newBuilder().setKind("link_down").setSubject("l1").build();
         Alarm flapping = lasting.toBuilder().setSubject("l2").build();
         AlarmLog first = new AlarmLog(store, this::applyWrite);
-        first.raiseAlarms(List.of(lasting));
+        first.raiseAlarms(List.of(lasting), 1);
         first.acknowledgeAlarm(1, "alice", 5);
         AlarmLog second = new AlarmLog(store, this::applyWrite);
         for (int count = 0; count < 2 * AlarmLog.MAX_CLEARED_COUNT; count++) {
-            second.raiseAlarms(List.of(lasting, flapping));
+            second.raiseAlarms(List.of(lasting, flapping), 9);
             second.clearAlarms(List.of(lasting), 10);
         }
 
@@ -109,6 +109,26 @@ class AccessTablesTest {
                 .filteredOn(alarm -> alarm.getClearedAtMs() == 0)
                 .extracting(AlarmRecord::getAcknowledgedBy)
                 .containsExactly("alice");
+    }
+
+    @Test
+    void acknowledgementCoversRepairsButNoNewFault() {
+        Alarm.Builder cuts = Alarm.newBuilder().setKind("interior_link_down");
+        AlarmLog first = new AlarmLog(store, this::applyWrite);
+        first.raiseAlarms(List.of(cuts.setElementCount(2).build()), 1);
+        first.acknowledgeAlarm(1, "alice", 2);
+        first.raiseAlarms(List.of(cuts.setElementCount(1).build()), 3);
+        AlarmLog second = new AlarmLog(store, this::applyWrite);
+        second.raiseAlarms(List.of(cuts.setRaisedAtMs(4).build()), 4);
+        assertThat(second.getAlarms().getAlarmsCount()).isOne();
+
+        second.raiseAlarms(List.of(cuts.setElementCount(2).build()), 5);
+        second.acknowledgeAlarm(2, "bob", 6);
+        second.raiseAlarms(List.of(cuts.setRaisedAtMs(7).build()), 7);
+
+        assertThat(second.getAlarms().getAlarmsList())
+                .map(alarm -> alarm.getAcknowledgedBy() + " " + alarm.getClearedAtMs())
+                .containsExactly(" 0", "bob 7", "alice 5");
     }
 
     @Test

@@ -1,0 +1,61 @@
+package io.bulkhead.gateway.parent;
+
+import io.bulkhead.model.EnumNames;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowHealth.Cause;
+import io.bulkhead.protocol.FlowHealth.Level;
+import io.bulkhead.protocol.FlowRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the parent's evidence about a flow with what its state and paths imply. */
+public final class FlowHealths {
+    public static final List<Level> LEVELS = List.of(Level.OK, Level.DEGRADED, Level.DOWN, Level.UNKNOWN);
+
+    private static final FlowHealth NOT_INSTALLED = createHealth(Level.DOWN, Cause.NOT_INSTALLED);
+    private static final FlowHealth PATH_FAILED = createHealth(Level.DOWN, Cause.PATH_FAILED);
+    private static final FlowHealth NO_STANDBY = createHealth(Level.DEGRADED, Cause.NO_STANDBY);
+    private static final FlowHealth RULES_NOT_MET = createHealth(Level.DEGRADED, Cause.RULES_NOT_MET);
+
+    private FlowHealths() {}
+
+    public static FlowHealth computeHealth(FlowRecord flow) {
+        FlowHealth reported = flow.getHealth();
+        if (flow.getState() == FlowState.DELETED) {
+            return NOT_INSTALLED;
+        }
+        if (!isForwarding(reported)) {
+            return reported;
+        }
+        // A bidirectional flow is only as healthy as its worse direction.
+        int pathCount = flow.hasReverse()
+                ? Math.min(flow.getPathsCount(), flow.getReverse().getPathsCount())
+                : flow.getPathsCount();
+        if (pathCount == 0) {
+            return flow.getCause() == ChangeCause.PATH_FAILURE ? PATH_FAILED : NOT_INSTALLED;
+        }
+        if (reported.getLevel() == Level.DEGRADED) {
+            return reported;
+        }
+        if (pathCount == 1 && flow.getSpec().getDiversityCount() > 0) {
+            return NO_STANDBY;
+        }
+        return flow.getState() == FlowState.REFUSED ? RULES_NOT_MET : FlowHealth.getDefaultInstance();
+    }
+
+    public static boolean isForwarding(FlowHealth health) {
+        return health.getLevel() == Level.OK || health.getLevel() == Level.DEGRADED;
+    }
+
+    public static @Nullable String findCauseName(FlowHealth health) {
+        return health.getCause() == Cause.NONE || health.getCause() == Cause.UNRECOGNIZED
+                ? null
+                : EnumNames.formatName(health.getCause());
+    }
+
+    private static FlowHealth createHealth(Level level, Cause cause) {
+        return FlowHealth.newBuilder().setLevel(level).setCause(cause).build();
+    }
+}

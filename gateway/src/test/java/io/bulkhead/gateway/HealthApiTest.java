@@ -1,0 +1,85 @@
+package io.bulkhead.gateway;
+
+import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
+import static io.bulkhead.gateway.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.FlowQuery;
+import io.bulkhead.client.Status;
+import io.bulkhead.gateway.TestCluster.Response;
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowHealth.Cause;
+import io.bulkhead.protocol.FlowHealth.Level;
+import io.bulkhead.protocol.FlowRecord;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class HealthApiTest extends GatewayTestBase {
+    @Test
+    void combinesParentEvidenceWithStateAndPaths() throws Exception {
+        List<String> ids = cluster.putFlows(8);
+        cluster.installFlows(ids);
+        List<Consumer<FlowRecord.Builder>> updates = List.of(
+                flow -> {},
+                flow -> flow.removePaths(1).getSpecBuilder().addDiversity(Diversity.NODE),
+                flow -> flow.setState(FlowState.REFUSED),
+                flow -> flow.getHealthBuilder().setLevel(Level.DEGRADED).setCause(Cause.PACKET_LOSS),
+                flow -> flow.clearPaths().getHealthBuilder().setLevel(Level.DEGRADED),
+                flow -> flow.setCause(ChangeCause.PATH_FAILURE).getReverseBuilder(),
+                flow -> flow.getHealthBuilder().setLevel(Level.DOWN).setCause(Cause.RULE_MISSING),
+                flow -> flow.getHealthBuilder().setLevel(Level.UNKNOWN).setCause(Cause.SOURCE_DOMAIN_UNREACHABLE));
+        for (int index = 0; index < ids.size(); index++) {
+            cluster.parent.updateFlows(List.of(ids.get(index)), updates.get(index));
+        }
+
+        BulkheadClient client = cluster.createClient();
+        assertThat(client.listFlows(FlowQuery.ALL))
+                .map(flow -> flow.health() + " " + flow.healthCause() + " " + flow.forwarding())
+                .containsExactly(
+                        "OK null true",
+                        "DEGRADED no_standby true",
+                        "DEGRADED rules_not_met true",
+                        "DEGRADED packet_loss true",
+                        "DOWN not_installed false",
+                        "DOWN path_failed false",
+                        "DOWN rule_missing false",
+                        "UNKNOWN source_domain_unreachable false");
+        assertThat(listValues("/v1/flows?health=down", "flows", "id")).isEqualTo(ids.subList(4, 7));
+        client.deleteFlow(ids.get(4));
+        assertThat(client.getStatus().flowHealth()).isEqualTo(new Status.HealthCounts(1, 3, 2, 1));
+    }
+
+    @Test
+    void doesNotPresentMirrorAsCurrentWithoutParent() throws Exception {
+        int gatewayIndex = cluster.startGateway(Clock.systemUTC(), Duration.ofSeconds(2));
+        List<String> ids = cluster.putFlows(2);
+        cluster.installFlows(ids.subList(0, 1));
+        await().atMost(TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(sendGet(gatewayIndex, "/metrics").raw().body())
+                                .contains("flow_health{health=\"ok\"} 1.0"));
+        int requestCount = cluster.parent.getSequenceRequestCount();
+        FutureTask<Response> waiting =
+                new FutureTask<>(() -> sendGet(gatewayIndex, "/v1/flows/" + ids.get(1) + "?wait=5s"));
+        new Thread(waiting).start();
+        await().atMost(TIMEOUT).until(() -> cluster.parent.getSequenceRequestCount() > requestCount);
+
+        cluster.parent.stopReplies();
+
+        assertThat(sendGet(gatewayIndex, "/metrics").raw().body())
+                .contains("flow_health{health=\"ok\"} 0.0", "flow_health{health=\"unknown\"} 2.0");
+        assertThat(waiting.get().getStatus()).isEqualTo(503);
+    }
+
+    private Response sendGet(int gatewayIndex, String path) throws Exception {
+        return cluster.sendRequest(gatewayIndex, ADMIN_TOKEN, "GET", path, "");
+    }
+}
