@@ -10,6 +10,7 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
@@ -59,7 +60,10 @@ final class WarmUpParent implements Connection<ChildMessage> {
 
     /** Delivers the commands that have accumulated. Messages are encoded and decoded, as on a real connection. */
     void sendCommands(PeerHandler<ParentMessage, ChildMessage> child) throws InvalidProtocolBufferException {
-        outbox.setSequence(++sequence).setCounterRound(sequence).setAwaited(outbox.getReleasedHoldsCount() > 0);
+        outbox.setSequence(++sequence)
+                .setCounterRequest(
+                        CounterRequest.newBuilder().setRound(sequence).setIsSweep(true))
+                .setAwaited(outbox.getReleasedHoldsCount() > 0);
         byte[] bytes = ParentMessage.newBuilder().setCommands(outbox).build().toByteArray();
         outbox = Commands.newBuilder();
         child.onMessage(this, ParentMessage.parseFrom(bytes));

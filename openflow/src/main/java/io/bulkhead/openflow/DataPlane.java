@@ -1,6 +1,7 @@
 package io.bulkhead.openflow;
 
 import io.bulkhead.model.IpProtocol;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ public interface DataPlane {
     int MIN_LABEL = 16;
 
     int MAX_LABEL = (1 << 20) - 1;
+
+    /** Stands for no round of counters. */
+    long UNKNOWN_ROUND = 0;
 
     /**
      * How a packet starts a leg.
@@ -88,10 +92,16 @@ public interface DataPlane {
     void sendProbe(int boundaryPort, int routeLabel, long nonce);
 
     /**
-     * Reads the counters of all hops and exit counters. Each switch's answer goes to {@link Listener#onHopCounters},
-     * with {@code round}. A switch that has not answered the previous round is skipped.
+     * Reads the hop and exit counters of {@code routeLabels}, or of all routes if that is null. Each switch's answer goes
+     * to {@link Listener#onHopCounters}, with {@code round}. A switch that has too many unanswered reads is skipped.
      */
-    void requestHopCounters(long round);
+    void requestHopCounters(long round, @Nullable IntSet routeLabels);
+
+    /**
+     * Runs {@code onReply} when the switch has executed all that was sent to it; never, if the connection is lost first.
+     * Returns false if the switch is unknown, disconnected or silent.
+     */
+    boolean pingSwitch(int switchNumber, Runnable onReply);
 
     /**
      * The packets, probes included, that passed a hop's meter or an exit counter. The count restarts when the switch
@@ -127,6 +137,10 @@ public interface DataPlane {
 
         void onProbe(long nonce);
 
-        void onHopCounters(long round, List<HopCounter> counters);
+        /**
+         * {@code asOfRound} is the latest round whose earlier packets the counts all include, or {@link #UNKNOWN_ROUND}.
+         * It precedes {@code round} if the switch caches its counters.
+         */
+        void onHopCounters(long round, long asOfRound, List<HopCounter> counters);
     }
 }

@@ -23,6 +23,7 @@ import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.TestDomain.Output;
 import io.bulkhead.openflow.TestFrames.Label;
 import io.bulkhead.openflow.pipeline.Frames;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -134,11 +135,27 @@ class ForwardingTest {
         for (int index = 0; index < 100; index++) {
             passedCount += sendFromBoundary(new Label(ROUTE, 0, 64)).size();
         }
-        dataPlane.requestHopCounters(7);
+        dataPlane.requestHopCounters(7, null);
         domain.runEvents();
 
         assertThat(passedCount).isBetween(8, 50);
         assertThat(replica.countersByRound.get(7L)).containsExactly(new HopCounter(FIRST_BOUNDARY, ROUTE, passedCount));
+    }
+
+    @Test
+    void readOfOneRouteReturnsOnlyItsCurrentCounter() {
+        putTransitHop();
+        dataPlane.putExitCounter(FIRST_BOUNDARY, ROUTE + 1, METER + 1);
+        flush();
+        sendFromBoundary(new Label(ROUTE, 0, 64));
+
+        dataPlane.requestHopCounters(7, IntSet.of(ROUTE));
+        dataPlane.requestHopCounters(8, null);
+        domain.runEvents();
+
+        assertThat(replica.countersByRound.get(7L)).containsExactly(new HopCounter(FIRST_BOUNDARY, ROUTE, 1));
+        assertThat(replica.countersByRound.get(8L)).hasSize(2);
+        assertThat(replica.asOfRounds).containsExactly(7L, 8L);
     }
 
     @Test
@@ -150,7 +167,7 @@ class ForwardingTest {
 
         getOnlyOutput(domain.sendFlowPacket(), LAST, BOUNDARY_SWITCH_PORT);
         dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, 1);
-        dataPlane.requestHopCounters(1);
+        dataPlane.requestHopCounters(1, null);
         domain.runEvents();
 
         assertThat(replica.countersByRound.get(1L)).containsExactly(new HopCounter(LAST_BOUNDARY, ROUTE, 2));
@@ -165,7 +182,7 @@ class ForwardingTest {
         replica.disconnect(LAST);
         replica.connect(LAST);
         domain.runEvents();
-        dataPlane.requestHopCounters(1);
+        dataPlane.requestHopCounters(1, null);
         domain.runEvents();
 
         assertThat(replica.countersByRound.get(1L)).containsExactly(new HopCounter(LAST_BOUNDARY, ROUTE, 0));
@@ -200,7 +217,7 @@ class ForwardingTest {
             dataPlane.sendProbe(LAST_BOUNDARY, ROUTE + count % 2, count);
             loopBoundaryOutput();
         }
-        dataPlane.requestHopCounters(1);
+        dataPlane.requestHopCounters(1, null);
         domain.runEvents();
 
         assertThat(replica.probes).hasSize(10_000);

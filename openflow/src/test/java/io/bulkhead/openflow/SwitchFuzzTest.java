@@ -25,7 +25,7 @@ class SwitchFuzzTest {
         DataPlane dataPlane = replica.startTerm(2);
         dataPlane.putHop(FIRST_BOUNDARY, 100, 100, 1_000, new LegStart(100, 0, 200, TestDomain.getPortTo(1)));
         dataPlane.flush(() -> {});
-        dataPlane.requestHopCounters(1);
+        dataPlane.requestHopCounters(1, null);
         domain.runEvents();
         domain.sendFrame(FIRST, TestDomain.BOUNDARY_SWITCH_PORT, Arrays.copyOf(data.consumeBytes(64), 64));
         domain.runEvents();

@@ -30,6 +30,7 @@ final class TestReplica implements DataPlane.Listener {
     final Map<Integer, byte[]> neighbourMessages = new TreeMap<>();
     final List<Long> probes = new ArrayList<>();
     final Map<Long, List<HopCounter>> countersByRound = new TreeMap<>();
+    final List<Long> asOfRounds = new ArrayList<>();
     boolean hasQuorum = true;
 
     private final TestDomain domain;
@@ -112,7 +113,8 @@ final class TestReplica implements DataPlane.Listener {
     }
 
     @Override
-    public void onHopCounters(long round, List<HopCounter> counters) {
+    public void onHopCounters(long round, long asOfRound, List<HopCounter> counters) {
+        asOfRounds.add(asOfRound);
         countersByRound.computeIfAbsent(round, key -> new ArrayList<>()).addAll(counters);
     }
 

@@ -192,8 +192,8 @@ class MutationTest {
         }
 
         @Override
-        public void onHopCounters(long round, List<DataPlane.HopCounter> counters) {
-            delegate.onHopCounters(round, counters);
+        public void onHopCounters(long round, long asOfRound, List<DataPlane.HopCounter> counters) {
+            delegate.onHopCounters(round, asOfRound, counters);
         }
     }
 }

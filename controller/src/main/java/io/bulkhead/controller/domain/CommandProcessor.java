@@ -1,13 +1,11 @@
 package io.bulkhead.controller.domain;
 
 import io.bulkhead.controller.domain.ParentSession.PendingCommands;
-import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
-import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.routing.Terminal;
@@ -23,12 +21,14 @@ final class CommandProcessor {
     private final HopTable hops;
     private final IngressTable flows;
     private final IngressUpdater updater;
+    private final Measurements measurements;
 
     CommandProcessor(DomainContext context, HopTable hops, IngressTable flows, IngressUpdater updater) {
         this.context = context;
         this.hops = hops;
         this.flows = flows;
         this.updater = updater;
+        measurements = new Measurements(context);
     }
 
     /** Returns whether Commands remain. */
@@ -50,12 +50,7 @@ final class CommandProcessor {
             if (session.reserveIndex == commands.getReservesCount()) {
                 session.reserveIndex = -1;
                 session.queuedCommands.remove();
-                commands.getProbesList().forEach(this::sendProbe);
-                commands.getClockMarkersList()
-                        .forEach(nonce -> context.reports.addProbe(nonce, context.environment.getTimeNs()));
-                if (commands.getCounterRound() != 0) {
-                    context.dataPlane.requestHopCounters(commands.getCounterRound());
-                }
+                measurements.applyCommands(commands);
                 scheduleAcknowledgement(session, commands);
             }
         }
@@ -99,15 +94,6 @@ final class CommandProcessor {
         return request.getSidesCount() > 0
                 && request.getSides(0).getTerminalsCount() > 0
                 && Terminal.isEndpoint(request.getSides(0).getTerminals(0));
-    }
-
-    private void sendProbe(Probe probe) {
-        int label = probe.getRouteLabel();
-        if (context.interior.graph.findPortSwitch(probe.getExitPort()) >= 0
-                && label >= DataPlane.MIN_LABEL
-                && label <= DataPlane.MAX_LABEL) {
-            context.dataPlane.sendProbe(probe.getExitPort(), label, probe.getNonce());
-        }
     }
 
     private void scheduleAcknowledgement(ParentSession session, Commands commands) {

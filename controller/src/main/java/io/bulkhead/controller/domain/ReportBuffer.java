@@ -13,18 +13,20 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Events for the next report. Repeats are merged, so that a parent that does not read cannot make it grow. */
 final class ReportBuffer {
     private static final int MAX_PROBE_COUNT = 1 << 16;
+    private static final int MAX_UNSENT_ROUND_COUNT = 16;
 
     private final List<ReserveReply> replies = new ArrayList<>();
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
     private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
     private final LongArrayList probeTimesNs = new LongArrayList();
-    private RouteCounters.@Nullable Builder counters;
+    private final List<RouteCounters.Builder> counters = new ArrayList<>();
+    private long urgentRound;
+    private boolean hasUrgentCounters;
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
     private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
@@ -41,18 +43,35 @@ final class ReportBuffer {
         }
     }
 
-    /** Adds one switch's counters. Those of an earlier round that are still unsent are obsolete. */
-    void addCounters(long round, List<HopCounter> switchCounters) {
-        if (counters == null || counters.getRound() < round) {
-            counters = RouteCounters.newBuilder().setRound(round);
+    /** The parent waits for the counters of {@code round}. */
+    void setUrgentRound(long round) {
+        urgentRound = round;
+    }
+
+    void addCounters(long round, long asOfRound, List<HopCounter> switchCounters) {
+        RouteCounters.Builder builder = getOrAddCounters(round, asOfRound);
+        for (HopCounter counter : switchCounters) {
+            builder.addRouteLabels(counter.routeLabel())
+                    .addPorts(counter.boundaryPort())
+                    .addPacketCounts(counter.packetCount());
         }
-        if (counters.getRound() == round) {
-            for (HopCounter counter : switchCounters) {
-                counters.addRouteLabels(counter.routeLabel())
-                        .addPorts(counter.boundaryPort())
-                        .addPacketCounts(counter.packetCount());
+    }
+
+    void addPingReply(long round) {
+        getOrAddCounters(round, round).setAreSwitchesResponsive(true);
+    }
+
+    private RouteCounters.Builder getOrAddCounters(long round, long asOfRound) {
+        hasUrgentCounters |= round == urgentRound;
+        for (RouteCounters.Builder builder : counters) {
+            if (builder.getRound() == round && builder.getAsOfRound() == asOfRound) {
+                return builder;
             }
         }
+        counters.removeIf(builder -> Math.abs(round - builder.getRound()) > MAX_UNSENT_ROUND_COUNT);
+        RouteCounters.Builder added = RouteCounters.newBuilder().setRound(round).setAsOfRound(asOfRound);
+        counters.add(added);
+        return added;
     }
 
     void addRemovedFlow(long flowKey) {
@@ -90,12 +109,13 @@ final class ReportBuffer {
                 && statuses.isEmpty());
     }
 
+    /** Returns whether a check of a route waits for any of the probes or counters. */
     boolean hasProbes() {
-        return !probeNonces.isEmpty();
+        return !probeNonces.isEmpty() || hasUrgentCounters;
     }
 
     boolean isEmpty() {
-        return !hasAwaitedEvents() && !hasProbes() && counters == null && unblockedBandwidths == 0;
+        return !hasAwaitedEvents() && !hasProbes() && counters.isEmpty() && unblockedBandwidths == 0;
     }
 
     void drainTo(Report.Builder report) {
@@ -103,9 +123,7 @@ final class ReportBuffer {
                 .addAllBrokenPaths(brokenPaths)
                 .addAllIngresses(statuses.values())
                 .setUnblockedBandwidths(unblockedBandwidths);
-        if (counters != null) {
-            report.addCounters(counters);
-        }
+        counters.forEach(report::addCounters);
         removedFlows.forEach(report::addRemovedFlows);
         probeNonces.forEach(report::addReceivedProbes);
         probeTimesNs.forEach(report::addProbeTimesNs);
@@ -123,7 +141,8 @@ final class ReportBuffer {
         removedFlows.clear();
         probeNonces.clear();
         probeTimesNs.clear();
-        counters = null;
+        counters.clear();
+        hasUrgentCounters = false;
         // Clearing a hash table costs its peak size, which a storm would leave large.
         failedRoutes = new IntLinkedOpenHashSet();
         unconfirmedRoutes = new IntLinkedOpenHashSet();

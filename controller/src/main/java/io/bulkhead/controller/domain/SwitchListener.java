@@ -58,7 +58,7 @@ final class SwitchListener implements DataPlane.Listener {
     }
 
     @Override
-    public void onHopCounters(long round, List<HopCounter> counters) {
-        context.reports.addCounters(round, counters);
+    public void onHopCounters(long round, long asOfRound, List<HopCounter> counters) {
+        context.reports.addCounters(round, asOfRound, counters);
     }
 }

@@ -23,7 +23,11 @@ final class CounterCollection {
         Arrays.fill(counterCounts, 0);
         for (Child child : children.getAll()) {
             if (child.session != null) {
-                child.session.getOutbox().setCounterRound(roundNumber);
+                child.session
+                        .getOutbox()
+                        .getCounterRequestBuilder()
+                        .setRound(roundNumber)
+                        .setIsSweep(true);
             }
         }
     }

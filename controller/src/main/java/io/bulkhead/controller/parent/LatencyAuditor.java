@@ -162,7 +162,11 @@ final class LatencyAuditor {
         if (samplesByNonce.containsKey(sample.probeNonce)) {
             long nonce = sample.audit.route.createNonce(environment.getRandom());
             samplesByNonce.put(nonce, sample);
-            sample.destination.getOutbox().addClockMarkers(nonce);
+            sample.destination
+                    .getOutbox()
+                    .addClockMarkersBuilder()
+                    .setNonce(nonce)
+                    .setEndpoint(sample.audit.route.record.getEndpoint());
         }
     }
 

@@ -87,10 +87,10 @@ final class Region {
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
         commands.getReservesList().forEach(reserve -> planner.addRequest(reserve, nowNs));
         commands.getProbesList().forEach(relay::sendProbe);
-        commands.getClockMarkersList().forEach(relay::reportProbe);
+        commands.getClockMarkersList().forEach(marker -> relay.reportProbe(marker.getNonce()));
         operationRelay.applyCommands(commands, () -> client.findOpenSession() == session);
-        if (commands.getCounterRound() != 0) {
-            relay.requestCounters(commands.getCounterRound());
+        if (commands.hasCounterRequest()) {
+            relay.requestCounters(commands.getCounterRequest().getRound());
         }
     }
 

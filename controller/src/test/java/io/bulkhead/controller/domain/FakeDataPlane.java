@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.openflow.DataPlane;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -124,9 +125,15 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
-    public void requestHopCounters(long round) {
+    public boolean pingSwitch(int switchNumber, Runnable onReply) {
+        return false;
+    }
+
+    @Override
+    public void requestHopCounters(long round, @Nullable IntSet routeLabels) {
         getListener()
                 .onHopCounters(
+                        round,
                         round,
                         exitMeterIds.keySet().stream()
                                 .map(key -> new HopCounter(key.boundaryPort(), key.routeLabel(), 0))

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
@@ -282,7 +283,8 @@ class IngressTest {
         installPair();
         domain.apply(Commands.newBuilder().addFailedRoutes(100));
         domain.runFor(DomainController.MAX_CLEANUP_INTERVAL_NS);
-        domain.apply(Commands.newBuilder().setCounterRound(7));
+        domain.apply(Commands.newBuilder()
+                .setCounterRequest(CounterRequest.newBuilder().setRound(7).setIsSweep(true)));
         assertThat(domain.collect(Report::getCountersList)).singleElement().satisfies(counters -> {
             assertThat(counters.getRound()).isEqualTo(7);
             assertThat(counters.getRouteLabelsList()).containsExactly(101);

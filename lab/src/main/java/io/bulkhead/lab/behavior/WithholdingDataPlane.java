@@ -1,6 +1,7 @@
 package io.bulkhead.lab.behavior;
 
 import io.bulkhead.openflow.DataPlane;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -101,7 +102,12 @@ final class WithholdingDataPlane implements DataPlane {
     }
 
     @Override
-    public void requestHopCounters(long round) {
-        dataPlane.requestHopCounters(round);
+    public void requestHopCounters(long round, @Nullable IntSet routeLabels) {
+        dataPlane.requestHopCounters(round, routeLabels);
+    }
+
+    @Override
+    public boolean pingSwitch(int switchNumber, Runnable onReply) {
+        return dataPlane.pingSwitch(switchNumber, onReply);
     }
 }

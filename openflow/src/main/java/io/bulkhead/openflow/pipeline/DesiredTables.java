@@ -3,6 +3,7 @@ package io.bulkhead.openflow.pipeline;
 import static io.bulkhead.openflow.DataPlane.MAX_LABEL;
 import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 
+import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.HopCounter;
@@ -11,7 +12,10 @@ import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MeterStatistics;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -158,18 +162,41 @@ public final class DesiredTables {
         return exitCounter == null ? null : () -> exitCounter.sentProbeCount++;
     }
 
-    /**
-     * Adds to {@code counters} the packets that passed each hop's and exit counter's meter. A flow entry's counter
-     * would include the packets that the meter dropped.
-     */
-    public void collectCounters(MeterStatistics statistics, List<HopCounter> counters) {
-        while (statistics.moveToNext()) {
-            Rule entry = countedEntriesByMeter.get(statistics.getMeterId());
-            if (entry != null) {
-                long packetCount = statistics.getPassedPacketCount() + entry.sentProbeCount;
-                counters.add(new HopCounter(entry.boundaryPort, entry.routeLabel, packetCount));
-            }
+    public long getAgeMeterId() {
+        return Meters.getAgeMeterId(layout.getBoundaryPorts().size());
+    }
+
+    /** Returns the IDs of the meters that count the packets of {@code routeLabels}. */
+    public LongList findCounterMeters(IntSet routeLabels) {
+        LongList meterIds = new LongArrayList();
+        for (BoundaryPort port : layout.getBoundaryPorts()) {
+            routeLabels.forEach((int label) -> {
+                if (label >= MIN_LABEL && label <= MAX_LABEL) {
+                    addMeterId(getLabelKey(HOP_KEYS, port.getNumber(), label), meterIds);
+                    addMeterId(getLabelKey(EXIT_COUNTER_KEYS, port.getNumber(), label), meterIds);
+                }
+            });
         }
+        return meterIds;
+    }
+
+    private void addMeterId(long entryKey, LongList meterIds) {
+        Rule entry = entries.findCommitted(entryKey);
+        if (entry != null) {
+            meterIds.add(entry.meterId);
+        }
+    }
+
+    /**
+     * Returns the packets that passed the cursor's meter, if it belongs to a hop or an exit counter. A flow entry's
+     * counter would include the packets that the meter dropped.
+     */
+    public @Nullable HopCounter findCounter(MeterStatistics statistics) {
+        Rule entry = countedEntriesByMeter.get(statistics.getMeterId());
+        return entry == null
+                ? null
+                : new HopCounter(
+                        entry.boundaryPort, entry.routeLabel, statistics.getPassedPacketCount() + entry.sentProbeCount);
     }
 
     private void putMetered(long key, Rule entry, byte[] meter) {

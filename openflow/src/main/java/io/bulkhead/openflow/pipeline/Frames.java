@@ -17,8 +17,13 @@ public final class Frames {
 
     public static final MacAddress GATEWAY_MAC = MacAddress.of("06:42:48:00:00:01");
 
+    public static final int MIN_FRAME_LENGTH = 60;
+
     /** IEEE 802 Local Experimental EtherType 1. */
     static final int NEIGHBOUR_ETHER_TYPE = 0x88b5;
+
+    /** IEEE 802 Local Experimental EtherType 2. */
+    static final int AGE_MARKER_ETHER_TYPE = 0x88b6;
 
     static final int MPLS_ETHER_TYPE = 0x8847;
 
@@ -27,7 +32,6 @@ public final class Frames {
     static final int INITIAL_TTL = 255;
 
     private static final int MAX_PAYLOAD_LENGTH = 1400;
-    private static final int MIN_FRAME_LENGTH = 60;
     private static final int ETHER_TYPE_OFFSET = 12;
     private static final int HEADER_LENGTH = 14;
     private static final int PAYLOAD_OFFSET = HEADER_LENGTH + Short.BYTES;
@@ -58,6 +62,10 @@ public final class Frames {
             return Optional.empty();
         }
         return Optional.of(Arrays.copyOfRange(frame, PAYLOAD_OFFSET, PAYLOAD_OFFSET + length));
+    }
+
+    public static byte[] encodeAgeMarker(int length) {
+        return startFrame(AGE_MARKER_ETHER_TYPE, length).array();
     }
 
     public static byte[] encodeProbe(int routeLabel, long nonce) {

@@ -52,6 +52,11 @@ final class Meters {
                 1 + 2L * boundaryPortIndex, NEIGHBOUR_MESSAGES_PER_SECOND, NEIGHBOUR_MESSAGES_PER_SECOND);
     }
 
+    /** Returns the ID of the meter that counts age markers. It follows those of the boundary ports. */
+    static long getAgeMeterId(int boundaryPortCount) {
+        return 1 + 2L * boundaryPortCount;
+    }
+
     static byte[] createProbeMeter(int boundaryPortIndex) {
         return MeterMods.createPacketMeter(2 + 2L * boundaryPortIndex, PROBES_PER_SECOND, PROBES_PER_SECOND);
     }

@@ -77,6 +77,13 @@ final class Pipeline {
         for (BoundaryPort port : layout.getBoundaryPorts()) {
             compileBoundaryPort(port.getSwitchPort(), index++, entries, meters);
         }
+        if (!layout.getBoundaryPorts().isEmpty()) {
+            long ageMeterId = Meters.getAgeMeterId(layout.getBoundaryPorts().size());
+            meters.accept(Meters.createCounter(ageMeterId));
+            entries.accept(matchPort(DEFAULT_PRIORITY, EntryWriter.CONTROLLER_PORT, Frames.AGE_MARKER_ETHER_TYPE)
+                    .applyMeter(ageMeterId)
+                    .drop());
+        }
         for (AccessPort endpoint : layout.getEndpoints()) {
             entries.accept(compileArpResponder(endpoint));
             entries.accept(

@@ -138,8 +138,14 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
-    public void requestHopCounters(long round) {
-        switches.values().forEach(managedSwitch -> managedSwitch.requestCounters(round));
+    public void requestHopCounters(long round, @Nullable IntSet routeLabels) {
+        switches.values().forEach(managedSwitch -> managedSwitch.requestCounters(round, routeLabels));
+    }
+
+    @Override
+    public boolean pingSwitch(int switchNumber, Runnable onReply) {
+        ManagedSwitch managedSwitch = switches.get(switchNumber);
+        return managedSwitch != null && managedSwitch.sendPing(onReply);
     }
 
     boolean isRunning() {

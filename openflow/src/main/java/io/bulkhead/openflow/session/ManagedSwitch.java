@@ -10,6 +10,7 @@ import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
 import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.Wire;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
@@ -48,6 +49,7 @@ final class ManagedSwitch implements SessionHandler {
     private final DesiredTables tables;
     private final Term term;
     private final SwitchMonitor monitor;
+    private final CounterReader counterReader;
     private final BarrierQueue barriers = new BarrierQueue();
     private @Nullable SwitchSession session;
     private @Nullable TableRead read;
@@ -75,7 +77,8 @@ final class ManagedSwitch implements SessionHandler {
         this.switchNumber = layout.getEntry().getNumber();
         this.tables = tables;
         this.term = term;
-        this.monitor = new SwitchMonitor(layout, tables, term.listener());
+        this.monitor = new SwitchMonitor(layout, term.listener());
+        this.counterReader = new CounterReader(tables, term.listener());
     }
 
     void attachSession(SwitchSession session) {
@@ -119,12 +122,20 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     void recordProbe(int boundaryPort, int routeLabel) {
-        monitor.recordProbe(boundaryPort, routeLabel);
+        counterReader.recordProbe(boundaryPort, routeLabel);
     }
 
-    void requestCounters(long round) {
+    /** Returns whether the ping was sent. */
+    boolean sendPing(Runnable onReply) {
+        if (isConfirmedMaster()) {
+            counterReader.sendPing(getSession(), onReply);
+        }
+        return isConfirmedMaster();
+    }
+
+    void requestCounters(long round, @Nullable IntSet routeLabels) {
         if (phase == Phase.WRITING) {
-            monitor.requestCounters(getSession(), round);
+            counterReader.requestCounters(getSession(), round, routeLabels);
         }
     }
 
@@ -150,13 +161,13 @@ final class ManagedSwitch implements SessionHandler {
 
     @Override
     public void onMessage(byte[] message) {
+        if (counterReader.handleReply(message)) {
+            return;
+        }
         switch (Wire.getType(message)) {
             case Wire.BARRIER_REPLY -> onBarrierReply(Wire.getXid(message));
             case Wire.PACKET_IN -> monitor.reportFrame(message);
-            case Wire.MULTIPART_REPLY -> {
-                monitor.reportCounters(message);
-                onReadReply(message);
-            }
+            case Wire.MULTIPART_REPLY -> onReadReply(message);
             case Wire.PORT_STATUS -> onPortStatus(PortState.readStatus(message));
             case Wire.ROLE_REPLY -> onRoleReply((OFRoleReply) Wire.decodeMessage(message));
             case Wire.ERROR -> onError((OFErrorMsg) Wire.decodeMessage(message));
@@ -199,7 +210,7 @@ final class ManagedSwitch implements SessionHandler {
         hasRejectedChange = false;
         remainingRetryTicks = 0;
         barriers.cancelBarriers();
-        monitor.cancelRequests();
+        counterReader.cancelRequests();
     }
 
     private void onRoleReply(OFRoleReply reply) {

@@ -49,6 +49,10 @@ final class Requests {
         return encode(FACTORY.buildRoleRequest().setRole(role).setGenerationId(generationId));
     }
 
+    static byte[] createCounterRead(long meterId) {
+        return encode(FACTORY.buildMeterStatsRequest().setMeterId(meterId));
+    }
+
     static byte[] createEchoReply(byte[] request) {
         byte[] reply = new MessageWriter(Wire.ECHO_REPLY, request.length)
                 .writeBytes(request, Wire.HEADER_LENGTH, request.length - Wire.HEADER_LENGTH)

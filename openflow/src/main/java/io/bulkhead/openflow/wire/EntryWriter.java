@@ -84,9 +84,12 @@ public final class EntryWriter {
         return writer.padToAlignment().closeStructure(openOffset).finishMessage();
     }
 
-    /** Ends an entry that has only a match. */
+    /** Ends an entry that has only a match, or a match and a meter. */
     public byte[] drop() {
-        return writer.closeStructure(openOffset).padToAlignment().finishMessage();
+        if (openOffset != NO_OFFSET) {
+            writer.closeStructure(openOffset).padToAlignment();
+        }
+        return writer.finishMessage();
     }
 
     public byte[] goToTable(int table) {

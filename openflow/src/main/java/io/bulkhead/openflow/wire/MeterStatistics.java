@@ -4,6 +4,7 @@ package io.bulkhead.openflow.wire;
 public final class MeterStatistics {
     private static final int LENGTH_OFFSET = 4;
     private static final int PACKET_COUNT_OFFSET = 16;
+    private static final int BYTE_COUNT_OFFSET = 24;
     private static final int BANDS_OFFSET = 40;
     private static final int BAND_LENGTH = 16;
 
@@ -27,6 +28,10 @@ public final class MeterStatistics {
 
     public long getMeterId() {
         return Wire.readU32(reply, offset);
+    }
+
+    public long getByteCount() {
+        return Wire.readU64(reply, offset + BYTE_COUNT_OFFSET);
     }
 
     /** Returns the number of packets that no band dropped. */

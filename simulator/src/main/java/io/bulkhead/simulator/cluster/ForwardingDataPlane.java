@@ -1,6 +1,7 @@
 package io.bulkhead.simulator.cluster;
 
 import io.bulkhead.openflow.DataPlane;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call on, so that a {@link DomainWrapper} overrides only those that it alters. */
@@ -78,7 +79,12 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
-    public void requestHopCounters(long round) {
-        delegate.requestHopCounters(round);
+    public void requestHopCounters(long round, @Nullable IntSet routeLabels) {
+        delegate.requestHopCounters(round, routeLabels);
+    }
+
+    @Override
+    public boolean pingSwitch(int switchNumber, Runnable onReply) {
+        return delegate.pingSwitch(switchNumber, onReply);
     }
 }

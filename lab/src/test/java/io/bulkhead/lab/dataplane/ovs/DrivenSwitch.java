@@ -139,7 +139,7 @@ final class DrivenSwitch implements DataPlane.Listener, SwitchChannel {
     }
 
     @Override
-    public void onHopCounters(long round, List<HopCounter> newCounters) {
+    public void onHopCounters(long round, long asOfRound, List<HopCounter> newCounters) {
         counters.addAll(newCounters);
     }
 }

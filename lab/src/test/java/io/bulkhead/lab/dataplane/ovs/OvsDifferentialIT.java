@@ -207,7 +207,7 @@ class OvsDifferentialIT {
 
     private static void readCounters(DrivenSwitch target, DataPlane dataPlane) throws IOException {
         target.counters.clear();
-        dataPlane.requestHopCounters(1);
+        dataPlane.requestHopCounters(1, null);
         target.runUntil(() -> !target.counters.isEmpty());
     }
 

@@ -1,0 +1,64 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ClockMarker;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.CounterRequest;
+import io.bulkhead.protocol.Probe;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.BitSet;
+
+/** Sends the probes, counter reads and pings with which the parent checks routes. */
+final class Measurements {
+    private final DomainContext context;
+
+    Measurements(DomainContext context) {
+        this.context = context;
+    }
+
+    void applyCommands(Commands commands) {
+        commands.getProbesList().forEach(this::sendProbe);
+        commands.getClockMarkersList().forEach(this::sendMarker);
+        if (commands.hasCounterRequest()) {
+            CounterRequest request = commands.getCounterRequest();
+            context.dataPlane.requestHopCounters(
+                    request.getRound(), request.getIsSweep() ? null : new IntOpenHashSet(request.getRouteLabelsList()));
+            if (request.getIsUrgent()) {
+                context.reports.setUrgentRound(request.getRound());
+            }
+            if (request.getPingsSwitches()) {
+                pingSwitches(request.getRound());
+            }
+        }
+    }
+
+    private void sendProbe(Probe probe) {
+        int label = probe.getRouteLabel();
+        if (context.interior.graph.findPortSwitch(probe.getExitPort()) >= 0
+                && label >= DataPlane.MIN_LABEL
+                && label <= DataPlane.MAX_LABEL) {
+            context.dataPlane.sendProbe(probe.getExitPort(), label, probe.getNonce());
+        }
+    }
+
+    private void sendMarker(ClockMarker marker) {
+        int switchNumber = marker.hasExitPort()
+                ? context.interior.graph.findPortSwitch(marker.getExitPort())
+                : context.interior.graph.findEndpointSwitch(marker.getEndpoint());
+        context.dataPlane.pingSwitch(
+                switchNumber, () -> context.reports.addProbe(marker.getNonce(), context.environment.getTimeNs()));
+    }
+
+    private void pingSwitches(long round) {
+        BitSet awaitedSwitches = new BitSet();
+        for (int index = 0; index < context.interior.graph.getSwitchCount(); index++) {
+            int switchNumber = index;
+            awaitedSwitches.set(switchNumber, context.dataPlane.pingSwitch(switchNumber, () -> {
+                awaitedSwitches.clear(switchNumber);
+                if (awaitedSwitches.isEmpty()) {
+                    context.reports.addPingReply(round);
+                }
+            }));
+        }
+    }
+}
