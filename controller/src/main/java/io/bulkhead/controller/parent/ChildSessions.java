@@ -2,6 +2,15 @@ package io.bulkhead.controller.parent;
 
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.parent.child.AbstractNetwork;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.ActiveUpdates;
+import io.bulkhead.controller.parent.update.Synchronizer;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Connection;
@@ -83,7 +92,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         if (peer == null) {
             return;
         }
-        Session session = peer.child.session;
+        Session session = peer.child.getSession();
         if (message.hasHello()) {
             handleHello(connection, peer, message.getHello());
         } else if (session != null && session.connection == connection) {
@@ -94,20 +103,20 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     @Override
     public void onDisconnected(Connection<ParentMessage> connection) {
         Peer peer = peers.remove(connection);
-        if (peer != null && peer.child.session != null && peer.child.session.connection == connection) {
+        if (peer != null && peer.child.getSession() != null && peer.child.getSession().connection == connection) {
             endSession(peer.child, "the connection closed");
         }
     }
 
     private void handleHello(Connection<ParentMessage> connection, Peer peer, Hello hello) {
         Child child = peer.child;
-        boolean isStale = child.session != null && hello.getChildTerm() < child.session.childTerm;
+        boolean isStale = child.getSession() != null && hello.getChildTerm() < child.getSession().childTerm;
         if (!peer.isWelcomed
                 || peer.hasSaidHello
                 || isStale
                 || hello.getParentTerm() != environment.getLog().getTerm()) {
             peers.remove(connection);
-            if (child.session != null && child.session.connection == connection) {
+            if (child.getSession() != null && child.getSession().connection == connection) {
                 endSession(child, "it sent a second Hello");
             }
             connection.close("unexpected Hello of term " + hello.getChildTerm());
@@ -117,11 +126,11 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         long nowNs = environment.getTimeNs();
         Session session = new Session(connection, hello.getChildTerm(), nowNs);
         peer.hasSaidHello = true;
-        child.session = session;
+        child.setSession(session);
         // A child that stays away may delay the others' flows by one deadline at most.
         if (2
                         * children.getAll().stream()
-                                .filter(other -> other.session != null)
+                                .filter(other -> other.getSession() != null)
                                 .count()
                 > children.getAll().size()) {
             warmUpEndNs = Math.min(warmUpEndNs, nowNs + Timing.STEP_TIMEOUT_NS);
@@ -133,14 +142,14 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     /** The child's holds end with its session, so the updates that rely on them start again. */
     void endSession(Child child, String reason) {
-        Session session = child.session;
+        Session session = child.getSession();
         if (session == null) {
             return;
         }
         LOG.info("Session with domain {} ended: {}", child.id, reason);
         long nowNs = environment.getTimeNs();
-        child.session = null;
-        child.sessionLostNs = nowNs;
+        child.setSession(null);
+        child.setSessionLostNs(nowNs);
         peers.remove(session.connection);
         session.connection.close(reason);
         network.onSessionLost(child);
@@ -150,12 +159,13 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     /** Returns whether a new leader should still wait for its children, rather than plan around them. */
     boolean isWarmingUp(long nowNs) {
-        return nowNs < warmUpEndNs && children.getAll().stream().anyMatch(child -> child.session == null);
+        return nowNs < warmUpEndNs && children.getAll().stream().anyMatch(child -> child.getSession() == null);
     }
 
     void checkLags(Deadlines deadlines, long nowNs) {
         for (Child child : children.getAll()) {
-            long lagNs = child.session == null ? 0 : child.session.getLagNs(nowNs) - deadlines.getCongestionNs();
+            long lagNs =
+                    child.getSession() == null ? 0 : child.getSession().getLagNs(nowNs) - deadlines.getCongestionNs();
             if (lagNs > MAX_LAG_NS) {
                 endSession(child, "it has applied no command for " + lagNs / Timing.MS + " ms");
             } else if (lagNs > Timing.STEP_TIMEOUT_NS) {
@@ -171,8 +181,8 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             peers.forEach((connection, peer) -> sendWelcome(connection, peer, nowNs));
         }
         for (Child child : children.getAll()) {
-            if (child.session != null) {
-                child.session.sendOutbox(nowNs);
+            if (child.getSession() != null) {
+                child.getSession().sendOutbox(nowNs);
             }
         }
     }

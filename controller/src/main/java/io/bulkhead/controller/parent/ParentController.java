@@ -4,6 +4,42 @@ import com.google.protobuf.ByteString;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.parent.api.ChangeFeed;
+import io.bulkhead.controller.parent.api.GatewaySessions;
+import io.bulkhead.controller.parent.api.OverviewBuilder;
+import io.bulkhead.controller.parent.api.RequestHandler;
+import io.bulkhead.controller.parent.child.AbstractNetwork;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.detection.LatencyAuditor;
+import io.bulkhead.controller.parent.detection.LossAttribution;
+import io.bulkhead.controller.parent.detection.RouteMonitor;
+import io.bulkhead.controller.parent.operations.Operations;
+import io.bulkhead.controller.parent.state.BoundaryLedger;
+import io.bulkhead.controller.parent.state.Counters;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.InheritedFlow;
+import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.ActiveUpdates;
+import io.bulkhead.controller.parent.update.Committer;
+import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.controller.parent.update.FlowDamper;
+import io.bulkhead.controller.parent.update.Installer;
+import io.bulkhead.controller.parent.update.PendingFlows;
+import io.bulkhead.controller.parent.update.Planner;
+import io.bulkhead.controller.parent.update.PlanningQueue;
+import io.bulkhead.controller.parent.update.Reconciler;
+import io.bulkhead.controller.parent.update.Refusals;
+import io.bulkhead.controller.parent.update.RetryQueue;
+import io.bulkhead.controller.parent.update.Synchronizer;
+import io.bulkhead.controller.region.Region;
+import io.bulkhead.controller.region.RegionContext;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -202,18 +238,18 @@ public final class ParentController implements Controller {
                             getEndpoint(record, spec.getSource()),
                             getEndpoint(record, spec.getDestination()));
             flow.restoreFields(record);
-            flow.paths = restorePaths(flow, record.getPathsList(), nowNs);
-            flow.offeredPaths = restorePaths(flow, record.getOfferedPathsList(), nowNs);
-            flow.brokenPaths = restorePaths(flow, record.getBrokenPathsList(), nowNs);
+            flow.setPaths(restorePaths(flow, record.getPathsList(), nowNs));
+            flow.setOfferedPaths(restorePaths(flow, record.getOfferedPathsList(), nowNs));
+            flow.setBrokenPaths(restorePaths(flow, record.getBrokenPathsList(), nowNs));
             // Until the source's Hello shows whether it has the last Ingress.
-            flow.isAwaitingIngress = flow.epoch > 0;
+            flow.setAwaitingIngress(flow.getEpoch() > 0);
             if (record.hasReverse()) {
                 FlowRules.restoreReverse(
                         flow, record.getReverse(), (reverse, paths) -> restorePaths(reverse, paths, nowNs));
             }
             flows.add(flow);
             flows.groups.updateMembership(flow);
-            if (flow.state == FlowState.PENDING) {
+            if (flow.getState() == FlowState.PENDING) {
                 flows.schedule(flow);
             }
         }

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.InventoryUsage;
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;

@@ -1,5 +1,10 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.state.Counters;
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.replication.StoreContents;
@@ -11,8 +16,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies operators' quarantines and releases. One for a domain in a region is logged until the region has it. */
-final class Quarantines {
-    static final String EVIDENCE_KIND = "operator";
+public final class Quarantines {
+    public static final String EVIDENCE_KIND = "operator";
 
     private static final class Delivery {
         final SetQuarantine request;
@@ -55,7 +60,7 @@ final class Quarantines {
     }
 
     /** Ignores a request that names no child and no domain in one. */
-    void applyRequest(SetQuarantine request) {
+    public void applyRequest(SetQuarantine request) {
         DomainEntry child = topology.findDomain(request.getDomain());
         if (child == null) {
             addDelivery(request);

@@ -1,5 +1,26 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.controller.parent.child.AbstractNetwork;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.detection.LatencyAuditor;
+import io.bulkhead.controller.parent.detection.LiarEvacuator;
+import io.bulkhead.controller.parent.detection.RouteMonitor;
+import io.bulkhead.controller.parent.operations.Operations;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.update.ActiveUpdates;
+import io.bulkhead.controller.parent.update.Committer;
+import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.controller.parent.update.FlowDamper;
+import io.bulkhead.controller.parent.update.Installer;
+import io.bulkhead.controller.parent.update.Planner;
+import io.bulkhead.controller.parent.update.RetryQueue;
+import io.bulkhead.controller.parent.update.Update;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.PortStatus;
@@ -13,7 +34,7 @@ import java.util.function.BiConsumer;
  * Acts on a child's reports. Each part is checked against what that child may speak of: its own ports, the routes that
  * cross it, the flows that enter in it, and the requests that were sent to it.
  */
-final class ReportHandler {
+public final class ReportHandler {
     private static final int MAX_ALARM_COUNT = 64;
 
     private final FlowTable flows;
@@ -67,7 +88,7 @@ final class ReportHandler {
     }
 
     /** {@code reportListener} sees each report first, unchecked. */
-    void setListener(BiConsumer<Child, Report> reportListener) {
+    public void setListener(BiConsumer<Child, Report> reportListener) {
         listener = reportListener;
     }
 
@@ -87,10 +108,7 @@ final class ReportHandler {
                 .distinct()
                 .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
         report.getRepliesList().forEach(reply -> planner.onReply(child, reply));
-        Prefetcher.processItems(
-                report.getIngressesList(),
-                chunk -> Prefetcher.loadStatuses(chunk, flows),
-                status -> handleIngressStatus(child, status, nowNs));
+        report.getIngressesList().forEach(status -> handleIngressStatus(child, status, nowNs));
         for (BrokenPath broken : report.getBrokenPathsList()) {
             Flow flow = flows.findByKey(broken.getFlowKey());
             if (flow != null && flow.source.getDomain() == child.number) {
@@ -114,12 +132,12 @@ final class ReportHandler {
         operations.handleReport(child, report);
         retries.onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
         if (report.hasMembers() && child.isRegion) {
-            child.members = report.getMembers().getMembersList();
+            child.setMembers(report.getMembers().getMembersList());
         }
         if (report.hasAlarms()) {
-            child.alarms = report.getAlarms().getAlarmsList().stream()
+            child.setAlarms(report.getAlarms().getAlarmsList().stream()
                     .limit(MAX_ALARM_COUNT)
-                    .toList();
+                    .toList());
         }
         // Last, so that an update never advances past a failure that the same report names.
         session.onApplied(report.getAppliedSequence());
@@ -135,8 +153,7 @@ final class ReportHandler {
                 ignoredClaimCount++;
             }
         }
-        Prefetcher.processItems(
-                reported, Prefetcher::loadRoutes, route -> failures.failReportedRoute(child, route, nowNs));
+        reported.forEach(route -> failures.failReportedRoute(child, route, nowNs));
         if (!reported.isEmpty()) {
             liarEvacuator.onFailuresReported(child, nowNs);
         }
@@ -145,7 +162,7 @@ final class ReportHandler {
     private void handleIngressStatus(Child child, IngressStatus status, long nowNs) {
         Flow flow = flows.findByKey(status.getFlowKey());
         if (flow != null && flow.source.getDomain() == child.number) {
-            child.lastFlowStatusNs = nowNs;
+            child.setLastFlowStatusNs(nowNs);
             damper.handleStatus(flow, status, nowNs);
         } else if (flow != null) {
             ignoredClaimCount++;
@@ -157,9 +174,9 @@ final class ReportHandler {
 
     private void handleLostHold(Child child, long flowKey, long nowNs) {
         Flow flow = flows.findByKey(flowKey);
-        Update update = flow == null ? null : flow.owner.update;
+        Update update = flow == null ? null : flow.owner.getUpdate();
         if (update != null && update.domains.get(child.number)) {
-            if (update.flow.failedUpdateCount > 0 && !update.flow.hasEndpointIn(child.number)) {
+            if (update.flow.getFailedUpdateCount() > 0 && !update.flow.hasEndpointIn(child.number)) {
                 update.flow.getOrCreateStrikes().strikeDomain(child.number, nowNs);
             }
             updates.restart(update, nowNs);
@@ -184,7 +201,7 @@ final class ReportHandler {
             return;
         }
         for (Path path : List.copyOf(route.paths)) {
-            Update update = path.flow.update;
+            Update update = path.flow.getUpdate();
             if (update != null && update.newPaths.contains(path)) {
                 if (!path.flow.hasEndpointIn(child.number)) {
                     path.flow.getOrCreateStrikes().strikeDomain(child.number, nowNs);

@@ -1,0 +1,122 @@
+package io.bulkhead.controller.parent.api;
+
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.FlowFeed;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.LeaderMessage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The durable changes of flows in sequence order, compacted to each flow's latest, and the gateways that follow it. */
+public final class ChangeFeed {
+    private static final int MAX_RECORDS_PER_MESSAGE = 2_000;
+    private static final int MIN_COMPACTION_SIZE = 10_000;
+
+    private static final class Cursor {
+        long sequence;
+        boolean needsReset;
+
+        /** The purged sequence when the subscriber last had a consistent mirror, or none at all. */
+        long purgedSequence;
+    }
+
+    private final Map<Connection<LeaderMessage>, Cursor> cursors = new LinkedHashMap<>();
+    private List<FlowRecord> records = new ArrayList<>();
+    private long sequence;
+    private long purgedSequence;
+    private int compactionSize = MIN_COMPACTION_SIZE;
+
+    public ChangeFeed(long sequence) {
+        this.sequence = sequence;
+    }
+
+    long getSequence() {
+        return sequence;
+    }
+
+    public void append(List<FlowRecord> published, long newPurgedSequence) {
+        records.addAll(published);
+        purgedSequence = newPurgedSequence;
+        if (!published.isEmpty()) {
+            sequence = Math.max(sequence, published.get(published.size() - 1).getSequence());
+        }
+    }
+
+    void subscribe(Connection<LeaderMessage> connection, long afterSequence) {
+        Cursor cursor = new Cursor();
+        cursor.needsReset = afterSequence == 0 || afterSequence > sequence;
+        cursor.sequence = afterSequence;
+        cursors.put(connection, cursor);
+    }
+
+    void unsubscribe(Connection<LeaderMessage> connection) {
+        cursors.remove(connection);
+    }
+
+    /** Sends each subscriber one message, and returns whether one of them could take more. */
+    public boolean sendChanges() {
+        boolean hasMore = false;
+        for (Map.Entry<Connection<LeaderMessage>, Cursor> entry : cursors.entrySet()) {
+            Cursor cursor = entry.getValue();
+            if ((cursor.needsReset || cursor.sequence < sequence)
+                    && entry.getKey().isWritable()) {
+                entry.getKey()
+                        .send(LeaderMessage.newBuilder()
+                                .setFeed(advanceCursor(cursor))
+                                .build());
+                hasMore |= cursor.sequence < sequence;
+            }
+        }
+        if (records.size() >= compactionSize) {
+            compact();
+        }
+        return hasMore;
+    }
+
+    private FlowFeed advanceCursor(Cursor cursor) {
+        // A subscriber behind a newly purged tombstone would never learn of that delete.
+        boolean isReset =
+                cursor.needsReset || (cursor.sequence < purgedSequence && cursor.purgedSequence < purgedSequence);
+        int fromIndex = isReset ? 0 : findIndexAfter(cursor.sequence);
+        int toIndex = Math.min(records.size(), fromIndex + MAX_RECORDS_PER_MESSAGE);
+        cursor.needsReset = false;
+        cursor.purgedSequence = purgedSequence;
+        cursor.sequence =
+                toIndex == records.size() ? sequence : records.get(toIndex - 1).getSequence();
+        return FlowFeed.newBuilder()
+                .setReset(isReset)
+                .addAllFlows(records.subList(fromIndex, toIndex))
+                .setSequence(cursor.sequence)
+                .setPurgedSequence(purgedSequence)
+                .setHasMore(cursor.sequence < sequence)
+                .build();
+    }
+
+    private int findIndexAfter(long afterSequence) {
+        FlowRecord key = FlowRecord.newBuilder().setSequence(afterSequence + 1).build();
+        int index = Collections.binarySearch(records, key, Comparator.comparingLong(FlowRecord::getSequence));
+        return index >= 0 ? index : -index - 1;
+    }
+
+    private void compact() {
+        Set<String> seenIds = new HashSet<>(records.size());
+        List<FlowRecord> latest = new ArrayList<>();
+        for (int index = records.size() - 1; index >= 0; index--) {
+            FlowRecord record = records.get(index);
+            boolean isPurged = record.getState() == FlowState.DELETED && record.getSequence() <= purgedSequence;
+            if (seenIds.add(record.getSpec().getId()) && !isPurged) {
+                latest.add(record);
+            }
+        }
+        Collections.reverse(latest);
+        records = latest;
+        compactionSize = MIN_COMPACTION_SIZE + 3 * latest.size();
+    }
+}

@@ -1,0 +1,159 @@
+package io.bulkhead.controller.parent.api;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.parent.child.AbstractNetwork;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.state.BoundaryLedger;
+import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.ChildAlarm;
+import io.bulkhead.protocol.DomainStatus;
+import io.bulkhead.protocol.LinkStatus;
+import io.bulkhead.protocol.Overview;
+import io.bulkhead.protocol.TrustState;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Describes the domains, boundary links and present alarms for operators. */
+public final class OverviewBuilder {
+    private static final int MAX_CHILD_TEXT_LENGTH = 300;
+    private static final int MAX_MEMBER_EVIDENCE_COUNT = 16;
+
+    private final Environment environment;
+    private final BoundaryTopology topology;
+    private final Children children;
+    private final TrustRegistry trust;
+    private final AbstractNetwork network;
+    private final BoundaryLedger ledger;
+    private Map<String, Alarm> alarmsByKey = Map.of();
+
+    public OverviewBuilder(
+            Environment environment,
+            BoundaryTopology topology,
+            Children children,
+            TrustRegistry trust,
+            AbstractNetwork network,
+            BoundaryLedger ledger) {
+        this.environment = environment;
+        this.topology = topology;
+        this.children = children;
+        this.trust = trust;
+        this.network = network;
+        this.ledger = ledger;
+    }
+
+    public Overview.Builder buildOverview() {
+        Overview.Builder overview = Overview.newBuilder();
+        Map<String, Alarm> alarms = new LinkedHashMap<>();
+        for (Child child : children.getAll()) {
+            DomainStatus status = trust.getStatus(child);
+            overview.addDomains(status);
+            addDomainAlarms(alarms, child, status);
+            addMembers(overview, child);
+        }
+        for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
+            if (topology.isOuterLink(link.getNumber())) {
+                continue;
+            }
+            LinkStatus.State state = network.getLinkState(link.getNumber());
+            overview.addLinks(LinkStatus.newBuilder()
+                    .setNumber(link.getNumber())
+                    .setState(state)
+                    .setReservedAToBKbps(ledger.getReservedKbps(2 * link.getNumber()))
+                    .setReservedBToAKbps(ledger.getReservedKbps(2 * link.getNumber() + 1)));
+            if (state == LinkStatus.State.DOWN) {
+                addAlarm(alarms, "link_down", link.getId(), "a domain at its end reports it down");
+            } else if (state == LinkStatus.State.UNCONFIRMED
+                    && network.isAvailable(link.getDomainA())
+                    && network.isAvailable(link.getDomainB())) {
+                addAlarm(alarms, "link_unconfirmed", link.getId(), "its two ends do not corroborate each other");
+            }
+        }
+        environment
+                .listReplicaAlarms()
+                .forEach(alarm -> addAlarm(alarms, alarm.getKind(), alarm.getSubject(), alarm.getDetail()));
+        alarmsByKey = alarms;
+        return overview.addAllAlarms(alarms.values());
+    }
+
+    /** Lists each domain of a region once, with the region's word for its state. */
+    private void addMembers(Overview.Builder overview, Child child) {
+        Map<String, DomainStatus> reported = new HashMap<>();
+        child.getMembers().forEach(member -> reported.put(member.getId(), member.getStatus()));
+        for (String id : topology.getDomain(child.number).getMemberDomainsList()) {
+            DomainStatus status = child.getSession() == null ? null : reported.get(id);
+            DomainStatus.Builder checked = overview.addMembersBuilder()
+                    .setId(id)
+                    .setRegion(child.id)
+                    .getStatusBuilder()
+                    .setState(TrustState.UNREACHABLE);
+            if (status != null && status.getState() != TrustState.UNRECOGNIZED) {
+                checked.setState(status.getState());
+                status.getEvidenceList().stream()
+                        .limit(MAX_MEMBER_EVIDENCE_COUNT)
+                        .forEach(evidence -> checked.addEvidenceBuilder()
+                                .setKind(truncate(evidence.getKind()))
+                                .setDetail(truncate(evidence.getDetail()))
+                                .setObservedAtMs(evidence.getObservedAtMs()));
+            }
+        }
+    }
+
+    public int countDownLinks() {
+        return (int) topology.getInventory().getBoundaryLinksList().stream()
+                .filter(link -> network.getLinkState(link.getNumber()) == LinkStatus.State.DOWN)
+                .count();
+    }
+
+    private void addDomainAlarms(Map<String, Alarm> alarms, Child child, DomainStatus status) {
+        String evidence = String.join(
+                "; ",
+                status.getEvidenceList().stream()
+                        .map(item -> item.getKind() + ": " + item.getDetail())
+                        .toList());
+        if (status.getState() == TrustState.QUARANTINED) {
+            addAlarm(alarms, "domain_quarantined", child.id, evidence);
+        } else if (status.getState() == TrustState.SUSPECT) {
+            addAlarm(alarms, "domain_suspect", child.id, evidence);
+        }
+        if (child.getSession() == null) {
+            addAlarm(
+                    alarms,
+                    "domain_unreachable",
+                    child.id,
+                    "it has no leader with a session; its flows keep forwarding");
+        } else if (trust.isSlow(child.number, environment.getTimeNs())) {
+            addAlarm(alarms, "domain_slow", child.id, "it missed a deadline, and is a last resort for new paths");
+        }
+        // The prefix keeps a child from raising an alarm in another domain's name.
+        for (ChildAlarm alarm : child.getAlarms()) {
+            addAlarm(
+                    alarms,
+                    truncate(alarm.getKind()),
+                    child.id + "/" + truncate(alarm.getSubject()),
+                    truncate(alarm.getDetail()));
+        }
+    }
+
+    private static String truncate(String text) {
+        return text.substring(0, Math.min(text.length(), MAX_CHILD_TEXT_LENGTH));
+    }
+
+    private void addAlarm(Map<String, Alarm> alarms, String kind, String subject, String detail) {
+        String key = kind + " " + subject;
+        Alarm previous = alarmsByKey.get(key);
+        long raisedAtMs = previous == null ? environment.getWallTimeMs() : previous.getRaisedAtMs();
+        alarms.put(
+                key,
+                Alarm.newBuilder()
+                        .setKind(kind)
+                        .setSubject(subject)
+                        .setDetail(detail)
+                        .setRaisedAtMs(raisedAtMs)
+                        .build());
+    }
+}

@@ -1,0 +1,191 @@
+package io.bulkhead.controller.parent.api;
+
+import io.bulkhead.controller.parent.state.Counters;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.update.PlanningQueue;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FieldErrors;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Submit;
+import io.bulkhead.protocol.SubmitReply;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Validates operators' changes and applies them to the flow table. */
+public final class RequestHandler {
+    /** With more writes or updates than this outstanding, changes are turned away rather than queued. */
+    private static final int MAX_BACKLOG = 200_000;
+
+    private final BoundaryTopology topology;
+    private final FlowTable flows;
+    private final Counters counters;
+    private final PlanningQueue queue;
+    private final LogBatch batch;
+
+    public RequestHandler(
+            BoundaryTopology topology, FlowTable flows, Counters counters, PlanningQueue queue, LogBatch batch) {
+        this.topology = topology;
+        this.flows = flows;
+        this.counters = counters;
+        this.queue = queue;
+        this.batch = batch;
+    }
+
+    /** The reply must not be sent before this step is committed. */
+    public SubmitReply handleSubmit(Submit submit) {
+        boolean isOverloaded = queue.getSize() + batch.getUncommittedWriteCount() > MAX_BACKLOG;
+        SubmitReply.Builder reply = SubmitReply.newBuilder();
+        for (FlowChange change : submit.getChangesList()) {
+            reply.addOutcomes(
+                    isOverloaded
+                            ? buildError(
+                                    Outcome.Code.OVERLOADED,
+                                    "",
+                                    "",
+                                    "more than " + MAX_BACKLOG + " changes are waiting")
+                            : handleChange(change, submit.getDryRun()));
+        }
+        return reply.build();
+    }
+
+    private Outcome handleChange(FlowChange change, boolean isDryRun) {
+        try {
+            return change.hasPut() ? handlePut(change, isDryRun) : handleDelete(change, isDryRun);
+        } catch (InvalidFieldException e) {
+            return buildError(Outcome.Code.INVALID, e.getField(), e.getValue(), e.getDetail());
+        }
+    }
+
+    private Outcome handlePut(FlowChange change, boolean isDryRun) {
+        FlowSpec spec = FlowSpecs.validate(change.getPut());
+        checkNames(spec);
+        EndpointEntry source = Objects.requireNonNull(topology.findEndpoint(spec.getSource()));
+        EndpointEntry destination = Objects.requireNonNull(topology.findEndpoint(spec.getDestination()));
+        Flow stored = flows.findById(spec.getId());
+        Flow live = stored == null || stored.isDeleteRequested() ? null : stored;
+        // Before the precondition, so that the retry of a conditional put succeeds.
+        if (live != null && live.getSpec().equals(spec)) {
+            return buildAcceptance(live.getRevision());
+        }
+        if (!meetsPrecondition(change, live)) {
+            return buildMismatch(change, live);
+        }
+        Flow sameMatch = flows.findByMatch(new FlowTable.Match(source, destination, spec));
+        if (sameMatch != null && sameMatch != live) {
+            return buildDuplicate(spec, sameMatch);
+        }
+        Flow oppositeMatch =
+                spec.getBidirectional() ? flows.findByMatch(new FlowTable.Match(destination, source, spec)) : null;
+        if (oppositeMatch != null && oppositeMatch != live) {
+            return buildDuplicate(spec, oppositeMatch);
+        }
+        flows.groups.checkMemberCount(spec.getDiversityGroup(), live);
+        if (isDryRun) {
+            return buildAcceptance(0);
+        }
+        Flow flow = sameMatch;
+        if (flow == null
+                || !flow.source.equals(source)
+                || flow.getSpec().getBidirectional() != spec.getBidirectional()) {
+            if (stored != null) {
+                flows.supersede(stored);
+            }
+            flow = new Flow(counters.issueKey(), spec, source, destination);
+            if (spec.getBidirectional()) {
+                flow.setReverse(new Flow(counters.issueKey(), flow));
+            }
+            flows.add(flow);
+        }
+        flow.setSpec(spec);
+        return acceptRevision(flow);
+    }
+
+    private Outcome handleDelete(FlowChange change, boolean isDryRun) {
+        Flow flow = flows.findById(change.getDelete());
+        if (flow == null) {
+            return buildError(Outcome.Code.NOT_FOUND, "id", change.getDelete(), "is not a known flow");
+        }
+        if (flow.isDeleteRequested()) {
+            return buildAcceptance(flow.getRevision());
+        }
+        if (!meetsPrecondition(change, flow)) {
+            return buildMismatch(change, flow);
+        }
+        if (isDryRun) {
+            return buildAcceptance(0);
+        }
+        flows.requestDelete(flow);
+        return acceptRevision(flow);
+    }
+
+    private Outcome acceptRevision(Flow flow) {
+        flow.setRevision(counters.issueRevision());
+        FlowRules.copyRequestToReverse(flow);
+        if (flows.groups.updateMembership(flow)) {
+            flow.setGroupRevision(flow.getRevision());
+        }
+        flow.setCause(ChangeCause.REQUEST);
+        flow.setFailedUpdateCount(0);
+        flows.publishState(flow, FlowState.PENDING, null);
+        flows.publish(flow);
+        flows.invalidate(flow);
+        return buildAcceptance(flow.getRevision());
+    }
+
+    private void checkNames(FlowSpec spec) {
+        FieldErrors errors = new FieldErrors();
+        if (topology.findEndpoint(spec.getSource()) == null) {
+            errors.addError("source", spec.getSource(), "is not a known endpoint");
+        }
+        if (topology.findEndpoint(spec.getDestination()) == null) {
+            errors.addError("destination", spec.getDestination(), "is not a known endpoint");
+        }
+        for (String domain : spec.getExcludeDomainsList()) {
+            if (topology.findOwner(domain) == BoundaryTopology.NO_DOMAIN) {
+                errors.addError("exclude_domains", domain, "is not a known domain");
+            }
+        }
+        errors.throwIfAny();
+    }
+
+    private static boolean meetsPrecondition(FlowChange change, @Nullable Flow flow) {
+        return !change.hasExpectedRevision() || change.getExpectedRevision() == (flow == null ? 0 : flow.getRevision());
+    }
+
+    private static Outcome buildMismatch(FlowChange change, @Nullable Flow flow) {
+        String detail = flow == null ? "the flow does not exist" : "the flow is at revision " + flow.getRevision();
+        return buildError(
+                Outcome.Code.REVISION_MISMATCH, "revision", Long.toString(change.getExpectedRevision()), detail);
+    }
+
+    private static Outcome buildDuplicate(FlowSpec spec, Flow other) {
+        String detail = "flow " + other.getSpec().getId()
+                + (other.getSpec().getSource().equals(spec.getSource())
+                        ? " has the same source, destination, protocol and port"
+                        : " has the same protocol and port in the opposite direction, and one of the two flows is bidirectional");
+        return buildError(Outcome.Code.DUPLICATE_MATCH, "port", Integer.toString(spec.getPort()), detail);
+    }
+
+    private static Outcome buildAcceptance(long revision) {
+        return Outcome.newBuilder().setRevision(revision).build();
+    }
+
+    public static Outcome buildError(Outcome.Code code, String field, String value, String detail) {
+        return Outcome.newBuilder()
+                .setCode(code)
+                .setField(field)
+                .setValue(value)
+                .setDetail(detail)
+                .build();
+    }
+}

@@ -1,0 +1,223 @@
+package io.bulkhead.controller.parent.child;
+
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.RetryQueue;
+import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.protocol.LinkStatus;
+import io.bulkhead.protocol.PortStatus;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.DomainCosts;
+import io.bulkhead.routing.InvalidClaimException;
+import io.bulkhead.routing.TopologyView;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the children say of their ports and costs, cross-checked, and the view of it that searches use. */
+public final class AbstractNetwork {
+    /** Each applied change discards the searches' caches, so each domain gets only a share of them. */
+    private static final int CHANGE_BURST_COUNT = 32;
+
+    private static final long CHANGE_INTERVAL_NS = 100 * Timing.MS;
+    private static final long QUARANTINED_CHANGE_INTERVAL_NS = 2_000 * Timing.MS;
+
+    /** Far above what the damping in an honest domain lets through. */
+    private static final int CHURN_BURST_COUNT = 1_000;
+
+    private static final long CHURN_INTERVAL_NS = 10 * Timing.MS;
+
+    /** One domain's claims that have not reached the view yet. */
+    private static final class Claims {
+        final TokenBucket changeLimit;
+
+        /** Separate, because a neighbour can cause these by changing its token. */
+        final TokenBucket portChangeLimit;
+
+        final TokenBucket churnLimit;
+        long appliedNs;
+        boolean hasPortChanges;
+
+        @Nullable
+        CostAdvertisement advertisement;
+
+        Claims(long nowNs) {
+            changeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nowNs);
+            portChangeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nowNs);
+            churnLimit = new TokenBucket(CHURN_BURST_COUNT, CHURN_INTERVAL_NS, nowNs);
+            appliedNs = nowNs - QUARANTINED_CHANGE_INTERVAL_NS;
+        }
+    }
+
+    private final BoundaryTopology topology;
+    private final Children children;
+    private final TrustRegistry trust;
+    private final RetryQueue retries;
+    private final Claims[] claims;
+    private final @Nullable DomainCosts[] costs;
+
+    /** By directed link: what the domain that it leaves says of its end. */
+    private final PortStatus[] ports;
+
+    private final BitSet usableLinks = new BitSet();
+    private BitSet drainedLinks = new BitSet();
+    private BitSet drainedDomains = new BitSet();
+    private BitSet barredDomains = new BitSet();
+    private @Nullable TopologyView view;
+    private long viewCount;
+
+    public AbstractNetwork(
+            BoundaryTopology topology, Children children, TrustRegistry trust, RetryQueue retries, long nowNs) {
+        this.topology = topology;
+        this.children = children;
+        this.trust = trust;
+        this.retries = retries;
+        claims = new Claims[topology.getDomainCount()];
+        Arrays.setAll(claims, domain -> new Claims(nowNs));
+        costs = new DomainCosts[claims.length];
+        ports = new PortStatus[topology.getDirectedLinkCount()];
+        Arrays.fill(ports, PortStatus.getDefaultInstance());
+    }
+
+    public boolean isAvailable(int domain) {
+        return costs[domain] != null;
+    }
+
+    public @Nullable DomainCosts findCosts(int domain) {
+        return costs[domain];
+    }
+
+    public long getViewCount() {
+        return viewCount;
+    }
+
+    public TopologyView getView() {
+        if (view == null || !barredDomains.equals(trust.getBarred())) {
+            barredDomains = trust.getBarred();
+            viewCount++;
+            view = createView(new BitSet(), Map.of()).withoutTransit(barredDomains);
+        }
+        return view;
+    }
+
+    /** Returns the view that searches would have without {@code cutLinks}, and with other costs for some domains. */
+    public TopologyView createView(BitSet cutLinks, Map<Integer, DomainCosts> costsByDomain) {
+        BitSet links = (BitSet) usableLinks.clone();
+        links.andNot(drainedLinks);
+        links.andNot(cutLinks);
+        @Nullable DomainCosts[] viewCosts = costs.clone();
+        costsByDomain.forEach((domain, domainCosts) -> viewCosts[domain] = domainCosts);
+        return new TopologyView(topology, viewCosts, links);
+    }
+
+    /** The caller must not change the arguments afterwards. */
+    public void setDrained(BitSet links, BitSet domains) {
+        drainedLinks = links;
+        drainedDomains = domains;
+        view = null;
+        retries.onTopologyChanged();
+    }
+
+    /** Returns the union of {@code domains} and the drained ones, and changes neither. */
+    public BitSet addDrainedDomains(BitSet domains) {
+        if (drainedDomains.isEmpty()) {
+            return domains;
+        }
+        BitSet union = (BitSet) domains.clone();
+        union.or(drainedDomains);
+        return union;
+    }
+
+    public LinkStatus.State getLinkState(int link) {
+        if (ports[2 * link].getDown() || ports[2 * link + 1].getDown()) {
+            return LinkStatus.State.DOWN;
+        }
+        return usableLinks.get(link) ? LinkStatus.State.UP : LinkStatus.State.UNCONFIRMED;
+    }
+
+    /** Bad news takes effect here; good news waits for {@link #applyClaims}. */
+    public void onPortStatus(Child child, PortStatus status) throws InvalidClaimException {
+        int link = status.getPort();
+        int exit = topology.findExit(child.number, link);
+        if (exit < 0) {
+            throw new InvalidClaimException(
+                    InvalidClaimException.PHANTOM_PORT,
+                    "port " + Integer.toUnsignedString(link) + " is not a port of " + child.id);
+        }
+        ports[exit] = status;
+        if (isCorroborated(link)) {
+            claims[child.number].hasPortChanges |= !usableLinks.get(link);
+        } else if (usableLinks.get(link)) {
+            usableLinks.clear(link);
+            view = null;
+        }
+    }
+
+    /** Each end must have received the token that the other says it sent, which proves that exact pair of ports. */
+    private boolean isCorroborated(int link) {
+        return isHeard(ports[2 * link], ports[2 * link + 1]) && isHeard(ports[2 * link + 1], ports[2 * link]);
+    }
+
+    private static boolean isHeard(PortStatus sender, PortStatus receiver) {
+        return !sender.getDown() && sender.getSentToken() != 0 && sender.getSentToken() == receiver.getReceivedToken();
+    }
+
+    public void onAdvertisement(Child child, CostAdvertisement advertisement, long nowNs) {
+        claims[child.number].advertisement = advertisement;
+        if (!claims[child.number].churnLimit.tryAcquire(nowNs)) {
+            trust.quarantine(
+                    child.number,
+                    "churn",
+                    "sent more than " + 1_000 * Timing.MS / CHURN_INTERVAL_NS + " advertisements a second");
+        }
+    }
+
+    /** The domain's ports stay as they were, since silence is not failure, but no new path can use it. */
+    public void onSessionLost(Child child) {
+        claims[child.number].advertisement = null;
+        costs[child.number] = null;
+        view = null;
+    }
+
+    public void applyClaims(long nowNs) {
+        for (Child child : children.getAll()) {
+            Claims pending = claims[child.number];
+            if (pending.advertisement == null && !pending.hasPortChanges) {
+                continue;
+            }
+            boolean isDamped =
+                    trust.isQuarantined(child.number) && nowNs - pending.appliedNs < QUARANTINED_CHANGE_INTERVAL_NS;
+            boolean hasToken = !isDamped
+                    && (pending.advertisement == null ? pending.portChangeLimit : pending.changeLimit)
+                            .tryAcquire(nowNs);
+            if (hasToken) {
+                pending.appliedNs = nowNs;
+                applyClaims(child, pending);
+            }
+        }
+    }
+
+    private void applyClaims(Child child, Claims pending) {
+        for (int link = 0; pending.hasPortChanges && link < topology.getLinkCount(); link++) {
+            if (topology.findExit(child.number, link) >= 0 && isCorroborated(link)) {
+                usableLinks.set(link);
+            }
+        }
+        pending.hasPortChanges = false;
+        if (pending.advertisement != null) {
+            try {
+                costs[child.number] = DomainCosts.parse(topology, child.number, pending.advertisement);
+            } catch (InvalidClaimException e) {
+                // The last valid costs stay, for the flows that begin or end in the domain.
+                trust.quarantine(child.number, e.getKind(), e.getDetail());
+            }
+            pending.advertisement = null;
+        }
+        view = null;
+        if (trust.getBarred().get(child.number)) {
+            retries.onEndDomainChanged(child.number);
+        } else {
+            retries.onTopologyChanged();
+        }
+    }
+}

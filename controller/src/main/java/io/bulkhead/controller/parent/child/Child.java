@@ -1,0 +1,94 @@
+package io.bulkhead.controller.parent.child;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.protocol.ChildAlarm;
+import io.bulkhead.protocol.MemberStatus;
+import io.bulkhead.protocol.TrustState;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One domain or region below this parent, across its sessions. */
+public final class Child {
+    public final int number;
+    public final String id;
+    public final boolean isRegion;
+
+    /** The flows that enter the network in this domain and are not deleted yet. */
+    public final Set<Flow> ingressFlows = new ObjectLinkedOpenHashSet<>();
+
+    /** A Hello costs time in proportion to the child's flows, so a child cannot reconnect at will. */
+    public final TokenBucket welcomeLimit;
+
+    /** After a restore from a backup, an honest child has some flows whose keys were issued again. */
+    public final TokenBucket foreignStatusLimit;
+
+    private @Nullable Session session;
+
+    private long sessionLostNs;
+    private long lastFlowStatusNs;
+    private List<ChildAlarm> alarms = List.of();
+
+    /** What a region says of the domains in it, unchecked. */
+    private List<MemberStatus> members = List.of();
+
+    Child(DomainEntry entry, long nowNs) {
+        number = entry.getNumber();
+        id = entry.getId();
+        isRegion = entry.getMemberDomainsCount() > 0;
+        sessionLostNs = nowNs;
+        lastFlowStatusNs = nowNs;
+        foreignStatusLimit = new TokenBucket(500, 1_000 * Timing.MS, nowNs);
+        welcomeLimit = new TokenBucket(8, 500 * Timing.MS, nowNs);
+    }
+
+    /** Returns whether the child, or by its word a domain in it, cannot report a cut. */
+    public boolean hasUnreachableDomain() {
+        return session == null
+                || members.stream().anyMatch(member -> member.getStatus().getState() == TrustState.UNREACHABLE);
+    }
+
+    /** Returns whether the child is absent, but not yet for longer than an election takes. */
+    public boolean isFailingOver(long nowNs) {
+        return session == null && nowNs - sessionLostNs < Timing.FAILOVER_GRACE_NS;
+    }
+
+    public @Nullable Session getSession() {
+        return session;
+    }
+
+    public void setSession(@Nullable Session session) {
+        this.session = session;
+    }
+
+    public void setSessionLostNs(long sessionLostNs) {
+        this.sessionLostNs = sessionLostNs;
+    }
+
+    public long getLastFlowStatusNs() {
+        return lastFlowStatusNs;
+    }
+
+    public void setLastFlowStatusNs(long lastFlowStatusNs) {
+        this.lastFlowStatusNs = lastFlowStatusNs;
+    }
+
+    public List<ChildAlarm> getAlarms() {
+        return alarms;
+    }
+
+    public void setAlarms(List<ChildAlarm> alarms) {
+        this.alarms = alarms;
+    }
+
+    public List<MemberStatus> getMembers() {
+        return members;
+    }
+
+    public void setMembers(List<MemberStatus> members) {
+        this.members = members;
+    }
+}

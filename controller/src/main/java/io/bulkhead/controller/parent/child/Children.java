@@ -1,0 +1,46 @@
+package io.bulkhead.controller.parent.child;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.model.DomainEntry;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The children, by domain number. */
+public final class Children {
+    private final @Nullable Child[] childrenByNumber;
+    private final List<Child> children = new ArrayList<>();
+
+    public Children(BoundaryTopology topology, long nowNs) {
+        childrenByNumber = new Child[topology.getDomainCount()];
+        for (DomainEntry entry : topology.getInventory().getDomainsList()) {
+            Child child = new Child(entry, nowNs);
+            childrenByNumber[child.number] = child;
+            children.add(child);
+        }
+        int outside = topology.getOutsideDomain();
+        if (outside != BoundaryTopology.NO_DOMAIN) {
+            // Inherited routes visit it. It is not listed, and never has a session.
+            childrenByNumber[outside] = new Child(
+                    DomainEntry.newBuilder().setNumber(outside).setId("outside").build(), nowNs);
+        }
+    }
+
+    public List<Child> getAll() {
+        return children;
+    }
+
+    public Child getChild(int domain) {
+        return Objects.requireNonNull(childrenByNumber[domain]);
+    }
+
+    public @Nullable Session findSession(int domain) {
+        return getChild(domain).getSession();
+    }
+
+    public Child getSource(Flow flow) {
+        return getChild(flow.source.getDomain());
+    }
+}

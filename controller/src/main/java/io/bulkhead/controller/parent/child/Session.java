@@ -1,0 +1,71 @@
+package io.bulkhead.controller.parent.child;
+
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.ParentMessage;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The ordered stream of commands to one leader of a child, from its Hello until the connection closes. */
+public final class Session {
+    private static final long HEARTBEAT_INTERVAL_NS = 250 * Timing.MS;
+
+    private record Waiter(long sequence, Runnable action) {}
+
+    public final Connection<ParentMessage> connection;
+    public final long childTerm;
+
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final LongArrayFIFOQueue unappliedSendTimesNs = new LongArrayFIFOQueue();
+    private Commands.@Nullable Builder outbox;
+    private long sentSequence;
+    private long lastSentNs;
+
+    public Session(Connection<ParentMessage> connection, long childTerm, long nowNs) {
+        this.connection = connection;
+        this.childTerm = childTerm;
+        lastSentNs = nowNs;
+    }
+
+    /** Returns the Commands that the end of this step sends. */
+    public Commands.Builder getOutbox() {
+        if (outbox == null) {
+            outbox = Commands.newBuilder().setSequence(sentSequence + 1);
+        }
+        return outbox;
+    }
+
+    /** Runs {@code action} once the child has applied this step's commands; never, if the session ends first. */
+    public void runWhenApplied(Runnable action) {
+        waiters.add(new Waiter(getOutbox().setAwaited(true).getSequence(), action));
+    }
+
+    public void onApplied(long claimedSequence) {
+        long sequence = Math.min(claimedSequence, sentSequence);
+        while (sentSequence - unappliedSendTimesNs.size() < sequence) {
+            unappliedSendTimesNs.dequeueLong();
+        }
+        while (!waiters.isEmpty() && waiters.element().sequence() <= sequence) {
+            waiters.remove().action().run();
+        }
+    }
+
+    /** Returns the age of the oldest command that the child has not applied. */
+    public long getLagNs(long nowNs) {
+        return unappliedSendTimesNs.isEmpty() ? 0 : nowNs - unappliedSendTimesNs.firstLong();
+    }
+
+    public void sendOutbox(long nowNs) {
+        if (outbox == null && nowNs - lastSentNs < HEARTBEAT_INTERVAL_NS) {
+            return;
+        }
+        connection.send(ParentMessage.newBuilder().setCommands(getOutbox()).build());
+        outbox = null;
+
+        sentSequence++;
+        lastSentNs = nowNs;
+        unappliedSendTimesNs.enqueue(nowNs);
+    }
+}

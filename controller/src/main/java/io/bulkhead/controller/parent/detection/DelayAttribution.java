@@ -1,0 +1,43 @@
+package io.bulkhead.controller.parent.detection;
+
+import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+
+/**
+ * Decides which domain slow routes point at. Any domain on a route can delay its probes, so a domain becomes suspect
+ * only when it is the only one that all recent slow routes have in common. A single liar is on each of them.
+ */
+final class DelayAttribution {
+    /** Several passes of a small network's audits. */
+    private static final long WINDOW_NS = 60_000 * Timing.MS;
+
+    private static final int MIN_ROUTE_COUNT = 4;
+
+    private record Finding(BitSet domains, long atNs) {}
+
+    private final TrustRegistry trust;
+    private final ArrayDeque<Finding> findings = new ArrayDeque<>();
+
+    DelayAttribution(TrustRegistry trust) {
+        this.trust = trust;
+    }
+
+    void recordDelay(Route route, long nowNs) {
+        BitSet domains = new BitSet();
+        for (int domain : route.domains) {
+            domains.set(domain);
+        }
+        findings.removeIf(finding -> nowNs - finding.atNs() > WINDOW_NS);
+        findings.add(new Finding(domains, nowNs));
+        BitSet commonDomains = (BitSet) domains.clone();
+        findings.forEach(finding -> commonDomains.and(finding.domains()));
+        if (findings.size() >= MIN_ROUTE_COUNT && commonDomains.cardinality() == 1) {
+            String detail =
+                    findings.size() + " audits of routes with no other domain in common exceeded the claimed latency";
+            trust.suspect(commonDomains.nextSetBit(0), "excess_latency", detail, false, nowNs);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.bulkhead.controller.parent.detection;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The small sets of lying domains that could have caused or invented some losses, if one accused domain is honest. Each
+ * loss has a set of possible culprits, and an explanation has a member of each.
+ */
+public final class Explanations {
+    /** More domains than this would have to collude to have an honest one evacuated. */
+    public static final int MAX_LIAR_COUNT = 2;
+
+    private final List<BitSet> liarSets = new ArrayList<>();
+
+    Explanations(int accusedDomain, List<BitSet> culpritSets) {
+        addExplanations(new BitSet(), accusedDomain, culpritSets);
+    }
+
+    private void addExplanations(BitSet liars, int accusedDomain, List<BitSet> culpritSets) {
+        BitSet unexplained = culpritSets.stream()
+                .filter(culprits -> !culprits.intersects(liars))
+                .findFirst()
+                .orElse(null);
+        if (unexplained == null) {
+            liarSets.add(liars);
+        } else if (liars.cardinality() < MAX_LIAR_COUNT) {
+            unexplained.stream().filter(domain -> domain != accusedDomain).forEach(domain -> {
+                BitSet moreLiars = (BitSet) liars.clone();
+                moreLiars.set(domain);
+                addExplanations(moreLiars, accusedDomain, culpritSets);
+            });
+        }
+    }
+
+    /** Returns whether a route through the accused domain crosses a liar, whichever explanation is true. */
+    boolean implicatesRoute(int[] routeDomains) {
+        for (BitSet liars : liarSets) {
+            if (!hasMember(liars, routeDomains)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean hasMember(BitSet liars, int[] domains) {
+        for (int domain : domains) {
+            if (liars.get(domain)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

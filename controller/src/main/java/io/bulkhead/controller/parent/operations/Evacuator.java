@@ -1,0 +1,179 @@
+package io.bulkhead.controller.parent.operations;
+
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.Move;
+import io.bulkhead.controller.parent.update.Mover;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.BlockedFlow;
+import io.bulkhead.protocol.Drain;
+import io.bulkhead.protocol.DrainProgress;
+import io.bulkhead.protocol.Footprint;
+import io.bulkhead.protocol.Scope;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves flows off the drained elements. It scans for them periodically and keeps only soft state, so a new leader, or a
+ * path that was being installed when the drain began, needs no special case.
+ */
+final class Evacuator {
+    private static final long SCAN_INTERVAL_NS = 500 * Timing.MS;
+    private static final long MAX_RETRY_DELAY_NS = 16_000 * Timing.MS;
+
+    /** The first refusal may be due to the holds of other moves. */
+    private static final int BLOCKING_REFUSAL_COUNT = 2;
+
+    private record Failure(Refusal refusal, int count, long retryAtNs) {}
+
+    private final BoundaryTopology topology;
+    private final RouteTable routes;
+    private final Children children;
+    private final DrainTable drains;
+    private final Mover mover;
+    private final ArrayDeque<Flow> candidates = new ArrayDeque<>();
+    private final Map<Flow, Failure> failures = new HashMap<>();
+    private long nextScanNs;
+
+    Evacuator(
+            BoundaryTopology topology,
+            RouteTable routes,
+            Children children,
+            DrainTable drains,
+            Mover mover,
+            long nowNs) {
+        this.topology = topology;
+        this.routes = routes;
+        this.children = children;
+        this.drains = drains;
+        this.mover = mover;
+        nextScanNs = nowNs;
+    }
+
+    /** Has every flow tried again at once. */
+    void onDrainsChanged(long nowNs) {
+        failures.clear();
+        candidates.clear();
+        nextScanNs = nowNs;
+    }
+
+    void startMoves(long nowNs) {
+        if (candidates.isEmpty() && nowNs >= nextScanNs && mover.canStartMove()) {
+            nextScanNs = nowNs + SCAN_INTERVAL_NS;
+            drains.sendSharedSrlgs();
+            Set<Flow> found = drains.getSelection().findFlows(routes, children);
+            failures.keySet().retainAll(found);
+            candidates.addAll(found);
+        }
+        while (!candidates.isEmpty() && mover.canStartMove()) {
+            Flow flow = candidates.remove();
+            Failure failure = failures.get(flow);
+            if ((failure == null || nowNs >= failure.retryAtNs())
+                    && Mover.isMovable(flow)
+                    && flow.isAligned()
+                    && !flow.getSpec().getPinned()
+                    && drains.getSelection().isCrossedByAny(flow.getPaths())) {
+                mover.startMove(
+                        Move.createEvacuation(flow, drains.getSelection()), nowNs, move -> recordResult(move, nowNs));
+            }
+        }
+    }
+
+    private void recordResult(Move move, long startNs) {
+        Failure previous = failures.remove(move.flow);
+        if (move.refusal != null && !move.hasNewPaths()) {
+            int count = previous == null ? 1 : previous.count() + 1;
+            long delayNs = Math.min(MAX_RETRY_DELAY_NS, SCAN_INTERVAL_NS << Math.min(count - 1, 8));
+            failures.put(move.flow, new Failure(move.refusal, count, startNs + delayNs));
+        }
+    }
+
+    /** Returns why {@link #startMoves} skips the flow, unless that is only for now. */
+    private static @Nullable Refusal findObstacle(Flow flow) {
+        if (!flow.wasPlaced() || !flow.isAligned()) {
+            // Its own retries move it, since it has no paths that are known to meet its present specification.
+            return flow.getState() == FlowState.REFUSED ? flow.getRefusal() : null;
+        }
+        return flow.getSpec().getPinned()
+                ? createRefusal(RefusalReason.PINNED, "the flow is pinned; reoptimize it by name to move it")
+                : null;
+    }
+
+    DrainProgress getProgress(Scope scope) {
+        DrainProgress.Builder progress = DrainProgress.newBuilder();
+        Selection selection = new Selection(topology);
+        selection.addScope(scope);
+        Drain drain = scope.hasElement() ? drains.findDrain(scope.getElement()) : null;
+        if (drain != null) {
+            progress.setDrain(drain);
+        }
+        int srlg = Selection.findSharedSrlg(topology, scope.getElement());
+        if (drains.hasSharedSrlg(srlg)) {
+            progress.addAllUnconfirmedDomains(drains.addSrlgLegs(srlg, selection));
+        }
+        if (topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN) {
+            long movingCount = findDelegatedFlows(selection)
+                    .filter(flow -> findBlockingRefusal(flow, selection) == null)
+                    .count();
+            return progress.setMovingFlowCount((int) movingCount)
+                    .setFootprint(Footprint.newBuilder()
+                            .addAllLegIds(listLegsForParent(selection))
+                            .addAllEndpoints(selection.listEndpoints()))
+                    .build();
+        }
+        for (Flow flow : selection.findFlows(routes, children)) {
+            Refusal refusal = findBlockingRefusal(flow, selection);
+            if (refusal == null) {
+                progress.setMovingFlowCount(progress.getMovingFlowCount() + 1);
+            } else {
+                progress.addBlockedFlows(
+                        BlockedFlow.newBuilder().setId(flow.getSpec().getId()).setRefusal(refusal));
+            }
+        }
+        return progress.build();
+    }
+
+    private Stream<Flow> findDelegatedFlows(Selection selection) {
+        return selection.findFlows(routes, children).stream()
+                .filter(flow -> flow.getInherited() != null && flow.getInherited().isDelegated);
+    }
+
+    /** Returns the legs that a region's parent must move: its own, and those of the flows that cannot move inside. */
+    List<Long> listLegsForParent(Selection selection) {
+        LongSortedSet legIds = selection.collectInheritedLegIds(routes);
+        findDelegatedFlows(selection)
+                .filter(flow -> findBlockingRefusal(flow, selection) != null)
+                .flatMap(flow -> flow.getPaths().stream())
+                .filter(selection::isCrossedBy)
+                .forEach(path -> legIds.add(path.version));
+        return List.copyOf(legIds);
+    }
+
+    private @Nullable Refusal findBlockingRefusal(Flow flow, Selection selection) {
+        if (selection.hasEndpointOf(flow)) {
+            return createRefusal(RefusalReason.NO_PATH, "the flow has an endpoint in the domain");
+        }
+        if (flow.isDeleteRequested()
+                || flow.getDirections().stream()
+                        .noneMatch(direction -> selection.isCrossedByAny(direction.getPaths()))) {
+            return null;
+        }
+        Failure failure = failures.get(flow);
+        return failure != null && failure.count() >= BLOCKING_REFUSAL_COUNT ? failure.refusal() : findObstacle(flow);
+    }
+
+    private static Refusal createRefusal(RefusalReason reason, String detail) {
+        return Refusal.newBuilder().setReason(reason).setDetail(detail).build();
+    }
+}

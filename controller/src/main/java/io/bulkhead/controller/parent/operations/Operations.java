@@ -1,0 +1,279 @@
+package io.bulkhead.controller.parent.operations;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.parent.api.RequestHandler;
+import io.bulkhead.controller.parent.child.AbstractNetwork;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.state.BoundaryLedger;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.update.ActiveUpdates;
+import io.bulkhead.controller.parent.update.Mover;
+import io.bulkhead.controller.parent.update.PlanningQueue;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.CutAssessment;
+import io.bulkhead.protocol.DrainedLegs;
+import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.OperationCommand;
+import io.bulkhead.protocol.OperationQuery;
+import io.bulkhead.protocol.OperationReply;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Placement;
+import io.bulkhead.protocol.ProbeResults;
+import io.bulkhead.protocol.RegionDrain;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Scope;
+import io.bulkhead.protocol.SetDrain;
+import io.bulkhead.protocol.Submit;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.InvalidClaimException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The parent's side of drains, reoptimization, what-if and traces. All of it runs outside the path of a reroute. */
+public final class Operations {
+    /** Of dry runs and traces together. */
+    private static final int MAX_QUERY_COUNT = 64;
+
+    private static final int MAX_ASSESSMENT_COUNT = 2;
+
+    private final Environment environment;
+    private final BoundaryTopology topology;
+    private final Children children;
+    private final AbstractNetwork network;
+    private final BoundaryLedger ledger;
+    private final TrustRegistry trust;
+    private final FlowTable flows;
+    private final RouteTable routes;
+    private final ActiveUpdates updates;
+    private final RequestHandler requests;
+    private final DrainTable drains;
+    private final Mover mover;
+    private final Evacuator evacuator;
+    private final Reoptimizer reoptimizer;
+    private final DryRuns dryRuns;
+    private final FlowProber prober;
+    private final RegionQueries regionQueries;
+    private final RegionDrains regionDrains;
+    private final PathExpander expander;
+    private int assessmentCount;
+
+    public Operations(
+            Environment environment,
+            StoreContents store,
+            BoundaryTopology topology,
+            LogBatch batch,
+            Children children,
+            AbstractNetwork network,
+            BoundaryLedger ledger,
+            TrustRegistry trust,
+            FlowTable flows,
+            RouteTable routes,
+            PlanningQueue queue,
+            ActiveUpdates updates,
+            RequestHandler requests) {
+        this.environment = environment;
+        this.topology = topology;
+        this.children = children;
+        this.network = network;
+        this.ledger = ledger;
+        this.trust = trust;
+        this.flows = flows;
+        this.routes = routes;
+        this.updates = updates;
+        this.requests = requests;
+        drains = new DrainTable(topology, store, batch, children, network);
+        mover = new Mover(flows, queue, updates);
+        evacuator = new Evacuator(topology, routes, children, drains, mover, environment.getTimeNs());
+        reoptimizer = new Reoptimizer(flows, children, drains, mover);
+        dryRuns = new DryRuns(environment, topology, network, ledger, children, this::getAvoidedDomains);
+        prober = new FlowProber(environment, children);
+        regionQueries = new RegionQueries(environment, topology, children);
+        regionDrains = new RegionDrains(regionQueries, evacuator);
+        expander = new PathExpander(topology, children, regionQueries);
+    }
+
+    /** Runs every 25 ms, before the reconciler. Drains take precedence over reoptimization. */
+    public void runTick(long nowNs) {
+        mover.beginTick(nowNs);
+        evacuator.startMoves(nowNs);
+        reoptimizer.startMoves(nowNs);
+        dryRuns.expireRuns(nowNs);
+        prober.advanceTraces(nowNs);
+        regionQueries.expireQueries(nowNs);
+    }
+
+    /** Takes the parts of {@code report} that are for an operation. It reads no list while none is in progress. */
+    public void handleReport(Child child, Report report) {
+        if (report.hasDrainedLegs()) {
+            drains.onReport(child, report.getDrainedLegs());
+        }
+        report.getQueryRepliesList().forEach(reply -> regionQueries.onReply(child, reply));
+        if (dryRuns.getCount() > 0) {
+            report.getRepliesList().forEach(reply -> dryRuns.onReply(child, reply));
+        }
+        if (prober.getCount() > 0) {
+            report.getReceivedProbesList().forEach(nonce -> prober.onProbeReceived(child, nonce));
+        }
+    }
+
+    public Outcome executeCommand(OperationCommand command) {
+        return switch (command.getBodyCase()) {
+            case SET_DRAIN -> setDrain(command.getSetDrain());
+            case REOPTIMIZE -> reoptimizer.addRequest(command.getReoptimize());
+            case BODY_NOT_SET -> Outcome.getDefaultInstance();
+        };
+    }
+
+    private Outcome setDrain(SetDrain change) {
+        Outcome outcome = drains.setDrain(change);
+        if (outcome.getCode() == Outcome.Code.ACCEPTED) {
+            onDrainsChanged();
+        }
+        return outcome;
+    }
+
+    private void onDrainsChanged() {
+        // A negotiation keeps the avoided domains that it began with.
+        updates.findUpdates(update -> update.newPaths.isEmpty()).forEach(update -> flows.invalidate(update.flow));
+        evacuator.onDrainsChanged(environment.getTimeNs());
+    }
+
+    private void setRegionDrain(RegionDrain request, Consumer<LeaderMessage.Builder> onReply) {
+        Consumer<Outcome> onOutcome = outcome -> {
+            if (outcome.getCode() == Outcome.Code.ACCEPTED) {
+                onDrainsChanged();
+                onReply.accept(LeaderMessage.newBuilder().setOperationReply(OperationReply.getDefaultInstance()));
+            } else {
+                onReply.accept(LeaderMessage.newBuilder().setOutcome(outcome));
+            }
+        };
+        boolean isRegion = topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN;
+        Outcome own = isRegion ? drains.setDrain(request.getChange()) : null;
+        if (own == null || own.getCode() == Outcome.Code.NOT_FOUND) {
+            regionDrains.setDrain(request, onOutcome);
+        } else {
+            onOutcome.accept(own);
+        }
+    }
+
+    /** Only in a region. */
+    public void setInheritedSrlgs(List<Integer> srlgs) {
+        drains.setInheritedSrlgs(srlgs);
+        onDrainsChanged();
+    }
+
+    /** Only in a region: returns its legs that its parent must move flows off. The SRLGs only confirm their drains. */
+    public DrainedLegs getDrainedLegs() {
+        DrainedLegs.Builder legs =
+                DrainedLegs.newBuilder().addAllLegIds(evacuator.listLegsForParent(drains.getSelection()));
+        drains.getInheritedSrlgs().forEach(srlg -> legs.addSrlgsBuilder().setSrlg(srlg));
+        return legs.build();
+    }
+
+    public PathExpander getExpander() {
+        return expander;
+    }
+
+    /** Calls {@code onReply} once, now or later. */
+    public void executeQuery(OperationQuery query, Consumer<LeaderMessage.Builder> onReply) {
+        Consumer<OperationReply.Builder> onResult =
+                result -> onReply.accept(LeaderMessage.newBuilder().setOperationReply(result));
+        OperationReply.Builder reply = OperationReply.newBuilder();
+        Outcome outcome = Outcome.getDefaultInstance();
+        switch (query.getBodyCase()) {
+            case LIST_DRAINS ->
+                regionDrains.listDrains(drains.getDrains(), result -> onResult.accept(reply.setDrains(result)));
+            case GET_DRAIN_PROGRESS ->
+                regionDrains.getProgress(
+                        query.getGetDrainProgress(), result -> onResult.accept(reply.setDrainProgress(result)));
+            case SET_REGION_DRAIN -> setRegionDrain(query.getSetRegionDrain(), onReply);
+            case GET_REOPTIMIZATION -> onResult.accept(reply.setReoptimization(reoptimizer.getProgress()));
+            case PLACE_FLOW ->
+                outcome = placeFlow(query.getPlaceFlow(), result -> onResult.accept(reply.setPlacement(result)));
+            case ASSESS_CUT ->
+                outcome = assessCut(query.getAssessCut(), result -> onResult.accept(reply.setCut(result)));
+            case PROBE_FLOW ->
+                outcome = probeFlow(
+                        flows.findById(query.getProbeFlow()),
+                        query.getProbeFlow(),
+                        result -> onResult.accept(reply.setProbes(result)));
+            case PROBE_FLOW_KEY ->
+                outcome = probeFlow(
+                        flows.findByKey(query.getProbeFlowKey()),
+                        "",
+                        result -> onResult.accept(reply.setProbes(result)));
+            case EXPAND_LEG, BODY_NOT_SET ->
+                outcome = RequestHandler.buildError(Outcome.Code.INVALID, "query", "", "is not supported");
+        }
+        if (outcome.getCode() != Outcome.Code.ACCEPTED) {
+            onReply.accept(LeaderMessage.newBuilder().setOutcome(outcome));
+        }
+    }
+
+    private Outcome placeFlow(FlowSpec spec, Consumer<Placement> onResult) {
+        if (dryRuns.getCount() + prober.getCount() >= MAX_QUERY_COUNT) {
+            return buildOverloadError(MAX_QUERY_COUNT + " dry runs and traces");
+        }
+        Submit validation = Submit.newBuilder()
+                .addChanges(FlowChange.newBuilder().setPut(spec))
+                .setDryRun(true)
+                .build();
+        Outcome outcome = requests.handleSubmit(validation).getOutcomes(0);
+        if (outcome.getCode() == Outcome.Code.ACCEPTED) {
+            dryRuns.startRun(
+                    FlowSpecs.validate(spec),
+                    flows.findById(spec.getId()),
+                    flows.groups.findGroup(spec.getDiversityGroup()),
+                    onResult);
+        }
+        return outcome;
+    }
+
+    private Outcome assessCut(Scope scope, Consumer<CutAssessment> onResult) {
+        if (assessmentCount == MAX_ASSESSMENT_COUNT) {
+            return buildOverloadError(MAX_ASSESSMENT_COUNT + " assessments of cuts");
+        }
+        try {
+            CutAssessor assessor = new CutAssessor(environment, topology, network, ledger, getAvoidedDomains(), scope);
+            assessmentCount++;
+            assessor.assessFlows(routes, children, assessment -> {
+                assessmentCount--;
+                onResult.accept(assessment);
+            });
+            return Outcome.getDefaultInstance();
+        } catch (InvalidClaimException e) {
+            return RequestHandler.buildError(
+                    Outcome.Code.INVALID, "", "", "a domain gave invalid costs: " + e.getDetail());
+        }
+    }
+
+    private Outcome probeFlow(@Nullable Flow flow, String id, Consumer<ProbeResults> onResult) {
+        if (flow == null || flow.getState() == FlowState.DELETED) {
+            return RequestHandler.buildError(Outcome.Code.NOT_FOUND, "id", id, "is not a known flow");
+        }
+        if (dryRuns.getCount() + prober.getCount() >= MAX_QUERY_COUNT) {
+            return buildOverloadError(MAX_QUERY_COUNT + " dry runs and traces");
+        }
+        prober.startTrace(flow, probes -> expander.completeTrace(flow, probes, onResult));
+        return Outcome.getDefaultInstance();
+    }
+
+    private BitSet getAvoidedDomains() {
+        return network.addDrainedDomains(trust.getBarred());
+    }
+
+    private static Outcome buildOverloadError(String work) {
+        return RequestHandler.buildError(Outcome.Code.OVERLOADED, "", "", work + " are in progress");
+    }
+}

@@ -1,0 +1,77 @@
+package io.bulkhead.controller.parent.state;
+
+import io.bulkhead.routing.BoundaryTopology;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/**
+ * The unreserved capacity of each directed boundary link. A flow's old and new paths both count, so a residual is
+ * negative while a flow moves over a full link that it already uses.
+ */
+public final class BoundaryLedger {
+    private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
+
+    private final BoundaryTopology topology;
+    private final long[] residualsKbps;
+
+    /** The residuals less what finished searches are about to ask for. Workers read and change it, for proposals only. */
+    private final long[] outlookKbps;
+
+    public BoundaryLedger(BoundaryTopology topology) {
+        this.topology = topology;
+        residualsKbps = new long[topology.getDirectedLinkCount()];
+        Arrays.setAll(residualsKbps, topology::getCapacityKbps);
+        outlookKbps = residualsKbps.clone();
+    }
+
+    public void reserve(int[] directedLinks, long bandwidthKbps) {
+        for (int link : directedLinks) {
+            residualsKbps[link] -= bandwidthKbps;
+        }
+        announce(directedLinks, bandwidthKbps);
+    }
+
+    /**
+     * Lowers the outlook, or raises it for a negative {@code bandwidthKbps}. Any thread may call it. Without it, the
+     * thousands of searches that run between two steps would all choose a link that has room for one.
+     */
+    public void announce(int[] directedLinks, long bandwidthKbps) {
+        for (int link : directedLinks) {
+            var unused = (long) ELEMENTS.getAndAdd(outlookKbps, link, -bandwidthKbps);
+        }
+    }
+
+    /** Returns the live outlook, whose values may change while they are read. */
+    public long[] getOutlookKbps() {
+        return outlookKbps;
+    }
+
+    public void release(int[] directedLinks, long bandwidthKbps) {
+        reserve(directedLinks, -bandwidthKbps);
+    }
+
+    /** A flow sends on one version at a time, so it may use what its present paths reserve. */
+    public boolean canAdmit(Flow flow, int[] directedLinks, long bandwidthKbps) {
+        for (int link : directedLinks) {
+            if (residualsKbps[link] < bandwidthKbps
+                    && Math.max(0, residualsKbps[link]) + flow.getReservedKbps(link) < bandwidthKbps) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the live residuals, which only the controller's thread may read. */
+    public long[] getResidualsKbps() {
+        return residualsKbps;
+    }
+
+    public long[] copyResidualsKbps() {
+        return residualsKbps.clone();
+    }
+
+    public long getReservedKbps(int directedLink) {
+        return topology.getCapacityKbps(directedLink) - residualsKbps[directedLink];
+    }
+}

@@ -1,0 +1,87 @@
+package io.bulkhead.controller.parent.state;
+
+import com.google.protobuf.ByteString;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ParentCounters;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryTopology;
+
+/** Issues the parent's identifiers. A value must not leave the parent before the step that issued it is committed. */
+public final class Counters {
+    private final ParentCounters.Builder values;
+    private ParentCounters logged;
+    private final long versionBits;
+    private final int minLabel;
+    private final int maxLabel;
+
+    public Counters(StoreContents store, BoundaryTopology topology) {
+        int depth = topology.getInventory().getDepth();
+        versionBits = Path.getVersionBits(depth);
+        minLabel = getMinLabel(depth);
+        maxLabel = topology.hasRegions() ? getMinLabel(depth + 1) - 1 : DataPlane.MAX_LABEL;
+        ByteString stored = store.getTable(LogBatch.COUNTER_TABLE).get(0);
+        logged = stored == null
+                ? ParentCounters.getDefaultInstance()
+                : LogBatch.parseValue(ParentCounters.parser(), stored);
+        values = logged.toBuilder();
+    }
+
+    /** A route keeps its label in every tier below. So each tier takes three quarters of the labels that are left. */
+    private static int getMinLabel(int depth) {
+        return DataPlane.MAX_LABEL + 1 - ((DataPlane.MAX_LABEL + 1 - DataPlane.MIN_LABEL) >> (2 * depth));
+    }
+
+    int getLabelCount() {
+        return maxLabel + 1 - minLabel;
+    }
+
+    public boolean isLabelOfAncestor(int label) {
+        return label >= DataPlane.MIN_LABEL && label < minLabel;
+    }
+
+    long issueVersion() {
+        return versionBits | issueKey();
+    }
+
+    public long issueKey() {
+        return values.setKey(values.getKey() + 1).getKey();
+    }
+
+    public long issueRevision() {
+        return values.setRevision(values.getRevision() + 1).getRevision();
+    }
+
+    long issueSequence() {
+        return values.setSequence(values.getSequence() + 1).getSequence();
+    }
+
+    /**
+     * Cycles through the label space, so that a label rests long before its reuse. Labels are exempt from the rule on
+     * commits: a child loses the hops that a new leader does not know before that leader can prepare others.
+     */
+    int issueRouteLabel() {
+        int label = values.getRouteLabel() + 1;
+        return values.setRouteLabel(label < minLabel || label > maxLabel ? minLabel : label)
+                .getRouteLabel();
+    }
+
+    public long getSequence() {
+        return values.getSequence();
+    }
+
+    public long getPurgedSequence() {
+        return values.getPurgedSequence();
+    }
+
+    void raisePurgedSequence(long sequence) {
+        values.setPurgedSequence(Math.max(sequence, values.getPurgedSequence()));
+    }
+
+    public void writeChanges(LogBatch batch) {
+        ParentCounters current = values.build();
+        if (!current.equals(logged)) {
+            logged = current;
+            batch.put(LogBatch.COUNTER_TABLE, 0, current);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.bulkhead.controller.parent.state;
+
+import io.bulkhead.routing.RelatedPaths.GroupPath;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Flows that are kept disjoint from each other. One member at a time has an update, which avoids every path that the
+ * others have or were offered. So no member ever has to move for another.
+ */
+public final class DiversityGroup {
+    /** Every request for a member names the legs of all others, and few sites have more disjoint exits than this. */
+    static final int MAX_MEMBER_COUNT = 8;
+
+    final String name;
+    final List<Flow> members = new ArrayList<>(2);
+
+    /** The paths that searches were told to avoid. */
+    private final Set<Path> avoidedPaths = new ObjectLinkedOpenHashSet<>();
+
+    DiversityGroup(String name) {
+        this.name = name;
+    }
+
+    public boolean hasActiveUpdate() {
+        return members.stream().anyMatch(member -> member.getUpdate() != null);
+    }
+
+    /** Returns the paths of all members but {@code flow}, and watches them for {@link #detectReleasedPath}. */
+    List<GroupPath> collectPathsToAvoid(@Nullable Flow flow) {
+        List<Path> paths = collectPaths();
+        paths.removeIf(path -> path.flow == flow);
+        avoidedPaths.addAll(paths);
+        return paths.stream()
+                .map(path -> new GroupPath(
+                        path.direction.source.getDomain(), path.direction.source.getNumber(), path.record))
+                .toList();
+    }
+
+    /** Returns whether a path that a search had to avoid has left the group since the last call. */
+    boolean detectReleasedPath() {
+        return avoidedPaths.retainAll(collectPaths());
+    }
+
+    /** Leaves out the paths from before a member joined: they were not placed for the group, and will be replaced. */
+    private List<Path> collectPaths() {
+        List<Path> paths = new ArrayList<>();
+        for (Flow member : members) {
+            for (Flow direction : member.getDirections()) {
+                if (direction.getPathsRevision() >= member.getGroupRevision()) {
+                    paths.addAll(direction.getPaths());
+                }
+                if (direction.getOfferedRevision() >= member.getGroupRevision()) {
+                    paths.addAll(direction.getOfferedPaths());
+                }
+            }
+        }
+        return paths;
+    }
+}

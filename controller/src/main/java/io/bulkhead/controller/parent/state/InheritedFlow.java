@@ -1,0 +1,67 @@
+package io.bulkhead.controller.parent.state;
+
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.Inheritance;
+import io.bulkhead.routing.BoundaryTopology;
+import org.jspecify.annotations.Nullable;
+
+/** What a region knows of one flow beyond what the top group would: its dealings with its parent. */
+public final class InheritedFlow {
+    final int depth;
+    final boolean isReverse;
+
+    /** The latest Ingress of the parent that has taken effect. The flow's own epoch counts those to the child. */
+    public long epoch;
+
+    /** The region routes the flow whenever it lacks compliant paths. */
+    public boolean isDelegated;
+
+    /** The parent has a hold for the flow, or is asking for one. */
+    public boolean isHeld;
+
+    /** Paths from the parent that wait for the child's answer to an earlier Ingress. */
+    public @Nullable Ingress pendingOffer;
+
+    /** The status that the parent has, if it is known to have one. */
+    public @Nullable IngressStatus reportedStatus;
+
+    public boolean needsReview;
+
+    private InheritedFlow(int depth, Inheritance record) {
+        this.depth = depth;
+        isReverse = record.getReverse();
+        epoch = record.getEpoch();
+        isDelegated = record.getDelegated();
+    }
+
+    /** The source of {@code spec} must be in the region. */
+    public static Flow createFlow(BoundaryTopology topology, long key, FlowSpec spec, Inheritance record) {
+        EndpointEntry destination = topology.findEndpoint(spec.getDestination());
+        if (destination == null) {
+            destination = EndpointEntry.newBuilder()
+                    .setNumber(-1)
+                    .setDomain(topology.getOutsideDomain())
+                    .setIp(record.getDestinationIp())
+                    .build();
+        }
+        Flow flow = new Flow(key, spec, topology.getEndpoint(spec.getSource()), destination);
+        flow.setInherited(new InheritedFlow(topology.getInventory().getDepth(), record));
+        return flow;
+    }
+
+    boolean permitsRouting() {
+        return isDelegated && !isHeld && pendingOffer == null;
+    }
+
+    Inheritance toRecord(EndpointEntry destination) {
+        return Inheritance.newBuilder()
+                .setEpoch(epoch)
+                .setDelegated(isDelegated)
+                .setReverse(isReverse)
+                .setDestinationIp(destination.getIp())
+                .build();
+    }
+}

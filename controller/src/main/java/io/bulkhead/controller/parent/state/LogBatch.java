@@ -1,0 +1,78 @@
+package io.bulkhead.controller.parent.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.bulkhead.replication.LeaderLog;
+import io.bulkhead.replication.Write;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects one step's writes, which are appended atomically, and the actions that must wait for their commit. */
+public final class LogBatch {
+    public static final int FLOW_TABLE = 0;
+    static final int COUNTER_TABLE = 1;
+    public static final int TRUST_TABLE = 2;
+    public static final int DRAIN_TABLE = 7;
+    public static final int QUARANTINE_TABLE = 11;
+    public static final int INHERITED_ROUTE_TABLE = 12;
+
+    /** A region's highest parent term, under key 0. */
+    public static final int PARENT_TERM_TABLE = 13;
+
+    private final LeaderLog log;
+    private List<Write> writes = new ArrayList<>();
+    private List<Runnable> actions = new ArrayList<>();
+    private int uncommittedWriteCount;
+
+    public LogBatch(LeaderLog log) {
+        this.log = log;
+    }
+
+    /** Decodes a stored value. The store's checksums make a failure a bug, not bad input. */
+    public static <M> M parseValue(Parser<M> parser, ByteString value) {
+        try {
+            return parser.parseFrom(value);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public void add(Write write) {
+        writes.add(write);
+    }
+
+    public void put(int table, long key, MessageLite value) {
+        writes.add(new Write(table, key, value));
+    }
+
+    public void delete(int table, long key) {
+        writes.add(new Write(table, key, null));
+    }
+
+    /** Runs {@code action} once this step's changes are durable, which also proves that this replica still leads. */
+    public void runAfterCommit(Runnable action) {
+        actions.add(action);
+    }
+
+    public int getUncommittedWriteCount() {
+        return uncommittedWriteCount;
+    }
+
+    public void append() {
+        if (writes.isEmpty() && actions.isEmpty()) {
+            return;
+        }
+        List<Runnable> committedActions = actions;
+        int writeCount = writes.size();
+        uncommittedWriteCount += writeCount;
+        log.append(writes, () -> {
+            uncommittedWriteCount -= writeCount;
+            committedActions.forEach(Runnable::run);
+        });
+        writes = new ArrayList<>();
+        actions = new ArrayList<>();
+    }
+}

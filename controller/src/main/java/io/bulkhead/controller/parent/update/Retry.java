@@ -1,0 +1,28 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.routing.Shortage;
+import org.jspecify.annotations.Nullable;
+
+/** The next attempt for a flow whose update failed. */
+public final class Retry {
+    final Flow flow;
+
+    /** Null if the attempt waits only for its time. Otherwise it also waits for capacity here, or another topology. */
+    public final @Nullable Shortage shortage;
+
+    /** The value of {@link RetryQueue#getVersion} when the failed update began. */
+    final long seenVersion;
+
+    /** From this time on the attempt is made even if nothing has changed. */
+    final long expiryNs;
+
+    long dueNs;
+
+    Retry(Flow flow, @Nullable Shortage shortage, long seenVersion, long expiryNs) {
+        this.flow = flow;
+        this.shortage = shortage;
+        this.seenVersion = seenVersion;
+        this.expiryNs = expiryNs;
+    }
+}

@@ -1,0 +1,2 @@
+/** The update engine, which alone changes path state. */
+package io.bulkhead.controller.parent.update;

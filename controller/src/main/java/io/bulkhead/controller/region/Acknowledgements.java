@@ -1,0 +1,117 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Commands;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Acknowledges a parent's Commands, in order, once their hops are in the region's log and applied by its children. The
+ * routes of a child that is absent or late are reported as unconfirmed, so that it cannot stall the whole region.
+ */
+final class Acknowledgements {
+    /** Leaves time for the report within the parent's {@link Timing#STEP_TIMEOUT_NS}. */
+    private static final long HOP_TIMEOUT_NS = Timing.STEP_TIMEOUT_NS * 3 / 5;
+
+    /** The routes whose hops one child has been sent. */
+    private record Wait(Child child, Session session, List<Route> routes) {}
+
+    private static final class Pending {
+        final long sequence;
+        final long receivedNs;
+        final boolean isAwaited;
+
+        /** By child number. */
+        final Int2ObjectMap<Wait> waits = new Int2ObjectLinkedOpenHashMap<>();
+
+        boolean isLogged;
+
+        Pending(long sequence, long receivedNs, boolean isAwaited) {
+            this.sequence = sequence;
+            this.receivedNs = receivedNs;
+            this.isAwaited = isAwaited;
+        }
+    }
+
+    private final RegionContext context;
+    private final UpwardReport report;
+    private final ArrayDeque<Pending> queue = new ArrayDeque<>();
+    private long appliedSequence;
+
+    Acknowledgements(RegionContext context, UpwardReport report) {
+        this.context = context;
+        this.report = report;
+    }
+
+    long getAppliedSequence() {
+        return appliedSequence;
+    }
+
+    /** {@code routes} are those whose hops this step sends for the Commands, apart from removals. */
+    void add(Commands commands, List<Route> routes, long nowNs) {
+        Pending pending = new Pending(commands.getSequence(), nowNs, commands.getAwaited());
+        queue.add(pending);
+        pending.isLogged = routes.isEmpty() && commands.getQuarantinesCount() == 0;
+        if (!pending.isLogged) {
+            context.batch().runAfterCommit(() -> pending.isLogged = true);
+        }
+        // Without an update that waits for them, the hops only lower rates. Later ones follow them to the same
+        // children.
+        for (Route route : pending.isAwaited ? routes : List.<Route>of()) {
+            for (int index = route.getFirstHopIndex() + 1; index < route.domains.length; index++) {
+                if (route.domains[index] != context.topology().getOutsideDomain()) {
+                    awaitChild(pending, context.children().getChild(route.domains[index]), route, nowNs);
+                }
+            }
+        }
+    }
+
+    private void awaitChild(Pending pending, Child child, Route route, long nowNs) {
+        Session session = child.getSession();
+        if (session == null || session.getLagNs(nowNs) > getTimeoutNs()) {
+            report.addUnconfirmedRoute(route.label);
+            return;
+        }
+        Wait wait = pending.waits.get(child.number);
+        if (wait == null) {
+            wait = new Wait(child, session, new ArrayList<>());
+            pending.waits.put(child.number, wait);
+            session.runWhenApplied(() -> pending.waits.remove(child.number));
+        }
+        wait.routes().add(route);
+    }
+
+    private long getTimeoutNs() {
+        return HOP_TIMEOUT_NS + context.deadlines().getCongestionNs();
+    }
+
+    void advance(long nowNs) {
+        for (Pending pending = queue.peek(); pending != null; pending = queue.peek()) {
+            boolean isOverdue = nowNs - pending.receivedNs > getTimeoutNs();
+            pending.waits.values().removeIf(wait -> abandonWait(wait, isOverdue, nowNs));
+            if (!pending.isLogged || !pending.waits.isEmpty()) {
+                return;
+            }
+            appliedSequence = queue.remove().sequence;
+            (pending.isAwaited ? report.editAwaited() : report.editBackground()).setAppliedSequence(appliedSequence);
+        }
+    }
+
+    /** Returns whether the wait has ended without an acknowledgement. */
+    private boolean abandonWait(Wait wait, boolean isOverdue, long nowNs) {
+        if (!isOverdue && wait.child().getSession() == wait.session()) {
+            return false;
+        }
+        if (isOverdue) {
+            context.trust().markSlow(wait.child().number, nowNs);
+        }
+        wait.routes().forEach(route -> report.addUnconfirmedRoute(route.label));
+        return true;
+    }
+}

@@ -1,0 +1,284 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.InheritedFlow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.update.Committer;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressPath;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.Inheritance;
+import io.bulkhead.protocol.LivePath;
+import io.bulkhead.protocol.PathRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The flows that enter the network in a region. The region alone commands their ingress, and so orders the parent's
+ * offers and its own: each becomes the next epoch at the child, logged together with the parent's epoch.
+ */
+final class InheritedFlows implements RouteTable.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(InheritedFlows.class);
+    private static final int MAX_PATH_COUNT = 2;
+
+    private final RegionContext context;
+    private final FlowTable flows;
+    private final Committer committer;
+    private final InheritedRoutes routes;
+    private final RegionPlanner planner;
+    private final UpwardReport report;
+    private List<Flow> changedFlows = new ArrayList<>();
+
+    InheritedFlows(
+            RegionContext context,
+            Committer committer,
+            InheritedRoutes routes,
+            RegionPlanner planner,
+            UpwardReport report) {
+        this.context = context;
+        this.committer = committer;
+        this.routes = routes;
+        this.planner = planner;
+        this.report = report;
+        flows = context.flows();
+        flows.setChangeListener(this::markChanged);
+        context.routes().addListener(this);
+    }
+
+    /** The report of an inherited route's failure takes its paths from the parent's flows, so they need no status. */
+    @Override
+    public void onRouteFailed(Route route) {
+        for (Path path : route.isInherited ? route.paths : List.<Path>of()) {
+            InheritedFlow inherited = getInherited(path.flow);
+            IngressStatus reported = inherited.reportedStatus;
+            if (reported != null && !inherited.isDelegated) {
+                IngressStatus.Builder status = reported.toBuilder().clearPaths();
+                reported.getPathsList().stream()
+                        .filter(live -> live.getRouteLabel() != route.label)
+                        .forEach(status::addPaths);
+                inherited.reportedStatus = status.build();
+            }
+        }
+    }
+
+    private static InheritedFlow getInherited(Flow flow) {
+        return Objects.requireNonNull(flow.getInherited());
+    }
+
+    private void markChanged(Flow flow) {
+        InheritedFlow inherited = getInherited(flow);
+        if (!inherited.needsReview) {
+            inherited.needsReview = true;
+            changedFlows.add(flow);
+        }
+    }
+
+    void removeFlow(long flowKey) {
+        Flow flow = flows.findByKey(flowKey);
+        if (flow == null) {
+            report.editAwaited().addRemovedFlows(flowKey);
+        } else {
+            getInherited(flow).pendingOffer = null;
+            flows.requestDelete(flow);
+        }
+    }
+
+    void receiveIngress(Ingress ingress) {
+        Flow flow = findOrCreateFlow(ingress);
+        if (flow == null || flow.isDeleteRequested()) {
+            return;
+        }
+        InheritedFlow inherited = getInherited(flow);
+        inherited.reportedStatus = null;
+        if (ingress.getEpoch() > inherited.epoch && ingress.getPathsCount() == 0) {
+            adoptRequest(flow, ingress);
+        } else if (ingress.getEpoch() > inherited.epoch) {
+            inherited.pendingOffer = ingress;
+        }
+        flows.invalidate(flow);
+    }
+
+    private @Nullable Flow findOrCreateFlow(Ingress ingress) {
+        Flow flow = flows.findByKey(ingress.getFlowKey());
+        if (flow != null) {
+            return flow;
+        }
+        if (context.topology().findEndpoint(ingress.getSpec().getSource()) == null) {
+            LOG.error(
+                    "Ignoring flow_key {}: source {} is not in this region",
+                    ingress.getFlowKey(),
+                    ingress.getSpec().getSource());
+            return null;
+        }
+        Inheritance record = Inheritance.newBuilder()
+                .setReverse(ingress.getReverse())
+                .setDestinationIp(ingress.getDestinationIp())
+                .build();
+        flow = InheritedFlow.createFlow(context.topology(), ingress.getFlowKey(), ingress.getSpec(), record);
+        flows.add(flow);
+        return flow;
+    }
+
+    private void adoptRequest(Flow flow, Ingress ingress) {
+        InheritedFlow inherited = getInherited(flow);
+        inherited.epoch = ingress.getEpoch();
+        inherited.isDelegated = ingress.getDelegated()
+                && flow.destination.getDomain() != context.topology().getOutsideDomain();
+        if (flow.getRevision() != ingress.getRevision()) {
+            flow.setRevision(ingress.getRevision());
+            flow.setCause(ChangeCause.REQUEST);
+            flow.setFailedUpdateCount(0);
+            flows.publishState(flow, FlowState.PENDING, null);
+        }
+        flow.setSpec(ingress.getSpec());
+        flows.markDirty(flow);
+    }
+
+    /** Passes on the offers that can go now, and reports the changed flows. It runs after they have been reconciled. */
+    void reviewFlows(long nowNs) {
+        List<Flow> reviewed = changedFlows;
+        changedFlows = new ArrayList<>();
+        for (Flow flow : reviewed) {
+            InheritedFlow inherited = getInherited(flow);
+            if (flow.isScheduled()) {
+                changedFlows.add(flow);
+                continue;
+            }
+            if (inherited.pendingOffer != null && !flow.isAwaitingIngress()) {
+                forwardOffer(flow, inherited.pendingOffer, nowNs);
+            }
+            inherited.needsReview = flow.isScheduled();
+            if (flow.isScheduled()) {
+                changedFlows.add(flow);
+            } else if (flow.getState() == FlowState.DELETED) {
+                report.editAwaited().addRemovedFlows(flow.key);
+            } else if (isSettled(flow)) {
+                reportStatus(flow);
+            }
+        }
+    }
+
+    /** An offer that cannot be passed on is answered with the present paths, which rejects it. */
+    private void forwardOffer(Flow flow, Ingress offer, long nowNs) {
+        getInherited(flow).pendingOffer = null;
+        adoptRequest(flow, offer);
+        Path survivor = null;
+        List<PathRecord> records = new ArrayList<>(MAX_PATH_COUNT);
+        boolean isValid = offer.getPathsCount() <= MAX_PATH_COUNT
+                && context.children().getSource(flow).getSession() != null;
+        for (IngressPath offered : offer.getPathsList()) {
+            if (offered.getFirstLegId() == 0) {
+                survivor = Path.findVersion(flow.getPaths(), offered.getVersion());
+                // Without the kept version, the rest of the offer is an improvement only on having no path.
+                isValid &= survivor != null || flow.getPaths().isEmpty();
+            } else {
+                PathRecord record = resolvePath(flow, offered);
+                isValid &= record != null;
+                records.add(record);
+            }
+        }
+        if (!isValid || (survivor == null && records.isEmpty())) {
+            planner.releaseHold(flow.key);
+            flows.schedule(flow);
+            return;
+        }
+        planner.consumeHold(flow.key);
+        committer.offerPaths(
+                flow,
+                survivor,
+                records.stream()
+                        .map(record -> context.routes().restorePath(flow, record, nowNs))
+                        .toList());
+    }
+
+    /** Returns null if the path's route does not start at the flow's ingress, or has failed. */
+    private @Nullable PathRecord resolvePath(Flow flow, IngressPath offered) {
+        PathRecord.Builder record = PathRecord.newBuilder()
+                .setVersion(offered.getVersion())
+                .setBandwidthKbps(flow.getSpec().getBandwidthKbps())
+                .setFirstLegId(offered.getFirstLegId());
+        if (offered.getRouteLabel() == DataPlane.NO_LABEL) {
+            return record.build();
+        }
+        Route route = routes.findRoute(offered.getRouteLabel());
+        if (route == null || !route.isInUse() || route.getSourceDomain() != flow.source.getDomain()) {
+            return null;
+        }
+        return record.setRoute(route.record).build();
+    }
+
+    /** The parent has no use for the state of a delegated flow that is about to get paths or a refusal. */
+    private static boolean isSettled(Flow flow) {
+        InheritedFlow inherited = getInherited(flow);
+        return !flow.isDeleteRequested()
+                && !flow.isAwaitingIngress()
+                && inherited.pendingOffer == null
+                && (!inherited.isDelegated || flow.isCompliant() || flow.getState() == FlowState.REFUSED);
+    }
+
+    private void reportStatus(Flow flow) {
+        InheritedFlow inherited = getInherited(flow);
+        IngressStatus status = createStatus(flow).build();
+        if (!Objects.equals(status, inherited.reportedStatus)) {
+            inherited.reportedStatus = status;
+            report.addStatus(status);
+        }
+    }
+
+    private static IngressStatus.Builder createStatus(Flow flow) {
+        InheritedFlow inherited = getInherited(flow);
+        IngressStatus.Builder status = IngressStatus.newBuilder()
+                .setFlowKey(flow.key)
+                .setEpoch(inherited.epoch)
+                .setRevision(flow.getPathsRevision());
+        for (Path path : flow.getPaths()) {
+            LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
+            if (path.isPlacedHere() || path.isPlacedByChild()) {
+                live.setLatencyUs(path.record.getLatencyUs()).setLegId(path.version);
+            } else if (path.route != null) {
+                live.setRouteLabel(path.route.label);
+            }
+            status.addPaths(live);
+        }
+        if (inherited.isDelegated && !flow.isCompliant() && flow.getRefusal() != null) {
+            status.setRefusal(flow.getRefusal().toBuilder().clearDetail());
+        }
+        return status;
+    }
+
+    /** Adds the status of every flow, for a Hello. */
+    void addStatuses() {
+        for (Child child : context.children().getAll()) {
+            for (Flow flow : child.ingressFlows) {
+                boolean isSettled = isSettled(flow);
+                IngressStatus status =
+                        createStatus(flow).setUnconfirmed(!isSettled).build();
+                getInherited(flow).reportedStatus = status;
+                report.addStatus(status);
+            }
+        }
+    }
+
+    /** The next Hello shows the parent that these never arrived. */
+    void dropPendingOffers() {
+        for (Child child : context.children().getAll()) {
+            for (Flow flow : child.ingressFlows) {
+                if (getInherited(flow).pendingOffer != null) {
+                    getInherited(flow).pendingOffer = null;
+                    flows.schedule(flow);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.bulkhead.controller.region;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.detection.LossAttribution;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.LossNotice;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Traces the losses that a region's parent has observed to the region's own children. */
+final class InheritedLosses {
+    /** That of the parent's {@link LossAttribution}. */
+    private static final long WINDOW_NS = 5_000 * Timing.MS;
+
+    private final RegionContext context;
+    private final InheritedRoutes routes;
+    private final LossAttribution attribution;
+
+    /** By child: the losses of this window that it could have caused or invented. */
+    private final int[] lossCounts;
+
+    /** By child: the latest of those. */
+    private final @Nullable Route[] lossyRoutes;
+
+    private long windowStartNs;
+
+    InheritedLosses(RegionContext context, InheritedRoutes routes, LossAttribution attribution) {
+        this.context = context;
+        this.routes = routes;
+        this.attribution = attribution;
+        lossCounts = new int[context.topology().getDomainCount()];
+        lossyRoutes = new Route[lossCounts.length];
+        windowStartNs = context.environment().getTimeNs() - WINDOW_NS;
+    }
+
+    void applyCommands(Commands commands, long nowNs) {
+        for (LossNotice notice : commands.getLossesList()) {
+            Route route = routes.findRoute(notice.getRouteLabel());
+            if (route != null) {
+                recordLoss(route, findObserverIndex(route, notice), nowNs);
+            }
+        }
+        if (commands.getIsAccused()) {
+            blameChildren(nowNs);
+        }
+    }
+
+    /** Returns the index in {@code route.domains} of the first that missed the packets, or -1. */
+    private static int findObserverIndex(Route route, LossNotice notice) {
+        if (route.getSilentObserverIndex() > 0) {
+            return route.getSilentObserverIndex();
+        }
+        for (int index = 0; notice.hasObserverPort() && index < route.links.length; index++) {
+            if (route.getPort(index) == notice.getObserverPort()) {
+                return index + 1;
+            }
+        }
+        return -1;
+    }
+
+    /** The flow's next legs avoid the children on both sides of the loss if they can, as its strikes would have it. */
+    private void recordLoss(Route route, int observerIndex, long nowNs) {
+        if (nowNs - windowStartNs >= WINDOW_NS) {
+            windowStartNs = nowNs;
+            Arrays.fill(lossCounts, 0);
+        }
+        int outside = context.topology().getOutsideDomain();
+        int lastIndex = observerIndex < 0 ? route.links.length : observerIndex;
+        Arrays.stream(route.domains, 0, lastIndex + 1)
+                .distinct()
+                .filter(domain -> domain != outside)
+                .forEach(domain -> {
+                    lossCounts[domain]++;
+                    lossyRoutes[domain] = route;
+                });
+        for (int index = Math.max(0, observerIndex - 1); index <= observerIndex; index++) {
+            if (route.domains[index] != outside) {
+                context.trust().markSlow(route.domains[index], nowNs);
+            }
+        }
+        attribution.reportToRegions(route, Math.max(0, observerIndex - 1), lastIndex);
+    }
+
+    /**
+     * A single liar is on every lossy route. If several children are, all become suspect, which bars less than the parent
+     * would. One that is barred or absent already explains the losses.
+     */
+    private void blameChildren(long nowNs) {
+        int maxCount = Ints.max(lossCounts);
+        List<Child> culprits = context.children().getAll().stream()
+                .filter(child -> maxCount > 0 && lossCounts[child.number] == maxCount)
+                .toList();
+        List<Child> known = culprits.stream()
+                .filter(child -> child.getSession() == null
+                        || context.trust().getBarred().get(child.number))
+                .toList();
+        String detail = "the group above saw " + maxCount + " routes through it lose packets";
+        for (Child child : known.isEmpty() ? culprits : known) {
+            if (child.getSession() != null) {
+                // Not a weak suspicion, which would lapse while the parent still remembers its accusation.
+                attribution.blameDomain(
+                        child.number, Objects.requireNonNull(lossyRoutes[child.number]), detail, false, nowNs);
+            }
+        }
+    }
+}

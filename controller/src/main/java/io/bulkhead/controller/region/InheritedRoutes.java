@@ -1,0 +1,195 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.InheritedRouteRecord;
+import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.RegionLeg;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routes of a region's parent that cross the region. Each is one {@link Route} with the parent's label, so its
+ * packets and its failure notices pass from domain to domain as they would with two tiers.
+ *
+ * <p>A failed route keeps its hops until the parent removes it: they carry the notice upstream if the parent is absent.
+ */
+final class InheritedRoutes implements RouteTable.Listener {
+    private record Entry(Route route, List<RegionLeg> legs) {}
+
+    private final RegionContext context;
+    private final RegionLegs legs;
+    private final UpwardReport report;
+    private final Int2ObjectMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
+
+    InheritedRoutes(RegionContext context, StoreContents store, RegionLegs legs, UpwardReport report) {
+        this.context = context;
+        this.legs = legs;
+        this.report = report;
+        context.routes().addListener(this);
+        store.getTable(LogBatch.INHERITED_ROUTE_TABLE).values().stream()
+                .map(value -> LogBatch.parseValue(InheritedRouteRecord.parser(), value))
+                .sorted(Comparator.comparingInt(stored -> stored.getRoute().getLabel()))
+                .forEach(stored -> addRoute(
+                        stored.getRoute(),
+                        RegionLeg.splitRoute(context.topology(), stored.getRoute()),
+                        stored.getRateKbps(),
+                        context.environment().getTimeNs()));
+    }
+
+    int getCount() {
+        return entries.size();
+    }
+
+    @Nullable
+    Route findRoute(int label) {
+        Entry entry = entries.get(label);
+        return entry == null ? null : entry.route();
+    }
+
+    @Override
+    public void onRouteFailed(Route route) {
+        if (route.isInherited) {
+            report.addFailedRoute(route.label);
+        }
+    }
+
+    void failRoute(int label, long nowNs) {
+        Route route = findRoute(label);
+        if (route != null) {
+            context.failures().failRoute(route, nowNs);
+        }
+    }
+
+    /** Returns the routes whose hops the children must confirm. */
+    List<Route> applyHops(List<Hop> hops, long nowNs) {
+        List<Route> changedRoutes = new ArrayList<>();
+        for (int start = 0, end = 1; start < hops.size(); start = end++) {
+            while (end < hops.size() && continuesRoute(hops.get(start), hops.get(end))) {
+                end++;
+            }
+            Route route = applyRoute(hops.subList(start, end), nowNs);
+            if (route != null) {
+                context.batch()
+                        .put(
+                                LogBatch.INHERITED_ROUTE_TABLE,
+                                route.label,
+                                InheritedRouteRecord.newBuilder()
+                                        .setRoute(route.record)
+                                        .setRateKbps(route.getRateKbps())
+                                        .build());
+                changedRoutes.add(route);
+            }
+        }
+        return changedRoutes;
+    }
+
+    private static boolean continuesRoute(Hop first, Hop next) {
+        return next.getRouteLabel() == first.getRouteLabel() && next.getRateKbps() == first.getRateKbps();
+    }
+
+    /** Returns the route if it is in use now. */
+    private @Nullable Route applyRoute(List<Hop> hops, long nowNs) {
+        Hop first = hops.get(0);
+        Entry entry = entries.get(first.getRouteLabel());
+        if (entry == null) {
+            return first.getRateKbps() == 0 ? null : createRoute(hops, nowNs);
+        }
+        if (first.getRateKbps() == 0) {
+            removeRoute(entry, nowNs);
+        } else if (entry.legs().stream().noneMatch(leg -> leg.id() == first.getLegId())) {
+            context.failures().failRoute(entry.route(), nowNs);
+        } else if (!entry.route().isFailed()) {
+            context.routes().setInheritedRate(entry.route(), first.getRateKbps());
+            return entry.route();
+        }
+        return null;
+    }
+
+    private @Nullable Route createRoute(List<Hop> hops, long nowNs) {
+        int label = hops.get(0).getRouteLabel();
+        RouteRecord.Builder record = RouteRecord.newBuilder().setLabel(label);
+        List<RegionLeg> routeLegs = new ArrayList<>(hops.size());
+        for (Hop hop : hops) {
+            RegionLeg leg = legs.findLeg(hop.getLegId());
+            if (leg == null || !isValid(hop, leg)) {
+                report.addFailedRoute(label);
+                return null;
+            }
+            routeLegs.add(leg);
+            // This appends the links and leg IDs, and takes the prefix of the one leg that can have it.
+            record.mergeFrom(leg.route()).setEndpoint(hop.getEndpoint());
+        }
+        return addRoute(record.build(), routeLegs, hops.get(0).getRateKbps(), nowNs);
+    }
+
+    private boolean isValid(Hop hop, RegionLeg leg) {
+        return context.counters().isLabelOfAncestor(hop.getRouteLabel())
+                && hop.getRateKbps() > 0
+                && hop.getEntryPort() == getEntryPort(leg)
+                && (hop.hasEndpoint()
+                        ? endsAtEndpoint(leg) && context.topology().findEndpoint(hop.getEndpoint()) != null
+                        : !endsAtEndpoint(leg));
+    }
+
+    private int getEntryPort(RegionLeg leg) {
+        RouteRecord route = leg.route();
+        BoundaryTopology topology = context.topology();
+        return route.getLinksCount() > 0 && topology.getFromDomain(route.getLinks(0)) == topology.getOutsideDomain()
+                ? route.getLinks(0) >> 1
+                : Route.NO_PORT;
+    }
+
+    private boolean endsAtEndpoint(RegionLeg leg) {
+        int linkCount = leg.route().getLinksCount();
+        BoundaryTopology topology = context.topology();
+        return linkCount == 0
+                || topology.getToDomain(leg.route().getLinks(linkCount - 1)) != topology.getOutsideDomain();
+    }
+
+    private Route addRoute(RouteRecord record, List<RegionLeg> routeLegs, long rateKbps, long nowNs) {
+        Route route = context.routes().addInheritedRoute(record, rateKbps, nowNs);
+        entries.put(route.label, new Entry(route, routeLegs));
+        legs.acquireLegs(routeLegs);
+        return route;
+    }
+
+    private void removeRoute(Entry entry, long nowNs) {
+        Route route = entry.route();
+        if (!route.paths.isEmpty()) {
+            context.failures().failRoute(route, nowNs);
+        }
+        context.routes().setInheritedRate(route, 0);
+        entries.remove(route.label);
+        legs.releaseLegs(entry.legs());
+        context.batch().delete(LogBatch.INHERITED_ROUTE_TABLE, route.label);
+    }
+
+    void addHops(Hello.Builder hello) {
+        for (Entry entry : entries.values()) {
+            Route route = entry.route();
+            for (RegionLeg leg : entry.legs()) {
+                Hop.Builder hop = hello.addHopsBuilder()
+                        .setRouteLabel(route.label)
+                        .setEntryPort(getEntryPort(leg))
+                        .setLegId(leg.id())
+                        .setRateKbps(route.getRateKbps());
+                if (endsAtEndpoint(leg)) {
+                    hop.setEndpoint(route.record.getEndpoint());
+                }
+            }
+            if (route.isFailed()) {
+                report.addFailedRoute(route.label);
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.parent.Quarantines;
+import io.bulkhead.controller.parent.ReportHandler;
+import io.bulkhead.controller.parent.api.OverviewBuilder;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.detection.LossAttribution;
+import io.bulkhead.controller.parent.detection.RouteMonitor;
+import io.bulkhead.controller.parent.operations.Operations;
+import io.bulkhead.controller.parent.update.Committer;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.replication.StoreContents;
+import java.util.function.ObjDoubleConsumer;
+
+/**
+ * What makes a parent a region: the child side of the protocol, over its own children.
+ *
+ * <p>The group above gets legs from {@link RegionPlanner}. Its hops become {@link InheritedRoutes}, which keep their
+ * labels, and its ingresses {@link InheritedFlows}. Those live in the parent's own tables, so failures, failovers and
+ * monitoring treat them like any other route or flow, and the parent's own planner routes the delegated flows.
+ */
+public final class Region {
+    private final RegionContext context;
+
+    private final UpwardReport report = new UpwardReport();
+    private final RegionLegs legs = new RegionLegs();
+    private final RegionHolds holds;
+    private final RegionPlanner planner;
+    private final InheritedRoutes routes;
+    private final InheritedFlows flows;
+    private final InheritedLosses losses;
+    private final ObservationRelay relay;
+    private final RegionAdvertiser advertiser;
+    private final OperationRelay operationRelay;
+    private final UpwardClient client;
+
+    public Region(
+            RegionContext context,
+            StoreContents store,
+            Committer committer,
+            RouteMonitor monitor,
+            LossAttribution attribution,
+            OverviewBuilder overviews,
+            Operations operations,
+            Quarantines quarantines,
+            ReportHandler childReports) {
+
+        this.context = context;
+        holds = new RegionHolds(context, legs);
+        planner = new RegionPlanner(context, legs, holds, report);
+        routes = new InheritedRoutes(context, store, legs, report);
+        flows = new InheritedFlows(context, committer, routes, planner, report);
+        losses = new InheritedLosses(context, routes, attribution);
+        relay = new ObservationRelay(context, routes, monitor, report);
+        advertiser = new RegionAdvertiser(context, overviews, report);
+        operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
+        client = new UpwardClient(context, store, report, this::endSession, this::describeState);
+        childReports.setListener(this::onChildReport);
+    }
+
+    public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
+        return client;
+    }
+
+    public int getActiveRequestCount() {
+        return planner.getActiveCount();
+    }
+
+    private void onChildReport(Child child, Report childReport) {
+        relay.onChildReport(child, childReport);
+        childReport.getRepliesList().forEach(reply -> planner.onReply(child, reply));
+    }
+
+    /** Runs before the flows are reconciled. */
+    public void applyCommands(long nowNs) {
+        planner.checkSessions();
+        UpwardSession session = client.findOpenSession();
+        while (session != null && !session.queuedCommands.isEmpty()) {
+            applyCommands(session, session.queuedCommands.remove(), nowNs);
+        }
+    }
+
+    private void applyCommands(UpwardSession session, Commands commands, long nowNs) {
+        losses.applyCommands(commands, nowNs);
+        commands.getRemovedFlowsList().forEach(flows::removeFlow);
+        commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
+        session.acknowledgements.add(commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);
+        commands.getIngressesList().forEach(flows::receiveIngress);
+        commands.getReleasedHoldsList().forEach(planner::releaseHold);
+        commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
+        commands.getReservesList().forEach(reserve -> planner.addRequest(reserve, nowNs));
+        commands.getProbesList().forEach(relay::sendProbe);
+        commands.getClockMarkersList().forEach(marker -> relay.reportProbe(marker.getNonce()));
+        operationRelay.applyCommands(commands, () -> client.findOpenSession() == session);
+        if (commands.hasCounterRequest()) {
+            relay.requestCounters(commands.getCounterRequest().getRound());
+        }
+    }
+
+    /** Runs after the parent's own planner, and before the step's messages to the children are sent. */
+    public void serveParent(boolean isWarmingUp, long nowNs) {
+        flows.reviewFlows(nowNs);
+        planner.advanceRequests(nowNs);
+        UpwardSession session = client.findOpenSession();
+        if (session != null) {
+            session.acknowledgements.advance(nowNs);
+            advertiser.addChanges(nowNs);
+            operationRelay.addDrainedLegs(false, nowNs);
+        }
+        client.sendReport(isWarmingUp, nowNs);
+    }
+
+    private void endSession() {
+        planner.releaseAllHolds();
+        flows.dropPendingOffers();
+    }
+
+    private void describeState(Hello.Builder hello) {
+        routes.addHops(hello);
+        flows.addStatuses();
+        relay.addPorts();
+        long nowNs = context.environment().getTimeNs();
+        advertiser.addAll(nowNs);
+        operationRelay.addDrainedLegs(true, nowNs);
+    }
+
+    public void collectMetrics(ObjDoubleConsumer<String> collector) {
+        collector.accept("bulkhead_region_parent_session_open", client.findOpenSession() == null ? 0 : 1);
+        collector.accept("bulkhead_region_inherited_routes", routes.getCount());
+        collector.accept("bulkhead_region_legs", legs.getCount());
+        collector.accept("bulkhead_region_holds", holds.getCount());
+        collector.accept("bulkhead_region_requests_active", planner.getActiveCount());
+        collector.accept("bulkhead_region_reserve_rounds_total", (double) planner.getRoundCount());
+    }
+}

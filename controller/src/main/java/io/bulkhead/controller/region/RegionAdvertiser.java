@@ -1,0 +1,141 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.controller.parent.api.OverviewBuilder;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.TokenBucket;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.ChildAlarm;
+import io.bulkhead.protocol.ChildAlarms;
+import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.protocol.DomainStatus;
+import io.bulkhead.protocol.MemberStatuses;
+import io.bulkhead.protocol.Overview;
+import io.bulkhead.routing.DomainCosts;
+import io.bulkhead.routing.RegionAdvertisement;
+import io.bulkhead.routing.TopologyView;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a region's parent of changes in its costs, its alarms and the states of its domains. */
+final class RegionAdvertiser {
+    /** Far below the rate at which the parent sees churn, whatever the region's children send. */
+    private static final long COST_INTERVAL_NS = 100 * Timing.MS;
+
+    private static final int COST_BURST_COUNT = 8;
+    private static final long ALARM_INTERVAL_NS = 500 * Timing.MS;
+
+    /** All that the costs and the answers to Reserves depend on, but capacity. Views are compared by identity. */
+    private record Basis(
+            TopologyView view, BitSet barredDomains, BitSet lastResorts, Map<Integer, DomainCosts> retainedCosts) {}
+
+    private final RegionContext context;
+
+    private final OverviewBuilder overviews;
+    private final UpwardReport report;
+    private final TokenBucket costLimit;
+    private final @Nullable DomainCosts[] lastCosts;
+    private @Nullable Basis basis;
+
+    private @Nullable ChildAlarms reportedAlarms;
+    private @Nullable MemberStatuses reportedMembers;
+
+    private long alarmsCheckedNs;
+
+    RegionAdvertiser(RegionContext context, OverviewBuilder overviews, UpwardReport report) {
+        this.context = context;
+
+        this.overviews = overviews;
+        this.report = report;
+        costLimit = new TokenBucket(
+                COST_BURST_COUNT, COST_INTERVAL_NS, context.environment().getTimeNs());
+        lastCosts = new DomainCosts[context.topology().getDomainCount()];
+    }
+
+    /** Adds the costs and the alarms, for a Hello. */
+    void addAll(long nowNs) {
+
+        reportedAlarms = null;
+        reportedMembers = null;
+        addCosts(getBasis(nowNs));
+        addAlarms(nowNs);
+    }
+
+    void addChanges(long nowNs) {
+        Basis present = getBasis(nowNs);
+        if (!present.equals(basis) && costLimit.tryAcquire(nowNs)) {
+            addCosts(present);
+        }
+        if (nowNs - alarmsCheckedNs >= ALARM_INTERVAL_NS) {
+            addAlarms(nowNs);
+        }
+    }
+
+    /** A child keeps its costs for the time of an election, so that the parent waits for it instead of refusing flows. */
+    private Basis getBasis(long nowNs) {
+        Map<Integer, DomainCosts> retainedCosts = new TreeMap<>();
+        for (Child child : context.children().getAll()) {
+            DomainCosts costs = context.network().findCosts(child.number);
+            DomainCosts previous = lastCosts[child.number];
+            if (costs != null) {
+                lastCosts[child.number] = costs;
+            } else if (previous != null && child.isFailingOver(nowNs)) {
+                retainedCosts.put(child.number, previous);
+            }
+        }
+        return new Basis(
+                context.network().getView(),
+                context.network().addDrainedDomains(context.trust().getBarred()),
+                context.trust().getLastResorts(),
+                retainedCosts);
+    }
+
+    private void addCosts(Basis present) {
+        basis = present;
+        TopologyView view = present.retainedCosts().isEmpty()
+                ? present.view()
+                : context.network().createView(new BitSet(), present.retainedCosts());
+        // Equal costs are sent too: they make the parent retry its refused flows.
+        CostAdvertisement costs = RegionAdvertisement.compute(view, present.barredDomains());
+        report.editAwaited()
+                .setCosts(
+                        present.lastResorts().isEmpty()
+                                ? costs
+                                : costs.toBuilder().setOmitsDomains(true).build());
+    }
+
+    private void addAlarms(long nowNs) {
+        alarmsCheckedNs = nowNs;
+        Overview.Builder overview = overviews.buildOverview();
+        addMembers(overview);
+        ChildAlarms.Builder builder = ChildAlarms.newBuilder();
+        for (Alarm alarm : overview.getAlarmsList()) {
+            builder.addAlarms(ChildAlarm.newBuilder()
+                    .setKind(alarm.getKind())
+                    .setSubject(alarm.getSubject())
+                    .setDetail(alarm.getDetail()));
+        }
+        ChildAlarms alarms = builder.build();
+        if (!Objects.equals(alarms, reportedAlarms)) {
+            reportedAlarms = alarms;
+            report.editBackground().setAlarms(alarms);
+        }
+    }
+
+    private void addMembers(Overview.Builder overview) {
+        MemberStatuses.Builder builder = MemberStatuses.newBuilder().addAllMembers(overview.getMembersList());
+        for (DomainStatus status : overview.getDomainsList()) {
+            builder.addMembersBuilder()
+                    .setId(context.children().getChild(status.getNumber()).id)
+                    .setStatus(status);
+        }
+        MemberStatuses members = builder.build();
+        if (!Objects.equals(members, reportedMembers)) {
+            reportedMembers = members;
+            report.editBackground().setMembers(members);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.parent.child.AbstractNetwork;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.state.BoundaryLedger;
+import io.bulkhead.controller.parent.state.Counters;
+import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.routing.BoundaryTopology;
+
+/** The parts of a parent that its side toward the group above shares. */
+public record RegionContext(
+        Environment environment,
+        BoundaryTopology topology,
+        LogBatch batch,
+        Counters counters,
+        Children children,
+        BoundaryLedger ledger,
+        RouteTable routes,
+        FlowTable flows,
+        AbstractNetwork network,
+        TrustRegistry trust,
+        Deadlines deadlines,
+        FailureHandler failures) {}

@@ -1,0 +1,40 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.routing.RegionLeg;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The legs of a region that are held or in use, by the IDs that its parent knows them by. */
+final class RegionLegs {
+    private final Long2ObjectMap<RegionLeg> legsById = new Long2ObjectOpenHashMap<>();
+    private final Long2IntOpenHashMap referenceCounts = new Long2IntOpenHashMap();
+
+    @Nullable
+    RegionLeg findLeg(long id) {
+        return legsById.get(id);
+    }
+
+    void acquireLegs(List<RegionLeg> legs) {
+        for (RegionLeg leg : legs) {
+            if (referenceCounts.addTo(leg.id(), 1) == 0) {
+                legsById.put(leg.id(), leg);
+            }
+        }
+    }
+
+    void releaseLegs(List<RegionLeg> legs) {
+        for (RegionLeg leg : legs) {
+            if (referenceCounts.addTo(leg.id(), -1) == 1) {
+                referenceCounts.remove(leg.id());
+                legsById.remove(leg.id());
+            }
+        }
+    }
+
+    int getCount() {
+        return legsById.size();
+    }
+}

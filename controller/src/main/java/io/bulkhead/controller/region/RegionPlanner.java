@@ -1,0 +1,433 @@
+package io.bulkhead.controller.region;
+
+import com.google.common.collect.Lists;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.Update;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.routing.RegionNegotiation;
+import io.bulkhead.routing.RegionRequest;
+import io.bulkhead.routing.Step;
+import io.bulkhead.routing.TopologyView;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the Reserves of a region's parent, by negotiating with the region's own children. */
+final class RegionPlanner {
+    /** For a transit child. It leaves time to find other legs within the parent's {@link Timing#STEP_TIMEOUT_NS}. */
+    private static final long TRANSIT_TIMEOUT_NS = Timing.STEP_TIMEOUT_NS / 2;
+
+    /** Likewise below the parent's, which would blame the whole region. */
+    private static final long ENDPOINT_TIMEOUT_NS = Timing.ENDPOINT_TIMEOUT_NS * 2 / 3;
+
+    private static final long CHECK_INTERVAL_NS = 25 * Timing.MS;
+    private static final int SEARCHES_PER_TASK = 16;
+
+    /** New requests wait while this many searches do, so that a storm's first answers leave before its last searches start. */
+    private static final int MAX_RUNNING_SEARCH_COUNT = 512;
+
+    /** Above the IDs of the region's own updates, which use the same flow keys. */
+    private static final long FIRST_REQUEST_ID = 1L << 62;
+
+    private static final class Request {
+        final Reserve reserve;
+        final RegionRequest resolved;
+        final BitSet awaitedDomains = new BitSet();
+
+        /** Null until the request starts. */
+        @Nullable
+        RegionNegotiation negotiation;
+
+        boolean isQueued;
+        boolean avoidsLastResorts;
+        long requestId;
+
+        /** When it was received, or last asked its children. */
+        long waitStartNs;
+
+        Request(Reserve reserve, RegionRequest resolved, long nowNs) {
+            this.reserve = reserve;
+            this.resolved = resolved;
+            waitStartNs = nowNs;
+        }
+
+        boolean isBidirectional() {
+            return reserve.getRequest().getBidirectional();
+        }
+
+        /** Returns the flow key of each direction. */
+        LongList getKeys() {
+            return isBidirectional()
+                    ? LongList.of(reserve.getFlowKey(), reserve.getReverseFlowKey())
+                    : LongList.of(reserve.getFlowKey());
+        }
+    }
+
+    /** One run of a negotiation on a worker. It is obsolete if the request has ended or restarted meanwhile. */
+    private static final class Search {
+        final Request request;
+        final RegionNegotiation negotiation;
+
+        @Nullable
+        Step step;
+
+        long[] residualsKbps = {};
+
+        Search(Request request) {
+            this.request = request;
+            negotiation = Objects.requireNonNull(request.negotiation);
+        }
+
+        /** Runs on a worker. */
+        void runSearch(TopologyView view, long[] searchedResidualsKbps) {
+            residualsKbps = searchedResidualsKbps;
+            step = negotiation.advance(view, residualsKbps);
+        }
+    }
+
+    private final RegionContext context;
+    private final RegionLegs legs;
+    private final RegionHolds holds;
+    private final UpwardReport report;
+    private final BlockedLinks blockedLinks;
+    private final Long2ObjectMap<Request> requests = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<Request> requestsByReverseKey = new Long2ObjectOpenHashMap<>();
+    private final ArrayDeque<Request> unstartedRequests = new ArrayDeque<>();
+    private final List<Search> searchable = new ArrayList<>();
+    private final List<Search> searched = new ArrayList<>();
+
+    /** By child number: the session in which the child has its holds. */
+    private final @Nullable Session[] sessions;
+
+    private long lastRequestId = FIRST_REQUEST_ID;
+    private long checkedNs;
+    private int runningSearchCount;
+
+    RegionPlanner(RegionContext context, RegionLegs legs, RegionHolds holds, UpwardReport report) {
+        this.context = context;
+        this.legs = legs;
+        this.holds = holds;
+        this.report = report;
+        blockedLinks = new BlockedLinks(context.topology());
+        sessions = new Session[context.topology().getDomainCount()];
+        checkedNs = context.environment().getTimeNs();
+    }
+
+    int getActiveCount() {
+        return requests.size();
+    }
+
+    long getRoundCount() {
+        return lastRequestId - FIRST_REQUEST_ID;
+    }
+
+    void addRequest(Reserve reserve, long nowNs) {
+        LegRequest message = reserve.getRequest();
+        RegionRequest resolved = new RegionRequest(
+                context.topology(),
+                message,
+                findIngressPaths(reserve.getFlowKey()),
+                message.getBidirectional() ? findIngressPaths(reserve.getReverseFlowKey()) : null,
+                legs::findLeg);
+        Request request = new Request(reserve, resolved, nowNs);
+        requests.put(reserve.getFlowKey(), request);
+        holds.openHold(reserve.getFlowKey(), resolved.getSourceDomain(), message.getBandwidthKbps());
+        if (request.isBidirectional()) {
+            requestsByReverseKey.put(reserve.getReverseFlowKey(), request);
+            holds.openHold(reserve.getReverseFlowKey(), resolved.getDestinationDomain(), message.getBandwidthKbps());
+        }
+        request.isQueued = true;
+        unstartedRequests.add(request);
+    }
+
+    /** A child credits the paths that it placed itself. */
+    private @Nullable List<PathRecord> findIngressPaths(long flowKey) {
+        Flow flow = context.flows().findByKey(flowKey);
+        return flow == null
+                ? null
+                : flow.getPaths().stream()
+                        .filter(path -> !path.isPlacedByChild())
+                        .map(path -> path.record)
+                        .toList();
+    }
+
+    /** Waits out the election of an endpoint's child, and an Ingress that would consume the new hold. */
+    private boolean canStart(Request request, long nowNs) {
+        Flow flow = context.flows().findByKey(request.reserve.getFlowKey());
+        boolean isBlocked = (flow != null && flow.isAwaitingIngress())
+                || isFailingOver(request.resolved.getSourceDomain(), nowNs)
+                || isFailingOver(request.resolved.getDestinationDomain(), nowNs);
+        return !isBlocked || nowNs - request.waitStartNs > Timing.FAILOVER_GRACE_NS;
+    }
+
+    private boolean isFailingOver(int domain, long nowNs) {
+        return domain != context.topology().getOutsideDomain()
+                && context.children().getChild(domain).isFailingOver(nowNs);
+    }
+
+    private void startNegotiation(Request request, boolean avoidsLastResorts) {
+        BitSet avoidedDomains =
+                context.network().addDrainedDomains(context.trust().getBarred());
+        request.avoidsLastResorts =
+                avoidsLastResorts && !context.trust().getLastResorts().isEmpty();
+        if (request.avoidsLastResorts) {
+            avoidedDomains = (BitSet) avoidedDomains.clone();
+            avoidedDomains.or(context.trust().getLastResorts());
+        }
+        holdLinks(request, Update.NO_LINKS);
+        request.negotiation = new RegionNegotiation(request.resolved, avoidedDomains);
+        queueSearch(request);
+    }
+
+    private void queueSearch(Request request) {
+        request.awaitedDomains.clear();
+        searchable.add(new Search(request));
+    }
+
+    void releaseHold(long flowKey) {
+        cancelRequest(flowKey);
+        holds.releaseHold(flowKey);
+    }
+
+    void consumeHold(long flowKey) {
+        cancelRequest(flowKey);
+        holds.consumeHold(flowKey);
+    }
+
+    /** Ends the unanswered request of either direction, if there is one. The parent abandons a dry run without a word. */
+    private void cancelRequest(long flowKey) {
+        Request request = requests.containsKey(flowKey) ? requests.get(flowKey) : requestsByReverseKey.get(flowKey);
+        if (request != null) {
+            removeRequest(request);
+            request.getKeys().forEach((long key) -> holds.releaseHold(key));
+        }
+    }
+
+    private void removeRequest(Request request) {
+        requests.remove(request.reserve.getFlowKey());
+        requestsByReverseKey.remove(request.reserve.getReverseFlowKey());
+    }
+
+    void releaseAllHolds() {
+        for (long flowKey : holds.listFlowKeys()) {
+            releaseHold(flowKey);
+        }
+    }
+
+    /** A child's holds end with its session. The parent learns of that before any hop that relied on them is acknowledged. */
+    void checkSessions() {
+        for (Child child : context.children().getAll()) {
+            if (sessions[child.number] != child.getSession()) {
+                sessions[child.number] = child.getSession();
+                abandonHolds(child.number);
+            }
+        }
+    }
+
+    private void abandonHolds(int domain) {
+        LongSet activeKeys = new LongOpenHashSet();
+        for (Request request : requests.values()) {
+            activeKeys.addAll(request.getKeys());
+            boolean dependsOnChild =
+                    request.awaitedDomains.get(domain) || holds.isHeldIn(request.reserve.getFlowKey(), domain);
+            if (dependsOnChild) {
+                // It starts again at the next check, which waits for an endpoint's child.
+                request.negotiation = null;
+                request.awaitedDomains.clear();
+            }
+        }
+        for (long flowKey : holds.listFlowKeys()) {
+            if (holds.isHeldIn(flowKey, domain) && !activeKeys.contains(flowKey)) {
+                holds.releaseHold(flowKey);
+                report.editAwaited().addLostHolds(flowKey);
+            }
+        }
+    }
+
+    void onReply(Child child, ReserveReply reply) {
+        Request request = requests.get(reply.getFlowKey());
+        if (request != null && request.requestId == reply.getRequestId() && request.awaitedDomains.get(child.number)) {
+            Objects.requireNonNull(request.negotiation).addAnswer(child.number, reply.getAnswer());
+            request.awaitedDomains.clear(child.number);
+            if (request.awaitedDomains.isEmpty()) {
+                queueSearch(request);
+            }
+        }
+    }
+
+    /** Must be the last part of a step that sends to children, for the reason given at {@link Planner#advanceUpdates}. */
+    void advanceRequests(long nowNs) {
+        if (nowNs - checkedNs >= CHECK_INTERVAL_NS) {
+            report.addUnblockedBandwidths(
+                    blockedLinks.takeUnblockedClasses(context.ledger().getResidualsKbps()));
+            checkedNs = nowNs;
+            requests.values().forEach(request -> checkRequest(request, nowNs));
+        }
+        for (Search search : searched) {
+            if (isCurrent(search)) {
+                applyStep(search, nowNs);
+            }
+        }
+        runningSearchCount -= searched.size();
+        searched.clear();
+        startRequests(nowNs);
+        dispatchSearches();
+    }
+
+    /** One that cannot start yet is left to the periodic check. */
+    private void startRequests(long nowNs) {
+        while (runningSearchCount + searchable.size() < MAX_RUNNING_SEARCH_COUNT && !unstartedRequests.isEmpty()) {
+            Request request = unstartedRequests.remove();
+            request.isQueued = false;
+            if (requests.get(request.reserve.getFlowKey()) == request && canStart(request, nowNs)) {
+                startNegotiation(request, true);
+            }
+        }
+    }
+
+    private boolean isCurrent(Search search) {
+        return search.request.negotiation == search.negotiation
+                && requests.get(search.request.reserve.getFlowKey()) == search.request;
+    }
+
+    private void checkRequest(Request request, long nowNs) {
+        RegionNegotiation negotiation = request.negotiation;
+        if (negotiation == null) {
+            if (!request.isQueued && canStart(request, nowNs)) {
+                startNegotiation(request, true);
+            }
+            return;
+        }
+        long waitNs = nowNs - request.waitStartNs - context.deadlines().getCongestionNs();
+        if (waitNs <= TRANSIT_TIMEOUT_NS) {
+            return;
+        }
+        int[] lateDomains = request.awaitedDomains.stream()
+                .filter(domain -> waitNs > ENDPOINT_TIMEOUT_NS || !request.resolved.hasEndpointIn(domain))
+                .toArray();
+        for (int domain : lateDomains) {
+            context.trust().markSlow(domain, nowNs);
+            negotiation.dropDomain(domain);
+        }
+        if (lateDomains.length > 0) {
+            holdLinks(request, Update.NO_LINKS);
+            queueSearch(request);
+        }
+    }
+
+    private void dispatchSearches() {
+        searchable.removeIf(search -> !isCurrent(search));
+        if (searchable.isEmpty()) {
+            return;
+        }
+        runningSearchCount += searchable.size();
+        TopologyView view = context.network().getView();
+        long[] residualsKbps = context.ledger().copyResidualsKbps();
+        for (List<Search> task : Lists.partition(List.copyOf(searchable), SEARCHES_PER_TASK)) {
+            context.environment()
+                    .runOnWorker(
+                            () -> task.forEach(search -> search.runSearch(view, residualsKbps)),
+                            () -> searched.addAll(task));
+        }
+        searchable.clear();
+    }
+
+    private void applyStep(Search search, long nowNs) {
+        Request request = search.request;
+        Step step = search.step;
+        if (step instanceof Step.Ask ask) {
+            askChildren(request, ask, nowNs);
+        } else if (step instanceof Step.Invalid invalid) {
+            context.trust().quarantine(invalid.domain(), invalid.kind(), invalid.detail());
+            search.negotiation.dropDomain(invalid.domain());
+            holdLinks(request, Update.NO_LINKS);
+            queueSearch(request);
+        } else if (step instanceof Step.Answered answered) {
+            if (answered.answer().getCorrection().getCapacityLimited()) {
+                blockedLinks.addShortage(request.reserve.getRequest().getBandwidthKbps(), search.residualsKbps);
+            }
+            if (answered.answer().getLegsCount() == 0 && request.avoidsLastResorts) {
+                startNegotiation(request, false);
+            } else {
+                sendAnswer(request, answered);
+            }
+        }
+    }
+
+    private void askChildren(Request request, Step.Ask ask, long nowNs) {
+        if (ask.domains().stream().anyMatch(domain -> context.children().findSession(domain) == null)) {
+            request.negotiation = null;
+            return;
+        }
+        boolean isDryRun = request.reserve.getDryRun();
+        if (!isDryRun && !holdLinks(request, ask.directedLinks())) {
+            queueSearch(request);
+            return;
+        }
+        request.getKeys().forEach((long flowKey) -> holds.setDomains(flowKey, isDryRun ? new BitSet() : ask.domains()));
+        request.requestId = ++lastRequestId;
+        request.waitStartNs = nowNs;
+        for (Step.DomainRequest childRequest : ask.requests()) {
+            request.awaitedDomains.set(childRequest.domain());
+            Objects.requireNonNull(context.children().findSession(childRequest.domain()))
+                    .getOutbox()
+                    .addReserves(Reserve.newBuilder()
+                            .setFlowKey(request.reserve.getFlowKey())
+                            .setReverseFlowKey(request.reserve.getReverseFlowKey())
+                            .setRequestId(request.requestId)
+                            .setDryRun(isDryRun)
+                            .setRequest(childRequest.request()));
+        }
+    }
+
+    /** Returns false, and keeps the earlier links, if {@code links} no longer have room. */
+    private boolean holdLinks(Request request, int[] links) {
+        int[] previous = setLinks(request, Update.NO_LINKS);
+        boolean isAdmitted = Arrays.stream(links)
+                .allMatch(request.resolved.createCapacityTest(context.ledger().getResidualsKbps()));
+        setLinks(request, isAdmitted ? links : previous);
+        return isAdmitted;
+    }
+
+    private int[] setLinks(Request request, int[] links) {
+        if (request.isBidirectional()) {
+            holds.setLinks(request.reserve.getReverseFlowKey(), FlowRules.reverseLinks(links));
+        }
+        return holds.setLinks(request.reserve.getFlowKey(), links);
+    }
+
+    private void sendAnswer(Request request, Step.Answered answered) {
+        Reserve reserve = request.reserve;
+        removeRequest(request);
+        if (reserve.getDryRun() || answered.answer().getLegsCount() == 0) {
+            request.getKeys().forEach((long flowKey) -> holds.releaseHold(flowKey));
+        } else {
+            holds.setLegs(reserve.getFlowKey(), answered.legs());
+            if (request.isBidirectional()) {
+                holds.setLegs(reserve.getReverseFlowKey(), answered.reverseLegs());
+            }
+        }
+        report.editAwaited()
+                .addReplies(ReserveReply.newBuilder()
+                        .setFlowKey(reserve.getFlowKey())
+                        .setRequestId(reserve.getRequestId())
+                        .setAnswer(answered.answer()));
+    }
+}

@@ -1,0 +1,88 @@
+package io.bulkhead.controller.parent.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.FlowFeed;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.LeaderMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ChangeFeedTest {
+    private static final class Subscriber implements Connection<LeaderMessage> {
+        final List<FlowFeed> feeds = new ArrayList<>();
+        boolean isWritable = true;
+
+        @Override
+        public void send(LeaderMessage message) {
+            feeds.add(message.getFeed());
+        }
+
+        @Override
+        public boolean isWritable() {
+            return isWritable;
+        }
+
+        @Override
+        public void close(String reason) {
+            throw new AssertionError(reason);
+        }
+
+        List<Long> getSequences() {
+            return feeds.stream()
+                    .flatMap(feed -> feed.getFlowsList().stream())
+                    .map(FlowRecord::getSequence)
+                    .toList();
+        }
+    }
+
+    private final ChangeFeed feed = new ChangeFeed(0);
+    private final Subscriber subscriber = new Subscriber();
+
+    private static FlowRecord createRecord(String id, long sequence, FlowState state) {
+        return FlowRecord.newBuilder()
+                .setSpec(FlowSpec.newBuilder().setId(id))
+                .setSequence(sequence)
+                .setState(state)
+                .build();
+    }
+
+    @Test
+    void subscriptionResumesAfterItsSequence() {
+        feed.append(List.of(createRecord("a", 1, FlowState.PENDING), createRecord("b", 2, FlowState.PENDING)), 0);
+        feed.subscribe(subscriber, 1);
+        feed.sendChanges();
+        assertThat(subscriber.getSequences()).containsExactly(2L);
+        assertThat(subscriber.feeds.get(0).getReset()).isFalse();
+    }
+
+    @Test
+    void subscriberThatMissedAPurgedDeleteIsReset() {
+        feed.append(List.of(createRecord("a", 1, FlowState.INSTALLED), createRecord("b", 3, FlowState.INSTALLED)), 2);
+        feed.subscribe(subscriber, 1);
+        feed.sendChanges();
+        assertThat(subscriber.feeds.get(0).getReset()).isTrue();
+        assertThat(subscriber.getSequences()).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void slowSubscriberGetsOnlyTheLatestRecordOfEachFlow() {
+        feed.subscribe(subscriber, 0);
+        subscriber.isWritable = false;
+        feed.append(
+                LongStream.rangeClosed(1, 50_000)
+                        .mapToObj(sequence -> createRecord("flow-" + sequence % 2, sequence, FlowState.PENDING))
+                        .toList(),
+                0);
+        feed.sendChanges();
+        assertThat(subscriber.feeds).isEmpty();
+        subscriber.isWritable = true;
+        feed.sendChanges();
+        assertThat(subscriber.getSequences()).containsExactly(49_999L, 50_000L);
+    }
+}
