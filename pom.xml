@@ -24,6 +24,7 @@
     <module>gateway</module>
     <module>client</module>
     <module>softswitch</module>
+    <module>adversary</module>
     <module>simulator</module>
     <module>lab</module>
     <module>cli</module>

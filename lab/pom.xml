@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.bulkhead</groupId>
+      <artifactId>bulkhead-adversary</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.bulkhead</groupId>
       <artifactId>bulkhead-node</artifactId>
       <version>${project.version}</version>
     </dependency>

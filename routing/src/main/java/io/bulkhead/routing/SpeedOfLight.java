@@ -3,7 +3,7 @@ package io.bulkhead.routing;
 import io.bulkhead.model.Site;
 
 /** The physical lower bound on the latency between two sites. */
-final class SpeedOfLight {
+public final class SpeedOfLight {
     private static final double EARTH_RADIUS_KM = 6371;
 
     /** In a vacuum. Fiber is a third slower, which leaves a margin for imprecise coordinates. */
@@ -11,7 +11,7 @@ final class SpeedOfLight {
 
     private SpeedOfLight() {}
 
-    static int computeLatencyUs(Site from, Site to) {
+    public static int computeLatencyUs(Site from, Site to) {
         double fromLatitude = Math.toRadians(from.getLatitude());
         double toLatitude = Math.toRadians(to.getLatitude());
         double haversine = computeHaversine(toLatitude - fromLatitude)

@@ -2,6 +2,8 @@ package io.bulkhead.simulator;
 
 import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 
+import io.bulkhead.adversary.ForwardingDataPlane;
+import io.bulkhead.adversary.RewritingHandler;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.openflow.DataPlane;
@@ -9,14 +11,12 @@ import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.simulator.cluster.DomainWrapper;
-import io.bulkhead.simulator.cluster.ForwardingDataPlane;
 import io.bulkhead.simulator.runtime.MessageMutator;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -67,65 +67,30 @@ final class RandomLiar implements DomainWrapper {
     @Override
     public PeerHandler<ParentMessage, ChildMessage> wrapParentHandler(
             String domainId, PeerHandler<ParentMessage, ChildMessage> handler) {
-        Map<Connection<ChildMessage>, LyingConnection> connections = new HashMap<>();
-        return new PeerHandler<>() {
-            @Override
-            public void onConnected(Connection<ChildMessage> connection, String peerName) {
-                LyingConnection lying = new LyingConnection(domainId, connection);
-                connections.put(connection, lying);
-                handler.onConnected(lying, peerName);
-            }
-
-            @Override
-            public void onMessage(Connection<ChildMessage> connection, ParentMessage message) {
-                handler.onMessage(Objects.requireNonNull(connections.get(connection)), message);
-            }
-
-            @Override
-            public void onDisconnected(Connection<ChildMessage> connection) {
-                handler.onDisconnected(Objects.requireNonNull(connections.remove(connection)));
-            }
-        };
+        Map<Connection<ChildMessage>, List<ChildMessage>> histories = new HashMap<>();
+        return new RewritingHandler<>(
+                handler, (message, receiver) -> receiver.accept(message), (message, connection) -> {
+                    List<ChildMessage> history = histories.computeIfAbsent(connection, unused -> new ArrayList<>());
+                    history.add(message);
+                    if (drawLie(domainId)) {
+                        sendLies(connection, message, history);
+                    } else {
+                        connection.send(message);
+                    }
+                });
     }
 
-    private final class LyingConnection implements Connection<ChildMessage> {
-        private final String domainId;
-        private final Connection<ChildMessage> connection;
-        private final List<ChildMessage> history = new ArrayList<>();
-
-        LyingConnection(String domainId, Connection<ChildMessage> connection) {
-            this.domainId = domainId;
-            this.connection = connection;
+    private void sendLies(Connection<ChildMessage> connection, ChildMessage message, List<ChildMessage> history) {
+        // Without the true message this is an omission or a substitution; with it, an equivocation.
+        if (scheduler.drawChance(0.4)) {
+            connection.send(message);
         }
-
-        @Override
-        public void send(ChildMessage message) {
-            history.add(message);
-            if (!drawLie(domainId)) {
-                connection.send(message);
-                return;
+        for (int count = scheduler.getRandom().nextInt(3); count > 0; count--) {
+            ChildMessage lie = scheduler.drawChance(0.7) ? message : scheduler.drawElement(history);
+            for (int mutationCount = scheduler.getRandom().nextInt(4); mutationCount > 0; mutationCount--) {
+                lie = (ChildMessage) mutator.mutateMessage(lie);
             }
-            // Without the true message this is an omission or a substitution; with it, an equivocation.
-            if (scheduler.drawChance(0.4)) {
-                connection.send(message);
-            }
-            for (int count = scheduler.getRandom().nextInt(3); count > 0; count--) {
-                ChildMessage lie = scheduler.drawChance(0.7) ? message : scheduler.drawElement(history);
-                for (int mutationCount = scheduler.getRandom().nextInt(4); mutationCount > 0; mutationCount--) {
-                    lie = (ChildMessage) mutator.mutateMessage(lie);
-                }
-                connection.send(lie);
-            }
-        }
-
-        @Override
-        public boolean isWritable() {
-            return connection.isWritable();
-        }
-
-        @Override
-        public void close(String reason) {
-            connection.close(reason);
+            connection.send(lie);
         }
     }
 }

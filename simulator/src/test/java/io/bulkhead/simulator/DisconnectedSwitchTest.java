@@ -12,13 +12,13 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bulkhead.adversary.ForwardingDataPlane;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.simulator.cluster.DomainWrapper;
-import io.bulkhead.simulator.cluster.ForwardingDataPlane;
 import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.runtime.Host;

@@ -9,6 +9,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.ForwardingDataPlane;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.openflow.DataPlane;
@@ -19,7 +20,6 @@ import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.SideRequest;
 import io.bulkhead.simulator.cluster.CommandFilter;
 import io.bulkhead.simulator.cluster.DomainWrapper;
-import io.bulkhead.simulator.cluster.ForwardingDataPlane;
 import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.SwitchNode;

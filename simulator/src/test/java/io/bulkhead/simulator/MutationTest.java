@@ -8,13 +8,13 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bulkhead.adversary.ForwardingDataPlane;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.simulator.check.Violation;
 import io.bulkhead.simulator.check.Violation.Invariant;
 import io.bulkhead.simulator.cluster.CommandFilter;
 import io.bulkhead.simulator.cluster.DomainWrapper;
-import io.bulkhead.simulator.cluster.ForwardingDataPlane;
 import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;

@@ -1,5 +1,7 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.adversary.ForwardingDataPlane;
+import io.bulkhead.adversary.RewritingHandler;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ChildMessage;
@@ -8,7 +10,6 @@ import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.cluster.DomainWrapper;
-import io.bulkhead.simulator.cluster.ForwardingDataPlane;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -68,53 +69,25 @@ final class ScriptedLiar implements DomainWrapper {
     public PeerHandler<ParentMessage, ChildMessage> wrapParentHandler(
             String domainId, PeerHandler<ParentMessage, ChildMessage> handler) {
         Script script = getScript(domainId);
-        return new PeerHandler<>() {
-            @Override
-            public void onConnected(Connection<ChildMessage> connection, String peerName) {
-                script.connection = connection;
-                handler.onConnected(new FilteredConnection(script, connection), peerName);
-            }
-
-            @Override
-            public void onMessage(Connection<ChildMessage> connection, ParentMessage message) {
-                ParentMessage filtered = message.hasCommands()
-                        ? message.toBuilder()
-                                .setCommands(script.commandFilter.apply(message.getCommands()))
-                                .build()
-                        : message;
-                handler.onMessage(new FilteredConnection(script, connection), filtered);
-            }
-
-            @Override
-            public void onDisconnected(Connection<ChildMessage> connection) {
-                handler.onDisconnected(new FilteredConnection(script, connection));
-            }
-        };
-    }
-
-    private record FilteredConnection(Script script, Connection<ChildMessage> connection)
-            implements Connection<ChildMessage> {
-        @Override
-        public void send(ChildMessage message) {
-            if (message.hasHello()) {
-                script.helloReport = message.getHello().getReport();
-                connection.send(script.helloFilter.apply(message));
-            } else {
-                script.reportCount++;
-                connection.send(message.toBuilder()
-                        .setReport(script.reportFilter.apply(message.getReport()))
-                        .build());
-            }
-        }
-
-        @Override
-        public boolean isWritable() {
-            return connection.isWritable();
-        }
-
-        @Override
-        public void close(String reason) {
-            connection.close(reason);
-        }
+        return new RewritingHandler<>(
+                handler,
+                (message, receiver) -> receiver.accept(
+                        message.hasCommands()
+                                ? message.toBuilder()
+                                        .setCommands(script.commandFilter.apply(message.getCommands()))
+                                        .build()
+                                : message),
+                (message, connection) -> {
+                    script.connection = connection;
+                    if (message.hasHello()) {
+                        script.helloReport = message.getHello().getReport();
+                        connection.send(script.helloFilter.apply(message));
+                    } else {
+                        script.reportCount++;
+                        connection.send(message.toBuilder()
+                                .setReport(script.reportFilter.apply(message.getReport()))
+                                .build());
+                    }
+                });
     }
 }

@@ -70,6 +70,11 @@ final class FaultCommand implements Callable<Integer> {
     @Option(names = "--honest-costs", description = "compromise: a blackhole advertises its true costs.")
     private boolean hasHonestCosts;
 
+    @Option(
+            names = "--plausible-costs",
+            description = "compromise: false costs are no lower than the speed of light allows.")
+    private boolean hasPlausibleCosts;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         String effect = new SupervisorClient(new LabDirectory(labDirectory)).applyAction(parseAction());
@@ -85,6 +90,7 @@ final class FaultCommand implements Callable<Integer> {
                 .put("from", from)
                 .put("disk", disk);
         json.put("behavior", behavior).put("honest_costs", hasHonestCosts ? true : null);
+        json.put("plausible_costs", hasPlausibleCosts ? true : null);
         if (links != null) {
             links.forEach(json.putArray("links")::add);
         }

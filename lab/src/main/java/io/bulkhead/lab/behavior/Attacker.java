@@ -1,10 +1,11 @@
 package io.bulkhead.lab.behavior;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
 import io.bulkhead.lab.dataplane.EmulatedNetwork.TransitPolicy;
-import io.bulkhead.lab.workload.Action.Behavior;
 import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
@@ -28,14 +29,23 @@ public final class Attacker {
         this.network = network;
     }
 
+    public Lie createLie(String group, Behavior behavior, Lie.Costs costs) {
+        return Lie.of(behavior, costs, network, listDomainIds(group));
+    }
+
     /** Makes a domain or a region tell {@code lie}, or makes it honest. Its replicas follow within their poll interval. */
     public synchronized void setLie(String group, Optional<Lie> lie, EmulatedNetwork dataPlane) throws IOException {
         setReplicaLie(ProcessNames.getReplicaNames(group), lie);
-        for (Domain domain : network.domains()) {
-            if (group.equals(domain.id()) || group.equals(domain.region())) {
-                controlSwitches(domain.id(), lie.map(Lie::behavior), dataPlane);
-            }
+        for (String domainId : listDomainIds(group)) {
+            controlSwitches(domainId, lie.map(Lie::behavior), dataPlane);
         }
+    }
+
+    private List<String> listDomainIds(String group) {
+        return network.domains().stream()
+                .filter(domain -> group.equals(domain.id()) || group.equals(domain.region()))
+                .map(Domain::id)
+                .toList();
     }
 
     private void controlSwitches(String domain, Optional<Behavior> behavior, EmulatedNetwork dataPlane)

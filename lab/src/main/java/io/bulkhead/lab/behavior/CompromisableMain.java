@@ -1,10 +1,18 @@
 package io.bulkhead.lab.behavior;
 
+import io.bulkhead.adversary.Lie;
+import io.bulkhead.adversary.LieTiming;
+import io.bulkhead.adversary.LyingDomain;
+import io.bulkhead.adversary.LyingRegion;
 import io.bulkhead.attestation.CertificateSigner;
+import io.bulkhead.controller.domain.DomainController;
+import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.node.ControllerProcess;
+import io.bulkhead.node.DomainFactory.DomainLeader;
 import io.bulkhead.node.ParentProcess;
+import io.bulkhead.node.RegionFactory.RegionLeader;
 import io.bulkhead.transport.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,9 +43,25 @@ public final class CompromisableMain {
         }
         ControllerProcess.run(
                 directory,
-                (inventory, store, environment, dataPlane) ->
-                        LyingDomain.createLeader(inventory, store, environment, dataPlane, lie::get),
-                (inventory, store, environment) -> LyingRegion.createLeader(inventory, store, environment, lie::get));
+                (inventory, store, environment, dataPlane) -> {
+                    LyingDomain domain = new LyingDomain(
+                            inventory,
+                            dataPlane,
+                            wrapped -> new DomainController(inventory, store, environment, wrapped),
+                            environment,
+                            lie::get,
+                            LieTiming.DEFAULT);
+                    return new DomainLeader(domain, domain.getParentHandler(), domain.getGatewayHandler());
+                },
+                (inventory, store, environment) -> {
+                    LyingRegion region = new LyingRegion(
+                            inventory,
+                            new ParentController(inventory, store, environment),
+                            environment,
+                            lie::get,
+                            LieTiming.DEFAULT);
+                    return new RegionLeader(region, region.getParentHandler(), region.getChildHandler());
+                });
     }
 
     private static void pollFile(LieFile file, AtomicReference<Optional<Lie>> lie) {

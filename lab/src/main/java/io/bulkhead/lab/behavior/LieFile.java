@@ -1,6 +1,7 @@
 package io.bulkhead.lab.behavior;
 
-import io.bulkhead.lab.workload.Action.Behavior;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.bulkhead.adversary.Lie;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,8 @@ import java.util.Optional;
 
 /** The file in a replica's directory through which the lab compromises it. It outlives a restart of the replica. */
 public final class LieFile {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
     private final Path path;
 
     public LieFile(Path replicaDirectory) {
@@ -17,19 +20,12 @@ public final class LieFile {
 
     public void write(Optional<Lie> lie) throws IOException {
         Path temporary = path.resolveSibling("lie.tmp");
-        Files.writeString(
-                temporary,
-                lie.map(told -> told.behavior() + " " + told.hasHonestCosts()).orElse(""));
+        Files.writeString(temporary, lie.isPresent() ? MAPPER.writeValueAsString(lie.get()) : "");
         Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
     }
 
     Optional<Lie> read() throws IOException {
         String text = Files.exists(path) ? Files.readString(path) : "";
-        int separatorIndex = text.indexOf(' ');
-        return separatorIndex < 0
-                ? Optional.empty()
-                : Optional.of(new Lie(
-                        Behavior.valueOf(text.substring(0, separatorIndex)),
-                        Boolean.parseBoolean(text.substring(separatorIndex + 1))));
+        return text.isEmpty() ? Optional.empty() : Optional.of(MAPPER.readValue(text, Lie.class));
     }
 }

@@ -2,13 +2,14 @@ package io.bulkhead.lab.behavior;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.agreement.Application;
 import io.bulkhead.agreement.Keyring;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.InputSigner;
 import io.bulkhead.attestation.wire.ReplicaOutput;
-import io.bulkhead.lab.workload.Action.Behavior;
 import io.bulkhead.node.ParentDecorator;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.transport.ConnectionListener;

@@ -1,2 +1,2 @@
-/** Compromised domains: the real controller, with what it hears, says and installs rewritten by lab code. */
+/** Compromises the processes and switches of a lab cluster. */
 package io.bulkhead.lab.behavior;

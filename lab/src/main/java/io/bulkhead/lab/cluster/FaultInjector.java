@@ -1,13 +1,13 @@
 package io.bulkhead.lab.cluster;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.lab.Deadlines;
 import io.bulkhead.lab.behavior.CompromisableMain;
-import io.bulkhead.lab.behavior.Lie;
 import io.bulkhead.lab.dataplane.EmulatedNetwork.Elements;
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.workload.Action;
-import io.bulkhead.lab.workload.Action.Behavior;
 import io.bulkhead.lab.workload.Action.Failure;
 import io.bulkhead.lab.workload.EventJson;
 import io.bulkhead.lab.workload.Target;
@@ -131,7 +131,7 @@ public final class FaultInjector {
                 cluster.getGroup(Network.PARENT_GROUP).selectReplicas(Objects.requireNonNull(compromise.replica()));
         Deadlines.sleepUntil(notBeforeNs);
         Effect effect = createEffect(replicas);
-        cluster.getAttacker().setReplicaLie(effect.targets(), Optional.of(new Lie(compromise.behavior(), false)));
+        cluster.getAttacker().setReplicaLie(effect.targets(), Optional.of(Lie.of(compromise.behavior())));
         return effect;
     }
 
@@ -144,7 +144,7 @@ public final class FaultInjector {
     /** The effect's time is that of the first step, so that all damage falls within the compromise. */
     private Effect compromiseDomain(Action.Compromise compromise) throws IOException {
         Effect effect = createEffect(cluster.getGroup(compromise.controller()).listReplicas());
-        Lie lie = new Lie(compromise.behavior(), compromise.hasHonestCosts());
+        Lie lie = cluster.getAttacker().createLie(compromise.controller(), compromise.behavior(), compromise.costs());
         cluster.getAttacker().setLie(compromise.controller(), Optional.of(lie), cluster.getDataPlane());
         return effect;
     }

@@ -3,9 +3,10 @@ package io.bulkhead.lab.generate;
 import static io.bulkhead.model.EnumNames.formatName;
 import static io.bulkhead.model.network.Network.PARENT_GROUP;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.lab.flat.FlatNetwork;
 import io.bulkhead.lab.workload.Action;
-import io.bulkhead.lab.workload.Action.Behavior;
 import io.bulkhead.lab.workload.Action.Disk;
 import io.bulkhead.lab.workload.Action.Failure;
 import io.bulkhead.lab.workload.Action.ReplicaSelector;
@@ -133,17 +134,21 @@ final class ScenarioGenerator {
             addCompromise(
                     formatName(behavior).replace('_', '-'),
                     isParent
-                            ? new Action.Compromise(PARENT_GROUP, behavior, ReplicaSelector.LEADER, false)
-                            : new Action.Compromise(getTransitId(), behavior, null, false),
+                            ? new Action.Compromise(PARENT_GROUP, behavior, ReplicaSelector.LEADER, Lie.Costs.NEAR_ZERO)
+                            : new Action.Compromise(getTransitId(), behavior, null, Lie.Costs.NEAR_ZERO),
                     cut);
         }
         addCompromise(
                 "covert-blackhole",
-                new Action.Compromise(getTransitId(), Behavior.SELECTIVE_BLACKHOLE, null, true),
+                new Action.Compromise(getTransitId(), Behavior.SELECTIVE_BLACKHOLE, null, Lie.Costs.HONEST),
                 cut);
         addCompromise(
+                "plausible-costs",
+                new Action.Compromise(getTransitId(), Behavior.FALSE_COSTS, null, Lie.Costs.PLAUSIBLE),
+                cutAt(FAULT_MS, LONG_HAUL));
+        addCompromise(
                 "fiber-cut-churn",
-                new Action.Compromise(getTransitId(), Behavior.CHURN, null, false),
+                new Action.Compromise(getTransitId(), Behavior.CHURN, null, Lie.Costs.NEAR_ZERO),
                 cutAt(FAULT_MS, LONG_HAUL));
     }
 
@@ -153,7 +158,7 @@ final class ScenarioGenerator {
         for (Behavior behavior : List.of(Behavior.BLACKHOLE, Behavior.FORGE, Behavior.CENSOR)) {
             addScenario(
                     "region-" + formatName(behavior),
-                    new Event(COMPROMISE_MS, new Action.Compromise(region, behavior, null, false)),
+                    new Event(COMPROMISE_MS, new Action.Compromise(region, behavior, null, Lie.Costs.NEAR_ZERO)),
                     new Event(RECOVERY_MS, new Action.Recover(region)));
         }
     }

@@ -1,5 +1,7 @@
 package io.bulkhead.lab.workload;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import org.jspecify.annotations.Nullable;
 
 /** A fault, or the end of one. */
@@ -40,7 +42,7 @@ public sealed interface Action {
 
     /** A null {@code replica} means all replicas together. */
     record Compromise(
-            String controller, Behavior behavior, @Nullable ReplicaSelector replica, boolean hasHonestCosts)
+            String controller, Behavior behavior, @Nullable ReplicaSelector replica, Lie.Costs costs)
             implements GroupAction {}
 
     record Recover(String controller) implements GroupAction {}
@@ -71,19 +73,5 @@ public sealed interface Action {
         EMPTY,
         /** The replica's copy from time 0. */
         OLD
-    }
-
-    enum Behavior {
-        PHANTOM_PORTS,
-        FALSE_COSTS,
-        BLACKHOLE,
-        SELECTIVE_BLACKHOLE,
-        CHURN,
-        FALSE_WITNESS,
-        FALSE_ACK,
-        STALL,
-        LABEL_FLOOD,
-        FORGE,
-        CENSOR
     }
 }

@@ -2,7 +2,8 @@ package io.bulkhead.lab.workload;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.bulkhead.lab.workload.Action.Behavior;
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.lab.workload.Action.Disk;
 import io.bulkhead.lab.workload.Action.Failure;
 import io.bulkhead.lab.workload.Action.Peers;
@@ -22,7 +23,7 @@ public final class EventJson {
             "cut", List.of("silent"),
             "isolate", List.of("from"),
             "restart", List.of("disk"),
-            "compromise", List.of("replica", "honest_costs"));
+            "compromise", List.of("replica", "honest_costs", "plausible_costs"));
 
     private EventJson() {}
 
@@ -74,7 +75,7 @@ public final class EventJson {
                         fields.getString("controller"),
                         fields.getEnum("behavior", Behavior.class),
                         fields.has("replica") ? fields.getEnum("replica", ReplicaSelector.class) : null,
-                        fields.getFlag("honest_costs"));
+                        parseCosts(fields));
             case "recover" -> new Action.Recover(fields.getString("controller"));
             default ->
                 throw fields.reject(
@@ -136,7 +137,8 @@ public final class EventJson {
             if (replica != null) {
                 json.put("replica", getName(replica));
             }
-            putFlag(json, "honest_costs", compromise.hasHonestCosts());
+            putFlag(json, "honest_costs", compromise.costs() == Lie.Costs.HONEST);
+            putFlag(json, "plausible_costs", compromise.costs() == Lie.Costs.PLAUSIBLE);
         } else if (action instanceof Action.Recover recover) {
             json.put("action", "recover").put("controller", recover.controller());
         }
@@ -161,6 +163,15 @@ public final class EventJson {
             case PARENT -> !group.equals(Network.PARENT_GROUP);
             case CHILDREN -> !network.hasDomain(group);
         };
+    }
+
+    private static Lie.Costs parseCosts(JsonFields fields) {
+        boolean isHonest = fields.getFlag("honest_costs");
+        boolean isPlausible = fields.getFlag("plausible_costs");
+        if (isHonest && isPlausible) {
+            throw new IllegalArgumentException("honest_costs and plausible_costs are both true; expected at most one");
+        }
+        return isHonest ? Lie.Costs.HONEST : isPlausible ? Lie.Costs.PLAUSIBLE : Lie.Costs.NEAR_ZERO;
     }
 
     private static Target parseTarget(JsonFields fields) {

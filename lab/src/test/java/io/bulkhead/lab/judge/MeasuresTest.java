@@ -7,6 +7,8 @@ import static io.bulkhead.lab.judge.RunBuilder.VIA_C;
 import static io.bulkhead.lab.judge.RunBuilder.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.lab.evidence.PacketRecord.Outcome;
 import io.bulkhead.lab.workload.Action;
 import io.bulkhead.model.Diversity;
@@ -111,7 +113,7 @@ class MeasuresTest {
     @Test
     void measuresTheTimeToLeaveABlackhole() {
         run.install(createFlow("f"), VIA_A, null)
-                .addEvent(5000, new Action.Compromise("a", Action.Behavior.BLACKHOLE, null, false))
+                .addEvent(5000, new Action.Compromise("a", Behavior.BLACKHOLE, null, Lie.Costs.NEAR_ZERO))
                 .addPacket("f", 5100, "1", Outcome.DROPPED, "sa")
                 .setPaths("f", 5700, VIA_B, null);
 

@@ -16,6 +16,8 @@ import static io.bulkhead.model.FlowState.PENDING;
 import static io.bulkhead.model.FlowState.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.lab.evidence.PathRecord.TablePath;
 import io.bulkhead.lab.evidence.StateRecord;
 import io.bulkhead.lab.workload.Action;
@@ -152,7 +154,7 @@ class ViolationsTest {
     @Test
     void compromiseExcusesOnlyTheFlowsThatCrossTheDomain() {
         run.install(createFlow("g"), VIA_B, null)
-                .addEvent(5000, new Action.Compromise("a", Action.Behavior.BLACKHOLE, null, false))
+                .addEvent(5000, new Action.Compromise("a", Behavior.BLACKHOLE, null, Lie.Costs.NEAR_ZERO))
                 .addPacket("f", 5100, "1", DROPPED, "sa");
         assertThat(run.judge().getViolationCounts()).isEmpty();
 

@@ -4,6 +4,10 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
+import io.bulkhead.adversary.Lie;
+import io.bulkhead.adversary.LieTiming;
+import io.bulkhead.adversary.LyingDomain;
+import io.bulkhead.adversary.LyingRegion;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.domain.DomainController;
@@ -33,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +54,7 @@ public final class Cluster {
     private final List<Peer<ChildMessage, ParentMessage>> parentLeaders = new ArrayList<>();
     private final List<Peer<ParentMessage, ChildMessage>> childLeaders = new ArrayList<>();
     private final Map<String, Peer<InteriorRequest, InteriorReply>> gatewayHandlers = new HashMap<>();
+    private final Map<String, Optional<Lie>> lies = new HashMap<>();
     private final @Nullable ReplicatedParent replicatedParent;
     private Consumer<Message> parentInputListener = message -> {};
 
@@ -145,19 +151,41 @@ public final class Cluster {
         ends.client().send(request);
     }
 
+    /** Makes a domain or a region tell {@code lie} under all its leaders, or makes it honest. */
+    public void setLie(String groupId, Optional<Lie> lie) {
+        scheduler.trace(() -> groupId + " behaves as "
+                + lie.map(told -> told.behavior() + " with costs " + told.costs())
+                        .orElse("honest"));
+        lies.put(groupId, lie);
+        for (String domainId : listDomainIds(groupId)) {
+            for (SwitchNode node : fabric.getDomainSwitches(domainId)) {
+                node.setBehavior(lie.map(Lie::behavior).orElse(null));
+            }
+        }
+    }
+
+    private Optional<Lie> findLie(String groupId) {
+        return lies.getOrDefault(groupId, Optional.empty());
+    }
+
     private Controller createParent(String id, ParentInventory inventory, Leader leader, StoreContents store) {
         ParentController controller = new ParentController(inventory, store, leader);
-        Peer<ChildMessage, ParentMessage> parent = new Peer<>(leader.host, id, controller.getChildHandler());
+        if (inventory.hasOutsideDomain()) {
+            LyingRegion region = new LyingRegion(inventory, controller, leader, () -> findLie(id), LieTiming.DEFAULT);
+            addParentLeader(new Peer<>(leader.host, id, region.getChildHandler()));
+            addChildLeader(leader.host, id, region.getParentHandler());
+            return region;
+        }
+        addParentLeader(new Peer<>(leader.host, id, controller.getChildHandler()));
+        scheduleConnect(
+                new Peer<>(operator.getHost(), "gateway", operator),
+                new Peer<>(leader.host, id, controller.getGatewayHandler()));
+        return controller;
+    }
+
+    private void addParentLeader(Peer<ChildMessage, ParentMessage> parent) {
         parentLeaders.add(parent);
         childLeaders.forEach(child -> connectIfRelated(child, parent));
-        if (inventory.hasOutsideDomain()) {
-            addChildLeader(leader.host, id, controller.getParentHandler());
-        } else {
-            scheduleConnect(
-                    new Peer<>(operator.getHost(), "gateway", operator),
-                    new Peer<>(leader.host, id, controller.getGatewayHandler()));
-        }
-        return controller;
     }
 
     private void addChildLeader(Host host, String id, PeerHandler<ParentMessage, ChildMessage> handler) {
@@ -184,7 +212,13 @@ public final class Cluster {
         }
         return (leader, store) -> {
             DataPlane dataPlane = wrapper.wrapDataPlane(id, driver.openDataPlane());
-            DomainController controller = new DomainController(inventory, store, leader, dataPlane);
+            LyingDomain controller = new LyingDomain(
+                    inventory,
+                    dataPlane,
+                    wrapped -> new DomainController(inventory, store, leader, wrapped),
+                    leader,
+                    () -> findLie(id),
+                    LieTiming.DEFAULT);
 
             gatewayHandlers.put(id, new Peer<>(host, id, controller.getGatewayHandler()));
             addChildLeader(host, id, controller.getParentHandler());

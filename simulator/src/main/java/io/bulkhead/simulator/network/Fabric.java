@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import org.projectfloodlight.openflow.types.OFPort;
 
 /** All switches and links of a network, with their failures. */
 public final class Fabric {
@@ -266,7 +267,8 @@ public final class Fabric {
                     boolean isDelivered = packet.destination.equals(node.endpoints.get(port.getNumber()));
                     packet.finish(isDelivered ? Packet.DELIVERED : "MISDELIVERED");
                 }
-            } else if (frame.getEthType() == Frame.ETH_TYPE_MPLS && !frameFilter.test(wire, frame)) {
+            } else if (frame.getEthType() == Frame.ETH_TYPE_MPLS
+                    && (isDroppedInTransit(wire, frame, packet) || !frameFilter.test(wire, frame))) {
                 if (packet != null) {
                     packet.finish("FILTERED");
                 }
@@ -279,6 +281,14 @@ public final class Fabric {
             } else {
                 sendControlFrame(wire, frame);
             }
+        }
+
+        private boolean isDroppedInTransit(Wire wire, Frame frame, @Nullable Packet packet) {
+            return node.dropsTransit(packet == null)
+                    && network.isBoundary(wire.link())
+                    && (packet == null
+                            ? frame.getInPort() != OFPort.CONTROLLER.getPortNumber()
+                            : packet.wires.stream().anyMatch(entered -> network.isBoundary(entered.link())));
         }
 
         @Override

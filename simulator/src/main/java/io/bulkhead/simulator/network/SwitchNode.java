@@ -1,5 +1,6 @@
 package io.bulkhead.simulator.network;
 
+import io.bulkhead.adversary.Behavior;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.runtime.Host;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Collection;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.types.U32;
 
 /** A software switch and what is plugged into it. */
@@ -28,6 +30,7 @@ public final class SwitchNode {
     long lastDownNs = Long.MIN_VALUE;
 
     private boolean wasCompromised;
+    private @Nullable Behavior behavior;
     private final Switch element;
     private final Host host;
 
@@ -49,6 +52,17 @@ public final class SwitchNode {
     /** Notes that its domain has started to lie. That stays an excuse for the rest of the run. */
     public void markCompromised() {
         wasCompromised = true;
+    }
+
+    /** Sets what its domain does from now on; null makes it honest. */
+    public void setBehavior(@Nullable Behavior newBehavior) {
+        behavior = newBehavior;
+        wasCompromised |= newBehavior != null;
+    }
+
+    /** Returns whether it drops a probe or a data packet that has crossed its domain and is about to leave. */
+    boolean dropsTransit(boolean isProbe) {
+        return behavior == Behavior.BLACKHOLE || (behavior == Behavior.SELECTIVE_BLACKHOLE && !isProbe);
     }
 
     public boolean wasCompromised() {

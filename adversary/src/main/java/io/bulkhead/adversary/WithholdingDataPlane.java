@@ -1,19 +1,19 @@
-package io.bulkhead.lab.behavior;
+package io.bulkhead.adversary;
 
 import io.bulkhead.openflow.DataPlane;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Confirms changes without installing them while {@code isWithholding}, and installs them afterwards. */
-final class WithholdingDataPlane implements DataPlane {
+final class WithholdingDataPlane extends ForwardingDataPlane {
     private final DataPlane dataPlane;
     private final BooleanSupplier isWithholding;
     private final List<Runnable> withheldChanges = new ArrayList<>();
 
     WithholdingDataPlane(DataPlane dataPlane, BooleanSupplier isWithholding) {
+        super(dataPlane);
         this.dataPlane = dataPlane;
         this.isWithholding = isWithholding;
     }
@@ -33,11 +33,6 @@ final class WithholdingDataPlane implements DataPlane {
             installWithheldChanges();
             change.run();
         }
-    }
-
-    @Override
-    public void start(long term, Listener listener) {
-        dataPlane.start(term, listener);
     }
 
     @Override
@@ -84,30 +79,5 @@ final class WithholdingDataPlane implements DataPlane {
     @Override
     public void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked) {
         apply(() -> dataPlane.setPortBlocked(switchNumber, switchPort, isBlocked));
-    }
-
-    @Override
-    public void flush(Runnable onConfirmed) {
-        dataPlane.flush(onConfirmed);
-    }
-
-    @Override
-    public void sendToNeighbour(int boundaryPort, byte[] payload) {
-        dataPlane.sendToNeighbour(boundaryPort, payload);
-    }
-
-    @Override
-    public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
-        dataPlane.sendProbe(boundaryPort, routeLabel, nonce);
-    }
-
-    @Override
-    public void requestHopCounters(long round, @Nullable IntSet routeLabels) {
-        dataPlane.requestHopCounters(round, routeLabels);
-    }
-
-    @Override
-    public boolean pingSwitch(int switchNumber, Runnable onReply) {
-        return dataPlane.pingSwitch(switchNumber, onReply);
     }
 }

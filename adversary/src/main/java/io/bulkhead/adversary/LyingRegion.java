@@ -1,22 +1,25 @@
-package io.bulkhead.lab.behavior;
+package io.bulkhead.adversary;
 
+import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.ParentController;
-import io.bulkhead.lab.workload.Action.Behavior;
+import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.ParentInventory;
-import io.bulkhead.node.RegionFactory.RegionLeader;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.replication.StoreContents;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.ObjDoubleConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** What a compromised region does beyond the lies of a {@link LyingChild}: it also commands and hears its own children. */
-final class LyingRegion {
+/** What a compromised region does beyond the lies of a {@link LyingChild}: it also rewrites the messages to and from its children. */
+public final class LyingRegion implements Controller {
     /** Flow keys and the top group's route labels count up from small numbers, so most of those below this bound exist. */
     private static final int MAX_TARGET_NUMBER = 10_000;
 
@@ -25,24 +28,43 @@ final class LyingRegion {
     private final Supplier<Optional<Lie>> lies;
     private final RandomGenerator random;
 
-    private LyingRegion(Supplier<Optional<Lie>> lies, RandomGenerator random) {
+    private final LyingChild child;
+    private final PeerHandler<ParentMessage, ChildMessage> parentHandler;
+    private final PeerHandler<ChildMessage, ParentMessage> childHandler;
+
+    public LyingRegion(
+            ParentInventory inventory,
+            ParentController controller,
+            Environment environment,
+            Supplier<Optional<Lie>> lies,
+            LieTiming timing) {
         this.lies = lies;
-        this.random = random;
+        random = environment.getRandom();
+        Map<Integer, String> linkIds = inventory.getBoundaryLinksList().stream()
+                .collect(Collectors.toMap(BoundaryLink::getNumber, BoundaryLink::getId));
+        child = new LyingChild(controller, linkIds, environment, lies, timing);
+        parentHandler = child.wrapParentHandler(RewritingHandler.of(
+                controller.getParentHandler(), this::rewriteMessageFromParent, this::rewriteMessageToParent));
+        childHandler = RewritingHandler.of(
+                controller.getChildHandler(), this::rewriteMessageFromChild, this::rewriteMessageToChild);
     }
 
-    static RegionLeader createLeader(
-            ParentInventory inventory, StoreContents store, Environment environment, Supplier<Optional<Lie>> lies) {
-        ParentController controller = new ParentController(inventory, store, environment);
-        LyingRegion region = new LyingRegion(lies, environment.getRandom());
-        LyingChild child = new LyingChild(
-                controller,
-                new RewritingHandler<>(controller.getParentHandler(), region::hearParent, region::tellParent),
-                environment,
-                lies);
-        return new RegionLeader(
-                child,
-                child,
-                new RewritingHandler<>(controller.getChildHandler(), region::hearChild, region::tellChild));
+    public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
+        return parentHandler;
+    }
+
+    public PeerHandler<ChildMessage, ParentMessage> getChildHandler() {
+        return childHandler;
+    }
+
+    @Override
+    public boolean step() {
+        return child.step();
+    }
+
+    @Override
+    public void collectMetrics(ObjDoubleConsumer<String> collector) {
+        child.collectMetrics(collector);
     }
 
     private boolean isBehaving(Behavior behavior) {
@@ -50,7 +72,7 @@ final class LyingRegion {
     }
 
     /** A censor acknowledges every command and acts on none. */
-    private ParentMessage hearParent(ParentMessage message) {
+    private ParentMessage rewriteMessageFromParent(ParentMessage message) {
         if (!message.hasCommands() || !isBehaving(Behavior.CENSOR)) {
             return message;
         }
@@ -61,7 +83,7 @@ final class LyingRegion {
     }
 
     /** A blackhole hides the counters, by which the real controller would find the loss and report it. */
-    private ChildMessage hearChild(ChildMessage message) {
+    private ChildMessage rewriteMessageFromChild(ChildMessage message) {
         if (!message.hasReport()) {
             return message;
         }
@@ -80,12 +102,12 @@ final class LyingRegion {
     }
 
     /** A forger deletes flows and fails routes at random, and so differently for each child. */
-    private ParentMessage tellChild(ParentMessage message) {
+    private ParentMessage rewriteMessageToChild(ParentMessage message) {
         if (!message.hasCommands()) {
             return message;
         }
         Commands.Builder commands = message.getCommands().toBuilder();
-        if (isBehaving(Behavior.FALSE_ACK)) {
+        if (lies.get().filter(Lie::withholdsRules).isPresent()) {
             commands.clearHops();
         } else if (isBehaving(Behavior.FORGE)) {
             drawTargets().forEach(commands::addRemovedFlows);
@@ -98,7 +120,7 @@ final class LyingRegion {
     }
 
     /** A forger reports removals, lost paths and failures of flows and routes, whoever they belong to. */
-    private ChildMessage tellParent(ChildMessage message) {
+    private ChildMessage rewriteMessageToParent(ChildMessage message) {
         if (!message.hasReport() || !isBehaving(Behavior.FORGE)) {
             return message;
         }

@@ -1,4 +1,4 @@
-package io.bulkhead.lab.behavior;
+package io.bulkhead.adversary;
 
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
@@ -7,27 +7,18 @@ import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
-import io.bulkhead.protocol.ReserveReply;
-import java.util.Collections;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Builds the false messages of a compromised domain from its true ones. */
 final class Forgeries {
-    private static final int NEAR_ZERO_US = 1;
+    static final int NEAR_ZERO_US = 1;
     private static final int PHANTOM_PORT_COUNT = 8;
     private static final int FIRST_PHANTOM_PORT = 900_000;
     private static final int ACCUSED_PORT_COUNT = 1_000;
     private static final int ACCUSED_ROUTE_COUNT = 60_000;
 
     private Forgeries() {}
-
-    static CostAdvertisement lowerCosts(CostAdvertisement costs) {
-        return costs.toBuilder()
-                .clearPortLatenciesUs()
-                .addAllPortLatenciesUs(Collections.nCopies(costs.getPortLatenciesUsCount(), NEAR_ZERO_US))
-                .build();
-    }
 
     /** Makes the real controller find legs whatever their latency and bandwidth. */
     static Commands relaxReserves(Commands commands) {
@@ -38,17 +29,6 @@ final class Forgeries {
                     .forEach(side -> side.setTargetUs(1_000_000).setLimitUs(1_000_000));
         }
         return relaxed.build();
-    }
-
-    static Report lowerLatencies(Report report) {
-        Report.Builder lowered = report.toBuilder();
-        if (report.hasCosts()) {
-            lowered.setCosts(lowerCosts(report.getCosts()));
-        }
-        for (ReserveReply.Builder reply : lowered.getRepliesBuilderList()) {
-            reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.setLatencyUs(NEAR_ZERO_US));
-        }
-        return lowered.build();
     }
 
     /** Adds ports that are up, corroborate each other, and reach every real port at no cost. */

@@ -1,4 +1,4 @@
-package io.bulkhead.simulator.cluster;
+package io.bulkhead.adversary;
 
 import io.bulkhead.openflow.DataPlane;
 import it.unimi.dsi.fastutil.ints.IntSet;

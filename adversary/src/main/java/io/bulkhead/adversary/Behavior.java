@@ -1,0 +1,18 @@
+package io.bulkhead.adversary;
+
+/** What a compromised controller does. docs/formats.md defines each value. */
+public enum Behavior {
+    PHANTOM_PORTS,
+    FALSE_COSTS,
+    BLACKHOLE,
+    SELECTIVE_BLACKHOLE,
+    CHURN,
+    FALSE_WITNESS,
+    FALSE_ACK,
+    STALL,
+    LABEL_FLOOD,
+    PORT_FLAP,
+    OWN_FLOW_STALL,
+    FORGE,
+    CENSOR
+}

@@ -1,0 +1,2 @@
+/** Compromised domains and regions, for the lab and the simulator: the real controllers with their messages rewritten. */
+package io.bulkhead.adversary;

@@ -1,0 +1,35 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
+import static io.bulkhead.simulator.ContainmentFixture.createFlow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Domain b tells the lab's lies that stay just inside the parent's limits. */
+class DeadlineEvasionTest {
+    private static final FlowSpec FLOW = createFlow(1, "a", "e");
+
+    @Test
+    void ownFlowStallHoldsOnlyFlowsThatEndInTheLiar() {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
+        FlowSpec own = createFlow(2, "a", "b");
+        fixture.installFlow(own);
+        fixture.simulation.cluster().setLie("b", Optional.of(Lie.of(Behavior.OWN_FLOW_STALL)));
+        fixture.runForMs(10_000);
+
+        fixture.putFlow(FLOW, 500);
+
+        assertThat(fixture.getRecord(own).getState()).isNotEqualTo(FlowState.INSTALLED);
+        assertThat(fixture.deliversPacket(FLOW)).isTrue();
+        fixture.simulation.cluster().setLie("b", Optional.empty());
+        fixture.simulation.getOperator().releaseDomain("b");
+        fixture.simulation.quiescence().waitUntilResolved();
+        assertThat(fixture.deliversPacket(own)).isTrue();
+    }
+}
