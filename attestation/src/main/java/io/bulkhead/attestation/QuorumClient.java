@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class QuorumClient<I extends Message, O extends MessageLite>
         implements ConnectionListener<ReplicaOutput, SignedInput> {
     public static final int REPLICA_COUNT = 4;
+
+    /** The replicas that a session needs: one more than may lie. */
+    public static final int QUORUM_SIZE = 2;
+
     public static final long TICK_INTERVAL_MS = 100;
 
     /** A restarted process must not repeat the number of a session that it signed and no replica has executed. */

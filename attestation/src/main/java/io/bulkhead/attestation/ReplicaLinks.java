@@ -1,5 +1,7 @@
 package io.bulkhead.attestation;
 
+import static io.bulkhead.attestation.QuorumClient.QUORUM_SIZE;
+
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.wire.Offer;
 import io.bulkhead.protocol.Connection;
@@ -13,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A peer's connections to the replicas, by the names in their certificates, and what each replica offers. */
 final class ReplicaLinks {
-    /** One more than the replicas that may lie. */
-    private static final int QUORUM_SIZE = 2;
 
     private static final class Link {
         final String replica;

@@ -2,6 +2,7 @@ package io.bulkhead.node;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.leadership.HandoverPolicy.Downstream;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.MonitoringServer;
 import io.bulkhead.deployment.ProcessDirectory;
@@ -74,6 +75,8 @@ public final class ControllerProcess extends ReplicaProcess {
                             PeerLimits.TRUSTED,
                             loop,
                             new AdminHandler(tier, leadership, replica)));
+            new RoleTicker(tier, config.isDomain() ? Downstream.SWITCHES : Downstream.CHILDREN, leadership, replica)
+                    .scheduleTicks(transport, loop);
             loop.start(config.isDomain() ? MAX_DOMAIN_IDLE_WAIT_NS : Controller.MAX_STEP_INTERVAL_NS);
             if (!config.isDomain()) {
                 warmUpParent(directory.readParentInventory(), workers);

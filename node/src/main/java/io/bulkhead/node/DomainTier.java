@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.leadership.PeerLinks;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Service;
 import io.bulkhead.model.DomainInventory;
@@ -80,6 +81,16 @@ final class DomainTier implements Tier {
         parents.detachHandler();
         gateways.detachHandler();
         switches.closeDataPlane();
+    }
+
+    @Override
+    public void followInventory(ByteString inventory) throws InvalidProtocolBufferException {
+        switches.setInventory(DomainInventory.parseFrom(inventory));
+    }
+
+    @Override
+    public PeerLinks getLinks() {
+        return parents.combineLinks(switches.listLinks());
     }
 
     @Override

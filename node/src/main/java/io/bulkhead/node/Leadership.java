@@ -3,9 +3,11 @@ package io.bulkhead.node;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.leadership.SurveyResponder;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.ReplicaListener;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Survey;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ final class Leadership implements ReplicaListener {
     record Term(LeaderLog log, ByteString inventory, TermEnvironment environment) {}
 
     private final Tier tier;
+    private final SurveyResponder surveyResponder;
     private final ByteString initialInventory;
     private final ControllerLoop loop;
     private final Executor workers;
@@ -38,6 +41,7 @@ final class Leadership implements ReplicaListener {
             Executor workers,
             Consumer<Throwable> onFailure) {
         this.tier = tier;
+        surveyResponder = new SurveyResponder(tier::getLinks);
         this.initialInventory = initialInventory;
         this.loop = loop;
         this.workers = workers;
@@ -76,6 +80,11 @@ final class Leadership implements ReplicaListener {
     @Override
     public void onDeposed() {
         stopController();
+    }
+
+    @Override
+    public int answerSurvey(Survey survey) {
+        return surveyResponder.answerSurvey(survey);
     }
 
     @Override

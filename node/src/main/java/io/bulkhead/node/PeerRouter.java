@@ -2,10 +2,14 @@ package io.bulkhead.node;
 
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.ControlLink;
 import io.bulkhead.transport.ConnectionListener;
 import io.bulkhead.transport.Identity;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,7 @@ final class PeerRouter<I, O> implements ConnectionListener<I, O> {
     private final Consumer<String> onHandlerFailure;
     private final Map<Connection<O>, String> peerNames = new LinkedHashMap<>();
     private final Map<Connection<O>, I> retainedMessages = new LinkedHashMap<>();
+    private final Set<Connection<O>> welcomedConnections = new LinkedHashSet<>();
     private @Nullable PeerHandler<I, O> handler;
 
     /**
@@ -43,8 +48,18 @@ final class PeerRouter<I, O> implements ConnectionListener<I, O> {
             handler = null;
             peerNames.keySet().forEach(connection -> connection.close("the term has ended"));
             peerNames.clear();
+            welcomedConnections.clear();
             retainedMessages.clear();
         }
+    }
+
+    List<ControlLink> listLinks() {
+        return selectLinks(peerNames.keySet());
+    }
+
+    /** Returns the connections that have delivered a message that {@code isRetained} selects. */
+    List<ControlLink> listWelcomedLinks() {
+        return selectLinks(welcomedConnections);
     }
 
     int getConnectionCount() {
@@ -65,6 +80,9 @@ final class PeerRouter<I, O> implements ConnectionListener<I, O> {
         if (peerName == null) {
             return;
         }
+        if (isRetained.test(message)) {
+            welcomedConnections.add(connection);
+        }
         if (handler != null) {
             try {
                 handler.onMessage(connection, message);
@@ -80,8 +98,13 @@ final class PeerRouter<I, O> implements ConnectionListener<I, O> {
     @Override
     public void onDisconnected(Connection<O> connection) {
         retainedMessages.remove(connection);
+        welcomedConnections.remove(connection);
         if (peerNames.remove(connection) != null && handler != null) {
             handler.onDisconnected(connection);
         }
+    }
+
+    private List<ControlLink> selectLinks(Set<Connection<O>> connections) {
+        return connections.stream().map(ControlLink.class::cast).toList();
     }
 }

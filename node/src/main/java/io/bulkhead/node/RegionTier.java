@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.leadership.PeerLinks;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Service;
 import io.bulkhead.model.ParentInventory;
@@ -54,6 +55,11 @@ final class RegionTier implements Tier {
     public void endTerm() {
         children.detachHandler();
         parents.detachHandler();
+    }
+
+    @Override
+    public PeerLinks getLinks() {
+        return parents.combineLinks(children.listLinks());
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.leadership.PeerLinks;
 import io.bulkhead.replication.StoreContents;
 import java.util.function.ObjDoubleConsumer;
 
@@ -15,6 +16,11 @@ interface Tier {
 
     /** Undoes as much of {@link #startTerm} as succeeded. */
     void endTerm();
+
+    /** Tells a follower of the inventory that its group has stored. */
+    default void followInventory(ByteString inventory) throws InvalidProtocolBufferException {}
+
+    PeerLinks getLinks();
 
     InventoryRules getInventoryRules();
 

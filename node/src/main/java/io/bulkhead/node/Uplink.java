@@ -3,7 +3,9 @@ package io.bulkhead.node;
 import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.attestation.QuorumProtocol;
 import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.leadership.PeerLinks;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.ControlLink;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
@@ -22,11 +24,14 @@ final class Uplink {
     private final PeerRouter<ParentMessage, ChildMessage> router =
             new PeerRouter<>(ParentMessage::hasWelcome, name -> {});
 
+    private final Transport transport;
+
     /** Null below a region, whose leader is believed alone. */
     private final @Nullable QuorumClient<ParentMessage, ChildMessage> client;
 
     Uplink(String parentGroup, List<Address> addresses, Credentials credentials, Transport transport, Executor loop)
             throws IOException {
+        this.transport = transport;
         if (parentGroup.equals(Identity.PARENT_GROUP)) {
             client = QuorumClient.connect(
                     transport, credentials, addresses, new QuorumProtocol<>(ParentMessage.parser(), loop, router));
@@ -52,6 +57,16 @@ final class Uplink {
         if (client != null) {
             client.setEnabled(false);
         }
+    }
+
+    /** A session needs a region's leader, or a quorum of the top group, which one lying replica cannot deny. */
+    PeerLinks combineLinks(List<ControlLink> downlinks) {
+        return client == null
+                ? new PeerLinks(downlinks, router.listWelcomedLinks(), 1)
+                : new PeerLinks(
+                        downlinks,
+                        transport.listLinks(peer -> peer.isControllerOf(Identity.PARENT_GROUP)),
+                        QuorumClient.QUORUM_SIZE);
     }
 
     int getConnectionCount() {

@@ -166,7 +166,8 @@ final class FollowerAppender extends LogAppenderBase {
             return;
         }
         awaitingEntries = false;
-        if (!isNeededForMajority()) {
+        // A leader that has ended its term is waiting for its successor to catch up.
+        if (!isNeededForMajority() && leadership.getLog() != null) {
             long deadlineNs = System.nanoTime() + Math.min(timeoutNs, HEDGE_DELAY_NS);
             while (deadlineNs - System.nanoTime() > 0 && isRunning()) {
                 LockSupport.parkNanos(deadlineNs - System.nanoTime());

@@ -1,6 +1,8 @@
 package io.bulkhead.replication;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -55,12 +57,22 @@ final class Leadership {
         }
     }
 
-    synchronized void endTerm() {
-        if (log != null) {
-            log.close();
+    /** Returns the log of the term that it ended, if any. */
+    synchronized @Nullable TermLog endTerm() {
+        TermLog endedLog = log;
+        if (endedLog != null) {
+            endedLog.close();
             log = null;
             listenerExecutor.execute(listener::onDeposed);
         }
+        return endedLog;
+    }
+
+    /** Declines if the listener is busy, since the leader's entries wait behind this call. */
+    int answerSurvey(Survey survey) {
+        return CompletableFuture.supplyAsync(() -> listener.answerSurvey(survey), listenerExecutor)
+                .completeOnTimeout(Survey.DECLINED, tuning.heartbeatInterval().toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     /** Ends the current term and starts no other. */

@@ -9,7 +9,6 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -20,6 +19,8 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.thirdparty.com.google.common.primitives.Ints;
+import org.apache.ratis.thirdparty.com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one call at a time to one peer, on the caller's thread, over a connection that it opens when needed. */
@@ -67,7 +68,16 @@ final class PeerClient {
 
     /** Throws unless the peer follows the leader of {@code term} and has recovered. */
     void sendHeartbeat(long term) throws IOException {
-        call(FrameType.HEARTBEAT, ByteBuffer.allocate(Long.BYTES).putLong(term).array(), CALL_TIMEOUT_FACTOR);
+        call(FrameType.HEARTBEAT, Longs.toByteArray(term), CALL_TIMEOUT_FACTOR);
+    }
+
+    int sendSurvey(Survey survey) throws IOException {
+        return Ints.fromByteArray(call(FrameType.SURVEY, survey.toByteArray(), CALL_TIMEOUT_FACTOR));
+    }
+
+    /** Makes a follower in {@code term} a candidate in the next term. */
+    void requestElection(long term) throws IOException {
+        call(FrameType.START_ELECTION, Longs.toByteArray(term), VOTE_TIMEOUT_FACTOR);
     }
 
     RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {

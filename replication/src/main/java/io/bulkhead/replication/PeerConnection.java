@@ -29,7 +29,9 @@ final class PeerConnection {
         REQUEST_VOTE,
         APPEND_ENTRIES,
         INSTALL_SNAPSHOT,
-        HEARTBEAT
+        HEARTBEAT,
+        SURVEY,
+        START_ELECTION
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared, and a copy would cost a megabyte.

@@ -3,7 +3,6 @@ package io.bulkhead.replication;
 import io.bulkhead.replication.PeerConnection.Frame;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.nio.ByteBuffer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -12,7 +11,10 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.RatisInternals;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.thirdparty.com.google.common.primitives.Ints;
+import org.apache.ratis.thirdparty.com.google.common.primitives.Longs;
 import org.apache.ratis.util.function.CheckedSupplier;
 
 /** Answers the requests of authenticated peers, and passes to Ratis those that the vote gate permits. */
@@ -23,6 +25,7 @@ final class PeerService {
     private final VoteGate gate;
     private final FailureDetector failureDetector;
     private final ElectionMonitor monitor;
+    private final Leadership leadership;
 
     /** Held until a leader's request is on disk, so that no reply vouches for an entry that is only in memory. */
     private final Object logLock = new Object();
@@ -32,7 +35,8 @@ final class PeerService {
             SnapshotStore snapshots,
             VoteGate gate,
             FailureDetector failureDetector,
-            ElectionMonitor monitor) {
+            ElectionMonitor monitor,
+            Leadership leadership) {
         this.division = division;
         // The division runs a request on the calling thread, while the server would hand it to a pool.
         this.ratis = (RaftServerProtocol) division;
@@ -40,13 +44,16 @@ final class PeerService {
         this.gate = gate;
         this.failureDetector = failureDetector;
         this.monitor = monitor;
+        this.leadership = leadership;
     }
 
     byte[] handle(String peerId, Frame request) throws IOException {
         byte[] body = request.body();
         return switch (request.type()) {
             case GET_STATE -> monitor.getOwnState().toByteArray();
-            case HEARTBEAT -> acceptHeartbeat(peerId, ByteBuffer.wrap(body).getLong());
+            case HEARTBEAT -> acceptHeartbeat(peerId, Longs.fromByteArray(body));
+            case SURVEY -> answerSurvey(Survey.parse(body));
+            case START_ELECTION -> startElection(Longs.fromByteArray(body));
             case REQUEST_VOTE ->
                 requestVote(peerId, RequestVoteRequestProto.parseFrom(body)).toByteArray();
             case APPEND_ENTRIES ->
@@ -65,11 +72,26 @@ final class PeerService {
 
     /** A refusal makes the leader send a full request, whose reply tells it what has changed. */
     private byte[] acceptHeartbeat(String peerId, long term) throws IOException {
+        checkRecoveredInTerm(term);
+        failureDetector.recordContact(peerId, System.nanoTime());
+        return new byte[0];
+    }
+
+    private byte[] answerSurvey(Survey survey) throws IOException {
+        checkRecoveredInTerm(survey.term());
+        return Ints.toByteArray(leadership.answerSurvey(survey));
+    }
+
+    private byte[] startElection(long term) throws IOException {
+        checkRecoveredInTerm(term);
+        RatisInternals.startElection(division, term);
+        return new byte[0];
+    }
+
+    private void checkRecoveredInTerm(long term) throws IOException {
         if (!gate.isOpen() || term != division.getInfo().getCurrentTerm()) {
             throw new IOException("the replica is recovering, or is not in term " + term);
         }
-        failureDetector.recordContact(peerId, System.nanoTime());
-        return new byte[0];
     }
 
     private RequestVoteReplyProto requestVote(String peerId, RequestVoteRequestProto request) throws IOException {

@@ -113,7 +113,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
-        throw new UnsupportedOperationException("leadership is never transferred");
+        throw new UnsupportedOperationException("LeadershipTransfer replaces this call");
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.bulkhead.replication;
 
+import static org.apache.ratis.thirdparty.com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.ByteString;
 import io.bulkhead.replication.ReplicaStatus.Role;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -7,12 +10,14 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -25,6 +30,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.apache.ratis.util.ConcurrentUtils;
 import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +58,7 @@ final class RatisReplica implements Replica {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ElectionMonitor monitor;
+    private final LeadershipTransfer transfer;
     private final AtomicBoolean stopped = new AtomicBoolean();
 
     static Replica start(ReplicaConfig config, Tuning tuning, ReplicaListener listener, Executor executor)
@@ -102,6 +109,7 @@ final class RatisReplica implements Replica {
             throw e;
         }
         monitor = new ElectionMonitor(division, clients.values(), gate, failureDetector, directory, threads);
+        transfer = new LeadershipTransfer(division, clients, monitor, failureDetector, threads);
     }
 
     @Override
@@ -125,6 +133,13 @@ final class RatisReplica implements Replica {
     }
 
     @Override
+    public @Nullable ByteString findAppliedValue(int table, long key) {
+        return ((StoreStateMachine) division.getStateMachine())
+                .readTables(store -> Optional.ofNullable(store.getTable(table).get(key)))
+                .orElse(null);
+    }
+
+    @Override
     public void stepDown() {
         TermLog log = leadership.getLog();
         if (log != null) {
@@ -132,6 +147,26 @@ final class RatisReplica implements Replica {
                 try {
                     RatisInternals.becomeFollower(division, log.getTerm());
                 } catch (IOException e) {
+                    fail(e);
+                }
+            });
+        }
+    }
+
+    @Override
+    public void sendSurvey(Survey survey, ObjIntConsumer<String> onScore) {
+        transfer.sendSurvey(survey, (peerId, score) -> listenerExecutor.execute(() -> onScore.accept(peerId, score)));
+    }
+
+    @Override
+    public void transferLeadership(String replicaId) {
+        checkArgument(clients.containsKey(replicaId), "replicaId %s is not one of %s", replicaId, clients.keySet());
+        TermLog log = leadership.endTerm();
+        if (log != null) {
+            threads.execute(() -> {
+                try {
+                    transfer.transferTerm(log.getTerm(), replicaId);
+                } catch (IOException | RuntimeException e) {
                     fail(e);
                 }
             });
@@ -172,7 +207,7 @@ final class RatisReplica implements Replica {
                 RatisInternals.becomeFollower(division, division.getInfo().getCurrentTerm() + RESTORE_TERM_INCREMENT);
             }
             SnapshotStore snapshots = (SnapshotStore) division.getStateMachine().getStateMachineStorage();
-            peerServer.start(new PeerService(division, snapshots, gate, failureDetector, monitor));
+            peerServer.start(new PeerService(division, snapshots, gate, failureDetector, monitor, leadership));
             monitor.run();
         } catch (IOException | InterruptedException | RuntimeException e) {
             fail(e);

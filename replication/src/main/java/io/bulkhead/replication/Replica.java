@@ -1,7 +1,10 @@
 package io.bulkhead.replication;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One running member of a group that replicates a key-value store. All methods are thread-safe. */
 public interface Replica extends AutoCloseable {
@@ -23,8 +26,18 @@ public interface Replica extends AutoCloseable {
     /** Waits until every append whose commit callback has run is applied, and returns a copy of the store. */
     StoreContents readContents();
 
+    /** Returns one value of the store as far as this replica has applied the log, so it may be out of date. */
+    @Nullable
+    ByteString findAppliedValue(int table, long key);
+
     /** Ends this replica's term as leader, if any, without blocking. Any replica may be elected next. */
     void stepDown();
+
+    /** Asks the followers without blocking. {@code onScore} gets each ID and answer, on the listener's executor. */
+    void sendSurvey(Survey survey, ObjIntConsumer<String> onScore);
+
+    /** Like {@link #stepDown}, and makes {@code replicaId} stand for election as soon as it has the whole log. */
+    void transferLeadership(String replicaId);
 
     /** Stops the replica. If it leads, the listener is told that it is deposed. */
     @Override

@@ -8,6 +8,9 @@ public interface ReplicaListener {
     /** Ends the term that the last {@link #onElected} started. No commit callback of that term runs after this. */
     void onDeposed();
 
+    /** Answers the leader's {@link Replica#sendSurvey}. */
+    int answerSurvey(Survey survey);
+
     /** Reports that the replica has stopped for good, for example on a full disk. The process should exit. */
     void onFailed(Exception cause);
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -135,6 +136,13 @@ final class StoreStateMachine extends BaseStateMachine {
         }
         synchronized (applyLock) {
             return tables.copy();
+        }
+    }
+
+    /** May be called on any thread. */
+    <T> T readTables(Function<StoreContents, T> reader) {
+        synchronized (applyLock) {
+            return reader.apply(tables);
         }
     }
 

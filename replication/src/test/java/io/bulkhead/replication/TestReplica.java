@@ -140,6 +140,11 @@ final class TestReplica implements ReplicaListener {
     }
 
     @Override
+    public int answerSurvey(Survey survey) {
+        return survey.minScore() + 1;
+    }
+
+    @Override
     public void onFailed(Exception cause) {
         failure = cause;
     }

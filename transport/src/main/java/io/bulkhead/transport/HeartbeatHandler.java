@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.SocketTimeoutException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
     /** For a connection that is only kept ready for a failover, as eight of every nine are. */
     static final long IDLE_INTERVAL_MS = 4_000;
 
+    private static final long READ_PAUSE_INTERVAL_MS = 100;
     private static final int MAX_SILENT_TICKS = 4;
     private static final long MAX_PUNCTUAL_DELAY_MS = 20;
     private static final double LATE_TICK_WEIGHT = 0.125;
@@ -31,6 +33,8 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
     private long lastTickNs;
     private double silentTicks;
     private boolean hasSentSinceTick;
+    private boolean isPauseTimerPending;
+    private final AtomicLong receiveCount = new AtomicLong();
 
     /** Starts the heartbeats, or changes their interval. Must be called on the channel's thread. */
     void setInterval(Channel channel, long newIntervalMs) {
@@ -49,9 +53,35 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
         hasSentSinceTick = true;
     }
 
+    /** Thread-safe. */
+    long getReceiveCount() {
+        return receiveCount.get();
+    }
+
+    /**
+     * A side that has paused its reads neither answers pings nor sees answers, which must not look like a partition to
+     * either side. Must be called on the channel's thread.
+     */
+    void coverReadPause(Channel channel) {
+        if (!isPauseTimerPending && !channel.config().isAutoRead() && channel.isActive()) {
+            isPauseTimerPending = true;
+            Future<?> unused = channel.eventLoop()
+                    .schedule(
+                            () -> {
+                                isPauseTimerPending = false;
+                                receiveCount.incrementAndGet();
+                                sendHeartbeat(channel);
+                                coverReadPause(channel);
+                            },
+                            READ_PAUSE_INTERVAL_MS,
+                            TimeUnit.MILLISECONDS);
+        }
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         silentTicks = 0;
+        receiveCount.incrementAndGet();
         context.fireChannelRead(bytes);
     }
 
@@ -80,7 +110,13 @@ final class HeartbeatHandler extends ChannelInboundHandlerAdapter {
                             new SocketTimeoutException("no heartbeat for " + MAX_SILENT_TICKS * intervalMs + " ms"));
         } else if (hasSentSinceTick) {
             hasSentSinceTick = false;
-        } else if (channel.isWritable()) {
+        } else {
+            sendHeartbeat(channel);
+        }
+    }
+
+    static void sendHeartbeat(Channel channel) {
+        if (channel.isWritable()) {
             // The write fails once a revocation has ended the TLS session.
             channel.writeAndFlush(channel.alloc().ioBuffer(Integer.BYTES).writeInt(0))
                     .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);

@@ -6,8 +6,10 @@ import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.ControlLink;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -24,6 +26,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /** One connection: length-prefixed protobuf messages over mutual TLS, with bounded queues in both directions. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes the channel, which its listener learns.
 final class MessageChannel<I extends Message, O extends MessageLite> extends SimpleChannelInboundHandler<ByteBuf>
-        implements Connection<O> {
+        implements Connection<O>, ControlLink {
     private static final Logger LOG = LoggerFactory.getLogger(MessageChannel.class);
     private static final int LENGTH_BYTES = 4;
     private static final long HANDSHAKE_TIMEOUT_MS = 20_000;
@@ -42,6 +45,9 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
     private static final long MAX_UNSENT_BYTES = 64 << 20;
     private static final int MAX_WRITABLE_UNENCODED_COUNT = 64;
+
+    /** The body of a frame that asks for a heartbeat at once. No protobuf message is a single zero byte. */
+    private static final ByteBuf PING = Unpooled.wrappedBuffer(new byte[1]).asReadOnly();
 
     private final Channel channel;
     private final SslHandler tls;
@@ -118,6 +124,27 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
         }
     }
 
+    @Override
+    public String getPeerName() {
+        return Objects.requireNonNull(peer).getPeerName();
+    }
+
+    @Override
+    public void sendPing() {
+        runOnIoThread(() -> channel.writeAndFlush(
+                channel.alloc().ioBuffer(LENGTH_BYTES + 1).writeInt(1).writeByte(0), channel.voidPromise()));
+    }
+
+    @Override
+    public long getReceiveCount() {
+        return heartbeats.getReceiveCount();
+    }
+
+    boolean isOpenTo(Predicate<Identity> isPeer) {
+        Identity identity = peer;
+        return !isClosed && identity != null && isPeer.test(identity);
+    }
+
     Channel getChannel() {
         return channel;
     }
@@ -141,7 +168,9 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
             return;
         }
         throttle(rateLimiter.charge(1, LENGTH_BYTES + frame.readableBytes()));
-        if (frame.isReadable()) {
+        if (frame.equals(PING)) {
+            HeartbeatHandler.sendHeartbeat(channel);
+        } else if (frame.isReadable()) {
             undecoded.add(ByteBufUtil.getBytes(frame));
         }
         decodeMessages();
@@ -227,6 +256,7 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
 
     private void updateAutoRead() {
         channel.config().setAutoRead(!isThrottled && !deliveries.isFull());
+        heartbeats.coverReadPause(channel);
     }
 
     private void runOnIoThread(Runnable task) {

@@ -9,9 +9,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** Keeps one connection to one address open. Start one with {@link Transport#connect}. */
 public final class MessageClient implements AutoCloseable {
@@ -29,7 +30,10 @@ public final class MessageClient implements AutoCloseable {
     private long retryDelayMs = MIN_RETRY_DELAY_MS;
 
     <I extends Message, O extends MessageLite> MessageClient(
-            EventLoop eventLoop, SslContext context, Address address, MessageProtocol<I, O> protocol) {
+            EventLoop eventLoop,
+            Function<Channel, SslHandler> tlsFactory,
+            Address address,
+            MessageProtocol<I, O> protocol) {
         this.eventLoop = eventLoop;
         this.channels = new DefaultChannelGroup(eventLoop, true);
         RateLimiter rateLimiter = new RateLimiter(protocol.limits());
@@ -43,10 +47,7 @@ public final class MessageClient implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         channels.add(channel);
                         MessageChannel.install(
-                                channel,
-                                context.newHandler(channel.alloc()),
-                                protocol,
-                                (peer, connection) -> rateLimiter);
+                                channel, tlsFactory.apply(channel), protocol, (peer, connection) -> rateLimiter);
                     }
                 });
         eventLoop.execute(this::connect);

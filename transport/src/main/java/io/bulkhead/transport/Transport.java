@@ -2,25 +2,33 @@ package io.bulkhead.transport;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
+import io.bulkhead.protocol.ControlLink;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The I/O threads of a process, and the message servers and clients that run on them. */
 public final class Transport implements AutoCloseable {
     private final Credentials credentials;
     private final EventLoopGroup group;
+    private final ChannelGroup messageChannels;
     /** Does the servers' public-key operations, so that a flood of handshakes delays no open connection. */
     private final ExecutorService handshakeExecutor =
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("handshake", true));
@@ -33,6 +41,7 @@ public final class Transport implements AutoCloseable {
         this.credentials = credentials;
         this.group = new MultiThreadIoEventLoopGroup(
                 ioThreadCount, new DefaultThreadFactory(threadName, true), Sockets.PLATFORM.ioHandlerFactory());
+        messageChannels = new DefaultChannelGroup(group.next());
     }
 
     /** Returns a bootstrap with which the server of another protocol shares the I/O threads. */
@@ -47,14 +56,39 @@ public final class Transport implements AutoCloseable {
             Address address, MessageProtocol<I, O> protocol) throws IOException {
         SslContext context = credentials.createServerContext(protocol.isAllowed());
         return new MessageServer(
-                group, channel -> context.newHandler(channel.alloc(), handshakeExecutor), address, protocol);
+                group,
+                channel -> {
+                    messageChannels.add(channel);
+                    return context.newHandler(channel.alloc(), handshakeExecutor);
+                },
+                address,
+                protocol);
     }
 
     /** Returns at once, and connects again whenever the connection fails. */
     public <I extends Message, O extends MessageLite> MessageClient connect(
             Address address, MessageProtocol<I, O> protocol) throws IOException {
+        SslContext context = credentials.createClientContext(protocol.isAllowed());
         return new MessageClient(
-                group.next(), credentials.createClientContext(protocol.isAllowed()), address, protocol);
+                group.next(),
+                channel -> {
+                    messageChannels.add(channel);
+                    return context.newHandler(channel.alloc());
+                },
+                address,
+                protocol);
+    }
+
+    /** Returns the open connections of all servers and clients whose peers match {@code isPeer}. Thread-safe. */
+    public List<ControlLink> listLinks(Predicate<Identity> isPeer) {
+        List<ControlLink> links = new ArrayList<>();
+        for (Channel channel : messageChannels) {
+            MessageChannel<?, ?> link = channel.pipeline().get(MessageChannel.class);
+            if (link != null && link.isOpenTo(isPeer)) {
+                links.add(link);
+            }
+        }
+        return links;
     }
 
     /** Returns an executor that runs its tasks in order on one I/O thread, and drops them after {@link #close}. */

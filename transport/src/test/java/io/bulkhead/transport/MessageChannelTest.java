@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.StringValue;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.ControlLink;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -51,6 +52,33 @@ final class MessageChannelTest {
         assertThat(List.copyOf(network.server.messages)).isEqualTo(texts);
         assertThat(network.server.peers).containsExactly(CHILD);
         assertThat(client.peers).containsExactly(PARENT);
+    }
+
+    @Test
+    void answersEachPingWithoutDeliveringIt() throws IOException {
+        network.startServer(PeerLimits.CHILD, Runnable::run);
+        Transport transport = network.createTransport(network.issueCredentials(CHILD));
+        network.connect(transport, Identity.PARENT_GROUP).awaitConnection();
+        ControlLink link = transport.listLinks(PARENT::equals).get(0);
+
+        await().until(() -> {
+            link.sendPing();
+            return link.getReceiveCount() >= 10;
+        });
+
+        assertThat(transport.listLinks(CHILD::equals)).isEmpty();
+        assertThat(network.server.messages).isEmpty();
+        assertThat(network.server.peers).hasSize(1);
+    }
+
+    @Test
+    void staysReachableWhileItThrottlesThePeer() throws IOException {
+        network.startServer(new PeerLimits(1_000, 1 << 20, 1 << 20, 1, 1), Runnable::run);
+        Transport transport = network.createTransport(network.issueCredentials(CHILD));
+        network.connect(transport, Identity.PARENT_GROUP).awaitConnection();
+        ControlLink link = transport.listLinks(PARENT::equals).get(0);
+
+        await().untilAsserted(() -> assertThat(link.getReceiveCount()).isGreaterThanOrEqualTo(10));
     }
 
     @Test

@@ -29,7 +29,7 @@ final class SlowdownOptions {
     @Option(
             names = "--counter-age-ms",
             paramLabel = "MS",
-            description = "Each software switch refreshes its flow and meter counters only this often.")
+            description = "Each software switch refreshes its counters only this often.")
     private int counterAgeMs;
 
     @Option(

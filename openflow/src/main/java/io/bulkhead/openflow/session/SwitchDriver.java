@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ControlLink;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -93,6 +94,10 @@ public final class SwitchDriver {
         if (dataPlane != null) {
             dataPlane.onTick();
         }
+    }
+
+    public List<ControlLink> listLinks() {
+        return List.copyOf(sessionsBySwitch.values());
     }
 
     public int getConnectedSwitchCount() {

@@ -3,8 +3,10 @@ package io.bulkhead.openflow.session;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.wire.MalformedMessageException;
 import io.bulkhead.openflow.wire.Wire;
+import io.bulkhead.protocol.ControlLink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFErrorMsg;
 import org.projectfloodlight.openflow.protocol.OFFeaturesReply;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Timeouts count ticks, not time, so they stretch when this process is paused or short of CPU.
  */
-public final class SwitchSession {
+public final class SwitchSession implements ControlLink {
     static final long NO_XID = -1;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SwitchSession.class);
@@ -30,6 +32,9 @@ public final class SwitchSession {
     private static final int SILENCE_TIMEOUT_TICKS = SwitchDriver.toTicks(3000);
 
     private static final int CLOSE_TIMEOUT_TICKS = SwitchDriver.toTicks(20_000);
+
+    /** A slow hardware switch applies about 500 changes a second, and may answer an echo only after them. */
+    private static final long MAX_CHANGE_TIME_MS = 2;
 
     private final SwitchDriver driver;
     private final SwitchChannel channel;
@@ -46,6 +51,8 @@ public final class SwitchSession {
 
     private boolean isSilent;
     private boolean isClosed;
+    private long receiveCount;
+    private long unconfirmedChangeCount;
 
     SwitchSession(SwitchDriver driver, SwitchChannel channel) {
         this.driver = driver;
@@ -75,6 +82,26 @@ public final class SwitchSession {
         if (handler != null) {
             handler.onClosed(reason);
         }
+    }
+
+    @Override
+    public String getPeerName() {
+        return Objects.requireNonNull(switchEntry).getId();
+    }
+
+    @Override
+    public void sendPing() {
+        send(Requests.ECHO);
+    }
+
+    @Override
+    public long getReceiveCount() {
+        return receiveCount;
+    }
+
+    @Override
+    public long getBacklogMs() {
+        return unconfirmedChangeCount * MAX_CHANGE_TIME_MS;
     }
 
     void startHandshake() {
@@ -111,6 +138,7 @@ public final class SwitchSession {
             driver.scheduleOutput(this);
         }
         outbox.addAll(messages);
+        unconfirmedChangeCount += messages.size();
     }
 
     /** Queues a copy of a message that the switch must answer, and returns its xid. */
@@ -167,6 +195,11 @@ public final class SwitchSession {
             close("wire version " + version + " is not OpenFlow 1.3 (" + Wire.VERSION + ")");
             return;
         }
+        receiveCount++;
+        if (type == Wire.ECHO_REPLY && Wire.getXid(message) == Requests.UNTRACKED_XID) {
+            // The answer to a ping may overtake a request that the switch has not processed.
+            return;
+        }
         if (isReply(type)) {
             recordReply(message);
         }
@@ -189,6 +222,7 @@ public final class SwitchSession {
         progressTick = driver.recordReply();
         if (Wire.getXid(reply) == awaitedXid && Wire.isLastPart(reply)) {
             awaitedXid = NO_XID;
+            unconfirmedChangeCount = 0;
         }
         if (isSilent && handler != null) {
             isSilent = false;

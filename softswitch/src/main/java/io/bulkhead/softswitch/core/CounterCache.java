@@ -10,11 +10,13 @@ import io.bulkhead.softswitch.pipeline.SwitchTables;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.SplittableRandom;
+import org.projectfloodlight.openflow.protocol.OFPortStatsEntry;
 import org.projectfloodlight.openflow.types.OFGroup;
 import org.projectfloodlight.openflow.types.TableId;
 
-/** Imitates a hardware switch, which reports the flow and meter counters that it last polled from its ASIC. */
+/** Imitates a hardware switch, which reports the flow, meter and port counters that it last polled from its ASIC. */
 final class CounterCache {
     private static final long ALL_METERS = 0xFFFF_FFFFL;
     private static final byte[] ALL_ENTRIES = Messages.encode(FACTORY.buildFlowStatsRequest()
@@ -34,10 +36,13 @@ final class CounterCache {
     private final long phaseNs;
 
     private final IdentityHashMap<Object, long[]> countersByOwner = new IdentityHashMap<>();
+    private final List<Port> ports;
+    private final IdentityHashMap<Port, OFPortStatsEntry> statisticsByPort = new IdentityHashMap<>();
     private long nextRefreshNs;
 
     /** With an {@code intervalMs} of 0, the live counters are reported. */
-    CounterCache(long datapathId, int intervalMs) {
+    CounterCache(long datapathId, List<Port> ports, int intervalMs) {
+        this.ports = ports;
         intervalNs = intervalMs * 1_000_000L;
         phaseNs = intervalNs == 0 ? 0 : new SplittableRandom(datapathId).nextLong(intervalNs);
         nextRefreshNs = intervalNs == 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
@@ -63,8 +68,13 @@ final class CounterCache {
         replaceCounters(meter, output, startOffset, METER_COUNTER_OFFSETS);
     }
 
+    OFPortStatsEntry getStatistics(Port port) {
+        return statisticsByPort.getOrDefault(port, port.getStatistics());
+    }
+
     private void copyCounters(SwitchTables tables, long nowNs) {
         countersByOwner.clear();
+        ports.forEach(port -> statisticsByPort.put(port, port.getStatistics()));
         try {
             for (FlowEntry entry : tables.selectEntries(ALL_ENTRIES)) {
                 countersByOwner.put(entry, new long[] {entry.getPacketCount(), entry.getByteCount()});

@@ -118,7 +118,7 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
             case PORT ->
                 split(
                         selectPorts(((OFPortStatsRequest) request).getPortNo()).stream()
-                                .map(Port::getStatistics),
+                                .map(counters::getStatistics),
                         part -> FACTORY.buildPortStatsReply().setEntries(part));
             case GROUP -> describeGroupCounters(((OFGroupStatsRequest) request).getGroup());
             case GROUP_DESC ->

@@ -65,7 +65,7 @@ public final class OpenFlowSwitch {
     public OpenFlowSwitch(long datapathId, SwitchLimits limits, SwitchOutput output) {
         this.datapathId = datapathId;
         this.limits = limits;
-        counters = new CounterCache(datapathId, limits.counterAgeMs());
+        counters = new CounterCache(datapathId, ports, limits.counterAgeMs());
         this.output = output;
         tables = new SwitchTables(limits.maxEntryCount(), limits.maxMeterCount(), this::reportRemoval);
         pipeline = new Pipeline(tables, new Datapath());
@@ -103,9 +103,9 @@ public final class OpenFlowSwitch {
 
     /** Takes ownership of {@code frame}. */
     public void receiveFrame(Port port, Frame frame, long nowNs) {
+        counters.refreshIfDue(tables, nowNs);
         port.receivedPacketCount++;
         port.receivedByteCount += frame.getLength();
-        counters.refreshIfDue(tables, nowNs);
         pipeline.forwardFrame(frame, port.getNumber(), nowNs);
     }
 

@@ -6,7 +6,7 @@ package io.bulkhead.softswitch.core;
  * @param maxEntryCount the capacity of all flow tables together; an entry beyond it gets TABLE_FULL
  * @param maxMeterCount a meter beyond it gets OUT_OF_METERS
  * @param maxChangesPerSecond the rate of flow, group and meter changes; later messages wait behind a delayed change
- * @param counterAgeMs the interval at which the reported flow and meter counters are refreshed; 0 for live counters
+ * @param counterAgeMs the interval at which the reported counters are refreshed; 0 for live counters
  */
 public record SwitchLimits(int maxEntryCount, int maxMeterCount, int maxChangesPerSecond, int counterAgeMs) {
     public static final int UNLIMITED = Integer.MAX_VALUE;

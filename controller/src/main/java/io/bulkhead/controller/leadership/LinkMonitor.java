@@ -1,0 +1,65 @@
+package io.bulkhead.controller.leadership;
+
+import io.bulkhead.protocol.ControlLink;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+
+/** Finds the leader's links that have fallen silent. While all work, it sends one ping a tick to the tier below. */
+final class LinkMonitor {
+    private static final int PING_TIMEOUT_TICKS = HandoverPolicy.toTicks(200);
+
+    /** Longer than the parent's heartbeat interval, so that a working uplink rarely needs a ping. */
+    private static final int UPLINK_IDLE_TICKS = HandoverPolicy.toTicks(300);
+
+    private static final long NO_PING = Long.MAX_VALUE;
+
+    private static final class State {
+        long receiveCount = -1;
+        long receiveTick;
+        long pingDeadlineTick = NO_PING;
+        long listedTick;
+    }
+
+    private final IdentityHashMap<ControlLink, State> states = new IdentityHashMap<>();
+    private long tick;
+
+    /** Advances by one tick, and returns what the links without an overdue ping reach. */
+    Reachability checkLinks(PeerLinks links) {
+        tick++;
+        links.streamAll().forEach(this::updateState);
+        states.values().removeIf(state -> state.listedTick != tick);
+        links.uplinks().forEach(link -> pingIfIdle(link, UPLINK_IDLE_TICKS));
+        if (links.downlinks().stream().anyMatch(link -> getState(link).pingDeadlineTick == tick)) {
+            links.downlinks().forEach(link -> pingIfIdle(link, 1));
+        } else {
+            links.downlinks().stream()
+                    .filter(link -> getState(link).pingDeadlineTick == NO_PING)
+                    .min(Comparator.comparingLong(link -> getState(link).receiveTick))
+                    .ifPresent(link -> pingIfIdle(link, 1));
+        }
+        return links.computeReachability(link -> tick < getState(link).pingDeadlineTick);
+    }
+
+    private void updateState(ControlLink link) {
+        State state = getState(link);
+        state.listedTick = tick;
+        long receiveCount = link.getReceiveCount();
+        if (receiveCount != state.receiveCount) {
+            state.receiveCount = receiveCount;
+            state.receiveTick = tick;
+            state.pingDeadlineTick = NO_PING;
+        }
+    }
+
+    private void pingIfIdle(ControlLink link, int minIdleTicks) {
+        State state = getState(link);
+        if (state.pingDeadlineTick == NO_PING && tick - state.receiveTick >= minIdleTicks) {
+            state.pingDeadlineTick = tick + PING_TIMEOUT_TICKS + HandoverPolicy.toTicks(link.getBacklogMs());
+            link.sendPing();
+        }
+    }
+
+    private State getState(ControlLink link) {
+        return states.computeIfAbsent(link, unused -> new State());
+    }
+}

@@ -1,0 +1,47 @@
+package io.bulkhead.controller.leadership;
+
+import io.bulkhead.protocol.ControlLink;
+import io.bulkhead.replication.Survey;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the leader what this follower reaches. A follower sends pings only when the leader asks. */
+public final class SurveyResponder {
+    private final Supplier<PeerLinks> linkSource;
+    private final IdentityHashMap<ControlLink, Long> receiveCountsAtPing = new IdentityHashMap<>();
+    private @Nullable Survey currentSurvey;
+
+    public SurveyResponder(Supplier<PeerLinks> linkSource) {
+        this.linkSource = linkSource;
+    }
+
+    /** Returns the score of the links that have answered since {@code survey} first came, or {@link Survey#DECLINED}. */
+    public int answerSurvey(Survey survey) {
+        PeerLinks links = linkSource.get();
+        if (!survey.equals(currentSurvey)) {
+            if (computeScore(links) < survey.minScore()) {
+                return Survey.DECLINED;
+            }
+            currentSurvey = survey;
+            List<ControlLink> idleLinks =
+                    links.streamAll().filter(this::hasNoPendingPing).toList();
+            receiveCountsAtPing.keySet().retainAll(links.streamAll().collect(Collectors.toSet()));
+            for (ControlLink link : idleLinks) {
+                receiveCountsAtPing.put(link, link.getReceiveCount());
+                link.sendPing();
+            }
+        }
+        return computeScore(links);
+    }
+
+    private int computeScore(PeerLinks links) {
+        return links.computeReachability(this::hasNoPendingPing).getScore();
+    }
+
+    private boolean hasNoPendingPing(ControlLink link) {
+        return receiveCountsAtPing.getOrDefault(link, -1L) != link.getReceiveCount();
+    }
+}
