@@ -28,7 +28,7 @@ final class Candidate {
         this.constraints = constraints;
     }
 
-    /** Creates the plans. The target of an end domain is at most {@code toleranceUs} above its lower bound. */
+    /** Creates the plans. The target of an end domain or a region is at most {@code toleranceUs} above its lower bound. */
     void createPlans(int toleranceUs) {
         for (int index = 0; index < paths.size(); index++) {
             addSides(index, demand.boundUs(), demand.boundUs(), toleranceUs);
@@ -65,7 +65,8 @@ final class Candidate {
             for (int domainLeg : legs) {
                 lowerBoundUs += path.legLatenciesUs[domainLeg];
             }
-            int shareUs = legs.length * (demand.isEndDomain(domain) ? endShareUs : transitShareUs);
+            int legShareUs = demand.isEndDomain(domain) ? endShareUs : transitShareUs;
+            int shareUs = legs.length * (demand.topology().isRegion(domain) ? Math.min(toleranceUs, legShareUs) : legShareUs);
             DomainPlan plan = findPlan(domain);
             if (plan == null) {
                 plan = new DomainPlan(demand, domain);

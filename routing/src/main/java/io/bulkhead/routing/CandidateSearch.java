@@ -115,6 +115,25 @@ final class CandidateSearch {
                 .findPair(findings.applyUnconditionalBounds(getConstraints(), false));
     }
 
+    /** Returns whether the flow's new paths can have at most {@code maxTotalUs} together if one leaves this region. */
+    boolean hasOutsideCandidate(
+            TopologyView outsideView, IntPredicate hasCapacity, @Nullable PathRecord survivor, int maxTotalUs) {
+        if (!outsideView.isAvailable(demand.sourceDomain()) || !outsideView.isAvailable(demand.destinationDomain())) {
+            return false;
+        }
+        int limitUs = Math.min(maxTotalUs, demand.boundUs());
+        Candidate candidate;
+        if (survivor != null) {
+            candidate = findPartner(outsideView, hasCapacity, survivor, limitUs);
+        } else if (needsPair()) {
+            candidate = findShorterPair(outsideView, hasCapacity, maxTotalUs);
+        } else {
+            candidate = findSinglePath(new AbstractPathFinder(demand, outsideView, hasCapacity), getConstraints(), limitUs);
+        }
+        int outside = demand.topology().getOutsideDomain();
+        return candidate != null && candidate.paths.stream().anyMatch(path -> path.visitsDomain(outside));
+    }
+
     /** Drops the transit domain whose corrections have the most branches, and returns whether there was one. */
     private boolean dropCostliestDomain() {
         int[] branchCounts = new int[demand.topology().getDomainCount()];

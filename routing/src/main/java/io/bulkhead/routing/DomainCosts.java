@@ -83,6 +83,22 @@ public final class DomainCosts {
         return new DomainCosts(createUnreachable(portCount * portCount), new int[0][], new int[0], false);
     }
 
+    static DomainCosts parseOutsideCosts(BoundaryTopology topology, CostAdvertisement advertisement)
+            throws InvalidClaimException {
+        int[] portIndexes = parsePorts(topology, topology.getOutsideDomain(), advertisement);
+        int portCount = topology.exits[topology.getOutsideDomain()].length;
+        checkSize("port_latencies_us", advertisement.getPortLatenciesUsCount(), portIndexes.length * portIndexes.length);
+        DomainCosts costs = createOutsideCosts(topology);
+        int position = 0;
+        for (int entryIndex : portIndexes) {
+            for (int exitIndex : portIndexes) {
+                costs.portLatenciesUs[entryIndex * portCount + exitIndex] =
+                        Latency.clampLatency(advertisement.getPortLatenciesUs(position++));
+            }
+        }
+        return costs;
+    }
+
     private static int[] parsePorts(BoundaryTopology topology, int domain, CostAdvertisement advertisement)
             throws InvalidClaimException {
         int[] portIndexes = new int[advertisement.getPortsCount()];

@@ -33,7 +33,8 @@ public final class Negotiation {
     private final Options options;
     private final RelatedPaths related;
     private Shortage earlier = Shortage.NONE;
-    private @Nullable Planner planner;
+    private @Nullable TopologyView outsideView;
+ private @Nullable Planner planner;
 
     /** The flow's endpoints must be in the inventory. */
     public Negotiation(FlowSpec spec, Options options) {
@@ -52,6 +53,11 @@ public final class Negotiation {
      */
     public void replayRefusal(Shortage shortage) {
         earlier = shortage;
+    }
+
+    /** Before the first {@code advance}, permits {@link Step.Escalated}. {@code view} is from {@link OutsideCosts#createView}. */
+    public void permitEscalation(TopologyView view) {
+        outsideView = view;
     }
 
     /** Stores an untrusted answer to a request of the last {@link Step.Ask}. Any other answer is ignored. */
@@ -105,7 +111,7 @@ public final class Negotiation {
 
     private Planner getPlanner(TopologyView view) {
         if (planner == null) {
-            planner = new Planner(Demand.resolveSpec(view.topology, spec), options, related, earlier);
+            planner = new Planner(Demand.resolveSpec(view.topology, spec), options, related, earlier, outsideView);
         }
         return planner;
     }

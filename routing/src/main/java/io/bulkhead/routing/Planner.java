@@ -19,10 +19,16 @@ final class Planner {
      * Advertised costs cannot show the detours by which two paths avoid each other in an end domain. If these exceed
      * this share of the pair's latency, one more round may choose better ports. See journal/abstraction.md.
      */
-    private static final int TOLERANCE_PERCENT = 5;
+    static final int TOLERANCE_PERCENT = 5;
 
-    /** Partners are sought in a reroute storm, where a round costs the most. So does any round of a region. */
+    /** Partners are sought in a reroute storm, where a round costs the most. A region's detours are too long for this. */
     private static final int PARTNER_TOLERANCE_PERCENT = 20;
+
+    /** A region's correction has rows only for the requested ports, so its next ports can be worse. See journal/regions.md. */
+    private static final int REGION_IMPROVEMENT_ROUND_COUNT = 3;
+
+    /** A region escalates a flow if leaving it saves this share of the new paths' latency. See journal/regions.md. */
+    private static final int ESCALATION_PERCENT = 10;
 
     private final Demand demand;
     private final RequestFactory requests;
@@ -36,6 +42,7 @@ final class Planner {
     private final BitSet contestedLinks = new BitSet(0);
 
     private final Shortage earlier;
+ private final @Nullable TopologyView outsideView;
 
     private @Nullable Replay replay;
     private @Nullable PathRecord survivor;
@@ -51,7 +58,8 @@ final class Planner {
 
     private @Nullable Step finalStep;
 
-    Planner(Demand demand, Options options, RelatedPaths related, Shortage earlier) {
+    Planner(Demand demand, Options options, RelatedPaths related, Shortage earlier, @Nullable TopologyView outsideView) {
+ this.outsideView = outsideView;
         this.demand = demand;
         requests = new RequestFactory(demand, options.heldPaths(), related);
         search = new CandidateSearch(demand, options, related, findings);
@@ -124,12 +132,32 @@ final class Planner {
         if (next == null) {
             return createRefusal(view, hasCapacity);
         }
+        if (isDetour(next, hasCapacity)) {
+            return new Step.Escalated();
+        }
         if (askCount++ >= maxRoundCount) {
             String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
             return new Step.Refused(
                     Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), createShortage(null), true);
         }
         return askDomains(next);
+    }
+
+    private boolean isDetour(Candidate inside, IntPredicate hasCapacity) {
+        int maxTotalUs = (int) (inside.getTotalLatencyUs() * (100L - ESCALATION_PERCENT) / 100);
+        return outsideView != null && search.hasOutsideCandidate(outsideView, hasCapacity, survivor, maxTotalUs);
+    }
+
+    /** Returns the number of rounds whose targets are within the tolerance, so that a detour causes a correction. */
+    private int getImprovementRoundCount() {
+        if (!search.needsPair()) {
+            return 0;
+        }
+        return hasThirdTier() ? REGION_IMPROVEMENT_ROUND_COUNT : 1;
+    }
+
+    private boolean hasThirdTier() {
+        return demand.topology().hasRegions() || demand.topology().getOutsideDomain() != BoundaryTopology.NO_DOMAIN;
     }
 
     /** Returns null if a search must follow. With the same corrections and full links, it would only repeat the last. */
@@ -223,7 +251,7 @@ final class Planner {
     private int computeToleranceUs(Candidate proposal) {
         long pairLatencyUs = proposal.getTotalLatencyUs() + (survivor == null ? 0L : survivor.getLatencyUs());
         return (int) (pairLatencyUs
-                * (survivor == null && !demand.topology().hasRegions() ? TOLERANCE_PERCENT : PARTNER_TOLERANCE_PERCENT)
+                * (survivor == null || demand.topology().hasRegions() ? TOLERANCE_PERCENT : PARTNER_TOLERANCE_PERCENT)
                 / 100);
     }
 
@@ -247,7 +275,7 @@ final class Planner {
             }
             List<SrlgConflict> conflicts = answered.findSrlgConflicts();
             isCandidateCompliant = conflicts.isEmpty() && answered.isHeldWithinBound(view);
-            if (isCandidateCompliant && (!search.needsPair() || answeredCount > 1 || answered.isWithinTargets())) {
+            if (isCandidateCompliant && (answeredCount > getImprovementRoundCount() || answered.isWithinTargets())) {
                 return createAgreement(answered);
             }
             conflicts.forEach(findings::addSrlgConflict);
@@ -275,7 +303,7 @@ final class Planner {
     }
 
     private Step askDomains(Candidate next) {
-        boolean mayImprove = search.needsPair() && answeredCount == 0;
+        boolean mayImprove = answeredCount < getImprovementRoundCount();
         next.createPlans(mayImprove ? computeToleranceUs(next) / next.paths.size() : Latency.UNBOUNDED);
         if (candidate != null) {
             next.adoptHolds(candidate);

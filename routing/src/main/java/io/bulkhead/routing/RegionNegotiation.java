@@ -1,5 +1,7 @@
 package io.bulkhead.routing;
 
+import java.util.Objects;
+
 import com.google.common.primitives.Ints;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
@@ -74,7 +76,8 @@ public final class RegionNegotiation {
             return invalid;
         }
         Step.Answered offer = answered == null ? null : createOffer(answered, view);
-        if (offer != null && isWithin(offer.answer(), SideRequest::getTargetUs)) {
+        boolean mayImprove = answeredCount == 0 && answered != null && !answered.isWithinTargets();
+        if (offer != null && !mayImprove && isWithin(offer.answer(), SideRequest::getTargetUs)) {
             return offer;
         }
         if (answered != null) {
@@ -115,9 +118,15 @@ public final class RegionNegotiation {
     private Step searchAgain(RegionPathFinder finder, Step.@Nullable Answered offer) {
         List<PairSearch.Leaf> leaves = new ArrayList<>();
         Candidate next = findCandidate(finder, SideRequest::getTargetUs, leaves);
+        if (offer != null && isWithin(offer.answer(), SideRequest::getTargetUs)) {
+            return next != null && isImprovement(next) ? askDomains(next) : offer;
+        }
         if (next == null && offer == null) {
             leaves.clear();
             next = findCandidate(finder, SideRequest::getLimitUs, leaves);
+        } else if (next == null && answeredCount == 1) {
+            Candidate other = findCandidate(finder, SideRequest::getLimitUs, new ArrayList<>());
+            next = other != null && isImprovement(other) ? other : null;
         }
         if (next != null && answeredCount < MAX_ROUND_COUNT) {
             return askDomains(next);
@@ -134,6 +143,16 @@ public final class RegionNegotiation {
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
         return new Step.Answered(
                 result.answer().toBuilder().setCorrection(correction).build(), result.legs(), result.reverseLegs());
+    }
+
+    /** Returns whether {@code other} may be shorter than the held legs by enough to be worth a round. */
+    private boolean isImprovement(Candidate other) {
+        int heldUs = Objects.requireNonNull(candidate).computeTotalHeldLatencyUs();
+        return other.getTotalLatencyUs() < heldUs - computeToleranceUs(heldUs);
+    }
+
+    private static int computeToleranceUs(int latencyUs) {
+        return (int) ((long) latencyUs * Planner.TOLERANCE_PERCENT / 100);
     }
 
     private List<PathConstraints> createConstraints() {
@@ -184,8 +203,7 @@ public final class RegionNegotiation {
             next.addSides(
                     index,
                     lowerBoundUs <= targetUs ? targetUs : (lowerBoundUs + limitUs) / 2,
-                    limitUs,
-                    Latency.UNBOUNDED);
+                    limitUs, answeredCount == 0 ? computeToleranceUs(lowerBoundUs) : Latency.UNBOUNDED);
         }
         if (candidate != null) {
             next.adoptHolds(candidate);

@@ -47,6 +47,9 @@ public sealed interface Step {
         }
     }
 
+    /** Paths that leave this region are much shorter than any inside it, so the group above should route the flow. */
+    record Escalated() implements Step {}
+
     /** The domain's answer was invalid; {@code kind} is a constant of {@link InvalidClaimException}. */
     record Invalid(int domain, String kind, String detail) implements Step {}
 }

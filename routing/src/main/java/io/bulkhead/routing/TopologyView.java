@@ -41,7 +41,7 @@ public final class TopologyView {
         this.barredDomains = barredDomains;
         this.topology = topology;
         this.costs = costs.clone();
-        if (topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN) {
+        if (topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN && costs[topology.getOutsideDomain()] == null) {
             this.costs[topology.getOutsideDomain()] = DomainCosts.createOutsideCosts(topology);
         }
         this.usableLinks = new boolean[topology.getLinkCount()];
@@ -69,6 +69,12 @@ public final class TopologyView {
      */
     public TopologyView withoutTransit(BitSet domains) {
         return new TopologyView(topology, costs, copyUsableLinks(), domains);
+    }
+
+    TopologyView withOutsideCosts(DomainCosts outsideCosts) {
+        @Nullable DomainCosts[] allCosts = costs.clone();
+        allCosts[topology.getOutsideDomain()] = outsideCosts;
+        return new TopologyView(topology, allCosts, copyUsableLinks(), barredDomains);
     }
 
     private BitSet copyUsableLinks() {

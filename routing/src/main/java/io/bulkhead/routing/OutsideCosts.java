@@ -1,0 +1,35 @@
+package io.bulkhead.routing;
+
+import io.bulkhead.protocol.CostAdvertisement;
+import java.util.BitSet;
+
+/** The rest of the network as one virtual big switch, from which a region can tell that its own paths are a detour. */
+public final class OutsideCosts {
+    private OutsideCosts() {}
+
+    /** Returns the least latency between the far ends of every two ports of {@code region}, over its siblings. */
+    public static CostAdvertisement compute(TopologyView view, int region, BitSet avoidedDomains) {
+        BitSet barredDomains = (BitSet) avoidedDomains.clone();
+        barredDomains.set(region);
+        TopologyView siblings = view.withoutTransit(barredDomains);
+        int[] exits = view.topology.exits[region];
+        CostAdvertisement.Builder costs = CostAdvertisement.newBuilder();
+        for (int exit : exits) {
+            costs.addPorts(exit >> 1);
+            for (int otherExit : exits) {
+                int entry = otherExit ^ 1;
+                int distanceUs = view.isUsable(entry) ? siblings.getDistancesUs(entry)[exit] : Latency.UNREACHABLE;
+                costs.addPortLatenciesUs(
+                        distanceUs >= Latency.UNREACHABLE
+                                ? Latency.UNREACHABLE
+                                : distanceUs - view.topology.getLatencyUs(entry));
+            }
+        }
+        return costs.build();
+    }
+
+    /** Returns a region's {@code view} with transit through its outside domain, at the result of {@link #compute}. */
+    public static TopologyView createView(TopologyView view, CostAdvertisement costs) throws InvalidClaimException {
+        return view.withOutsideCosts(DomainCosts.parseOutsideCosts(view.topology, costs));
+    }
+}
