@@ -1,6 +1,8 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.controller.domain.ParentSession.PendingCommands;
+import io.bulkhead.controller.uplink.ParentSession;
+
+import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
@@ -23,6 +25,9 @@ final class CommandProcessor {
     private final IngressUpdater updater;
     private final Measurements measurements;
 
+    /** The index of the next Reserve of the first queued Commands, or -1 if that has not been started. */
+    private int reserveIndex = -1;
+
     CommandProcessor(DomainContext context, HopTable hops, IngressTable flows, IngressUpdater updater) {
         this.context = context;
         this.hops = hops;
@@ -31,30 +36,34 @@ final class CommandProcessor {
         measurements = new Measurements(context);
     }
 
-    /** Returns whether Commands remain. */
+    void onSessionEnded() {
+ reserveIndex = -1;
+}
+
+/** Returns whether Commands remain. */
     boolean processCommands(ParentSession session, long nowNs) {
         int budget = STEP_BUDGET;
-        while (budget > 0 && !session.queuedCommands.isEmpty()) {
-            Commands commands = session.queuedCommands.element();
-            if (session.reserveIndex < 0) {
+        while (budget > 0 && !session.getQueuedCommands().isEmpty()) {
+            Commands commands = session.getQueuedCommands().element();
+            if (reserveIndex < 0) {
                 applyChanges(commands, nowNs);
                 context.pipeline.recordStormEvents(
                         commands.getReservesCount() + commands.getReleasedHoldsCount() + commands.getIngressesCount(),
                         nowNs);
                 budget -= 1 + commands.getRemovedFlowsCount() + commands.getHopsCount() + commands.getIngressesCount();
-                session.reserveIndex = 0;
+                reserveIndex = 0;
             }
-            for (; budget > 0 && session.reserveIndex < commands.getReservesCount(); budget -= RESERVE_COST) {
-                answerReserve(commands.getReserves(session.reserveIndex++));
+            for (; budget > 0 && reserveIndex < commands.getReservesCount(); budget -= RESERVE_COST) {
+                answerReserve(commands.getReserves(reserveIndex++));
             }
-            if (session.reserveIndex == commands.getReservesCount()) {
-                session.reserveIndex = -1;
-                session.queuedCommands.remove();
+            if (reserveIndex == commands.getReservesCount()) {
+                reserveIndex = -1;
+                session.getQueuedCommands().remove();
                 measurements.applyCommands(commands);
                 scheduleAcknowledgement(session, commands);
             }
         }
-        return !session.queuedCommands.isEmpty();
+        return !session.getQueuedCommands().isEmpty();
     }
 
     private void applyChanges(Commands commands, long nowNs) {
@@ -97,7 +106,7 @@ final class CommandProcessor {
     }
 
     private void scheduleAcknowledgement(ParentSession session, Commands commands) {
-        PendingCommands pending = session.addPending(commands.getSequence(), commands.getAwaited());
+        PendingCommands pending = session.addPending(commands);
         UpdatePipeline pipeline = context.pipeline;
         if (commands.getAwaited() || commands.getRemovedFlowsCount() > 0) {
             pipeline.markAwaited();

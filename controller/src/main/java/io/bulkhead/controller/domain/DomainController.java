@@ -68,7 +68,7 @@ public final class DomainController implements Controller {
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
-        return parent;
+        return parent.getUplink();
     }
 
     public DataPlane.Listener getSwitchListener() {

@@ -1,5 +1,9 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
+
+import io.bulkhead.controller.uplink.ParentSession;
+
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
@@ -23,39 +27,36 @@ final class Acknowledgements {
     private record Wait(Child child, Session session, List<Route> routes) {}
 
     private static final class Pending {
-        final long sequence;
+        final PendingCommands commands;
         final long receivedNs;
-        final boolean isAwaited;
+        
 
         /** By child number. */
         final Int2ObjectMap<Wait> waits = new Int2ObjectLinkedOpenHashMap<>();
 
         boolean isLogged;
 
-        Pending(long sequence, long receivedNs, boolean isAwaited) {
-            this.sequence = sequence;
+        Pending(PendingCommands commands, long receivedNs) { this.commands = commands;
             this.receivedNs = receivedNs;
-            this.isAwaited = isAwaited;
+            
         }
     }
 
     private final RegionContext context;
     private final UpwardReport report;
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
-    private long appliedSequence;
+    
 
     Acknowledgements(RegionContext context, UpwardReport report) {
         this.context = context;
         this.report = report;
     }
 
-    long getAppliedSequence() {
-        return appliedSequence;
-    }
+    void onSessionEnded() { queue.clear(); }
 
     /** {@code routes} are those whose hops this step sends for the Commands, apart from removals. */
-    void add(Commands commands, List<Route> routes, long nowNs) {
-        Pending pending = new Pending(commands.getSequence(), nowNs, commands.getAwaited());
+    void add(ParentSession session, Commands commands, List<Route> routes, long nowNs) {
+        Pending pending = new Pending(session.addPending(commands), nowNs);
         queue.add(pending);
         pending.isLogged = routes.isEmpty() && commands.getQuarantinesCount() == 0;
         if (!pending.isLogged) {
@@ -63,7 +64,7 @@ final class Acknowledgements {
         }
         // Without an update that waits for them, the hops only lower rates. Later ones follow them to the same
         // children.
-        for (Route route : pending.isAwaited ? routes : List.<Route>of()) {
+        for (Route route : commands.getAwaited() ? routes : List.<Route>of()) {
             for (int index = route.getFirstHopIndex() + 1; index < route.domains.length; index++) {
                 if (route.domains[index] != context.topology().getOutsideDomain()) {
                     awaitChild(pending, context.children().getChild(route.domains[index]), route, nowNs);
@@ -91,15 +92,14 @@ final class Acknowledgements {
         return HOP_TIMEOUT_NS + context.deadlines().getCongestionNs();
     }
 
-    void advance(long nowNs) {
+    void advance(ParentSession session, long nowNs) {
         for (Pending pending = queue.peek(); pending != null; pending = queue.peek()) {
             boolean isOverdue = nowNs - pending.receivedNs > getTimeoutNs();
             pending.waits.values().removeIf(wait -> abandonWait(wait, isOverdue, nowNs));
             if (!pending.isLogged || !pending.waits.isEmpty()) {
                 return;
             }
-            appliedSequence = queue.remove().sequence;
-            (pending.isAwaited ? report.editAwaited() : report.editBackground()).setAppliedSequence(appliedSequence);
+            session.confirm(queue.remove().commands);
         }
     }
 

@@ -1,5 +1,19 @@
 package io.bulkhead.controller.region;
 
+import com.google.protobuf.ByteString;
+
+import io.bulkhead.protocol.Welcome;
+
+import io.bulkhead.controller.parent.state.Timing;
+
+import io.bulkhead.controller.parent.state.LogBatch;
+
+import io.bulkhead.controller.parent.child.TokenBucket;
+
+import io.bulkhead.controller.uplink.Uplink;
+
+import io.bulkhead.controller.uplink.ParentSession;
+
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
 import io.bulkhead.controller.parent.ReportHandler;
@@ -24,7 +38,12 @@ import java.util.function.ObjDoubleConsumer;
  * labels, and its ingresses {@link InheritedFlows}. Those live in the parent's own tables, so failures, failovers and
  * monitoring treat them like any other route or flow, and the parent's own planner routes the delegated flows.
  */
-public final class Region {
+public final class Region implements Uplink.Child {
+    /** Keeps the region's children from using up its message rate at the parent. */
+    private static final long REPORT_INTERVAL_NS = 2 * Timing.MS;
+
+    private static final int REPORT_BURST_COUNT = 200;
+
     private final RegionContext context;
 
     private final UpwardReport report = new UpwardReport();
@@ -37,7 +56,9 @@ public final class Region {
     private final ObservationRelay relay;
     private final RegionAdvertiser advertiser;
     private final OperationRelay operationRelay;
-    private final UpwardClient client;
+    private final Acknowledgements acknowledgements;
+private final TokenBucket reportLimit;
+private final Uplink uplink;
 
     public Region(
             RegionContext context,
@@ -59,12 +80,17 @@ public final class Region {
         relay = new ObservationRelay(context, routes, monitor, report);
         advertiser = new RegionAdvertiser(context, overviews, report);
         operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
-        client = new UpwardClient(context, store, report, this::endSession, this::describeState);
+        acknowledgements = new Acknowledgements(context, report);
+reportLimit = new TokenBucket(REPORT_BURST_COUNT, REPORT_INTERVAL_NS, context.environment().getTimeNs());
+uplink = new Uplink(context.environment(), this);
+for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
+uplink.restoreParentTerm(LogBatch.parseValue(Welcome.parser(), value).getParentTerm());
+}
         childReports.setListener(this::onChildReport);
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
-        return client;
+        return uplink;
     }
 
     public int getActiveRequestCount() {
@@ -79,24 +105,24 @@ public final class Region {
     /** Runs before the flows are reconciled. */
     public void applyCommands(long nowNs) {
         planner.checkSessions();
-        UpwardSession session = client.findOpenSession();
-        while (session != null && !session.queuedCommands.isEmpty()) {
-            applyCommands(session, session.queuedCommands.remove(), nowNs);
+        ParentSession session = uplink.findOpenSession();
+        while (session != null && !session.getQueuedCommands().isEmpty()) {
+            applyCommands(session, session.getQueuedCommands().remove(), nowNs);
         }
     }
 
-    private void applyCommands(UpwardSession session, Commands commands, long nowNs) {
+    private void applyCommands(ParentSession session, Commands commands, long nowNs) {
         losses.applyCommands(commands, nowNs);
         commands.getRemovedFlowsList().forEach(flows::removeFlow);
         commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
-        session.acknowledgements.add(commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);
+        acknowledgements.add(session, commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);
         commands.getIngressesList().forEach(flows::receiveIngress);
         commands.getReleasedHoldsList().forEach(planner::releaseHold);
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
         commands.getReservesList().forEach(reserve -> planner.addRequest(reserve, nowNs));
         commands.getProbesList().forEach(relay::sendProbe);
         commands.getClockMarkersList().forEach(marker -> relay.reportProbe(marker.getNonce()));
-        operationRelay.applyCommands(commands, () -> client.findOpenSession() == session);
+        operationRelay.applyCommands(commands, () -> uplink.findOpenSession() == session);
         if (commands.hasCounterRequest()) {
             relay.requestCounters(commands.getCounterRequest().getRound());
         }
@@ -106,31 +132,52 @@ public final class Region {
     public void serveParent(boolean isWarmingUp, long nowNs) {
         flows.reviewFlows(nowNs);
         planner.advanceRequests(nowNs);
-        UpwardSession session = client.findOpenSession();
+        ParentSession session = uplink.findOpenSession();
         if (session != null) {
-            session.acknowledgements.advance(nowNs);
+            acknowledgements.advance(session, nowNs);
             advertiser.addChanges(nowNs);
             operationRelay.addDrainedLegs(false, nowNs);
+ sendReportIfDue(session, nowNs);
+ return;
+ }
+ // Hello has all that is still true of these events.
+ report.clear();
+ if (!isWarmingUp) { uplink.synchronizeSession(); }
+ uplink.sendHelloIfDue(nowNs);
         }
-        client.sendReport(isWarmingUp, nowNs);
+
+    private void sendReportIfDue(ParentSession session, long nowNs) {
+        boolean isDue = report.isAwaited() || session.isAcknowledgementAwaited() || session.isBackgroundReportDue(!report.isEmpty(), nowNs);
+        if (isDue && session.isWritable() && reportLimit.tryAcquire(nowNs)) {
+            session.sendReport(report.takeReport(), nowNs);
+        }
     }
 
-    private void endSession() {
+    @Override
+    public void logParentTerm(long parentTerm, Runnable onLogged) {
+        context.batch().put(LogBatch.PARENT_TERM_TABLE, 0, Welcome.newBuilder().setParentTerm(parentTerm).build());
+        context.batch().runAfterCommit(onLogged);
+    }
+
+    @Override
+public void onSessionEnded() {
+acknowledgements.onSessionEnded();
         planner.releaseAllHolds();
         flows.dropPendingOffers();
     }
 
-    private void describeState(Hello.Builder hello) {
+    @Override
+public void describeState(Hello.Builder hello, long nowNs) {
         routes.addHops(hello);
         flows.addStatuses();
         relay.addPorts();
-        long nowNs = context.environment().getTimeNs();
         advertiser.addAll(nowNs);
         operationRelay.addDrainedLegs(true, nowNs);
+hello.setReport(report.takeReport());
     }
 
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
-        collector.accept("bulkhead_region_parent_session_open", client.findOpenSession() == null ? 0 : 1);
+        collector.accept("bulkhead_region_parent_session_open", uplink.findOpenSession() == null ? 0 : 1);
         collector.accept("bulkhead_region_inherited_routes", routes.getCount());
         collector.accept("bulkhead_region_legs", legs.getCount());
         collector.accept("bulkhead_region_holds", holds.getCount());

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.uplink.ParentSession;
+
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.SOURCE;
@@ -61,7 +63,7 @@ class IngressTest {
 
         domain.settle();
         assertThat(getVersions()).containsExactly(1L);
-        domain.runFor(ParentClient.BACKGROUND_REPORT_INTERVAL_NS);
+        domain.runFor(ParentSession.BACKGROUND_REPORT_INTERVAL_NS);
         assertThat(domain.getAppliedSequence()).isEqualTo(domain.sequence);
     }
 

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.uplink.Uplink;
+
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
 import static io.bulkhead.controller.domain.DomainFixture.SOUTH;
@@ -119,7 +121,7 @@ class SessionTest {
     @Test
     void closesSessionWhenBacklogExceedsLimit() {
         domain.parent.isWritable = false;
-        for (int count = 0; count <= ParentClient.MAX_BACKLOG; count++) {
+        for (int count = 0; count <= Uplink.MAX_BACKLOG; count++) {
             assertThat(domain.parent.isClosed).isFalse();
             domain.send(Commands.newBuilder());
         }

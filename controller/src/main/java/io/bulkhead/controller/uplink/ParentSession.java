@@ -1,0 +1,102 @@
+package io.bulkhead.controller.uplink;
+
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.Report;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** One session with a leader of the parent, from its Welcome until the connection closes. */
+public final class ParentSession {
+    /** For counters and heartbeats, which no update waits for. */
+    public static final long BACKGROUND_REPORT_INTERVAL_NS = 30_000_000;
+
+    enum State {
+        /** Waits for the domain's switches or the region's children. */
+        WELCOMED,
+        /** Waits until the parent's term, and all that earlier sessions changed, is logged and confirmed. */
+        SYNCHRONIZING,
+        /** Hello is due. */
+        SYNCHRONIZED,
+        OPEN
+    }
+
+    /** One Commands on its way to being applied. */
+    public static final class PendingCommands {
+        private final long sequence;
+        private final boolean isAwaited;
+        private boolean isConfirmed;
+
+        private PendingCommands(Commands commands) {
+            sequence = commands.getSequence();
+            isAwaited = commands.getAwaited();
+        }
+    }
+
+    final Connection<ChildMessage> connection;
+    final long parentTerm;
+    State state = State.WELCOMED;
+    long reportedAtNs;
+
+    private final ArrayDeque<Commands> queuedCommands = new ArrayDeque<>();
+    private final ArrayDeque<PendingCommands> unconfirmedCommands = new ArrayDeque<>();
+    private long appliedSequence;
+    private long reportedSequence;
+    private boolean isAcknowledgementAwaited;
+
+    ParentSession(Connection<ChildMessage> connection, long parentTerm) {
+        this.connection = connection;
+        this.parentTerm = parentTerm;
+    }
+
+    /** Returns the Commands to apply. The caller removes each, and passes it to {@link #addPending}. */
+    public Queue<Commands> getQueuedCommands() {
+        return queuedCommands;
+    }
+
+    public PendingCommands addPending(Commands commands) {
+        PendingCommands pending = new PendingCommands(commands);
+        unconfirmedCommands.add(pending);
+        return pending;
+    }
+
+    /** Confirmations may come out of order, and are acknowledged in order. */
+    public void confirm(PendingCommands pending) {
+        pending.isConfirmed = true;
+        while (!unconfirmedCommands.isEmpty() && unconfirmedCommands.element().isConfirmed) {
+            PendingCommands applied = unconfirmedCommands.remove();
+            appliedSequence = applied.sequence;
+            isAcknowledgementAwaited |= applied.isAwaited;
+        }
+    }
+
+    /** Returns whether an update at the parent waits for the applied sequence. */
+    public boolean isAcknowledgementAwaited() {
+        return isAcknowledgementAwaited;
+    }
+
+    public boolean isBackgroundReportDue(boolean hasEvents, long nowNs) {
+        return getReportAgeNs(nowNs) >= BACKGROUND_REPORT_INTERVAL_NS && (hasEvents || appliedSequence != reportedSequence);
+    }
+
+    public long getReportAgeNs(long nowNs) {
+        return nowNs - reportedAtNs;
+    }
+
+    public boolean isWritable() {
+        return connection.isWritable();
+    }
+
+    /** Sends {@code report} with the applied sequence. */
+    public void sendReport(Report.Builder report, long nowNs) {
+        reportedSequence = appliedSequence;
+        reportedAtNs = nowNs;
+        isAcknowledgementAwaited = false;
+        connection.send(ChildMessage.newBuilder().setReport(report.setAppliedSequence(appliedSequence)).build());
+    }
+
+    int getBacklog() {
+        return queuedCommands.size() + unconfirmedCommands.size();
+    }
+}

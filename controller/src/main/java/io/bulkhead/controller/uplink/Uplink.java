@@ -1,0 +1,128 @@
+package io.bulkhead.controller.uplink;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.uplink.ParentSession.State;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.ParentMessage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens and fences a child's sessions with its parent. Losing a session changes no rule. */
+public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
+    public static final int MAX_BACKLOG = 4096;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
+
+    /** What differs between a domain and a region. */
+    public interface Child {
+        /** Runs {@code onLogged} once {@code parentTerm} and the changes of earlier sessions are durable. */
+        void logParentTerm(long parentTerm, Runnable onLogged);
+
+        /** Adds the hops and the report. */
+        void describeState(Hello.Builder hello, long nowNs);
+
+        default void onCommandsReceived(Commands commands) {}
+
+        /** The session's holds end with it. */
+        void onSessionEnded();
+    }
+
+    private final Environment environment;
+    private final Child child;
+    private long highestParentTerm;
+    private @Nullable ParentSession session;
+
+    public Uplink(Environment environment, Child child) {
+        this.environment = environment;
+        this.child = child;
+    }
+
+    public void restoreParentTerm(long parentTerm) {
+        highestParentTerm = parentTerm;
+    }
+
+    public @Nullable ParentSession findOpenSession() {
+        return session != null && session.state == State.OPEN ? session : null;
+    }
+
+    @Override
+    public void onConnected(Connection<ChildMessage> connection, String peerName) {
+        // Only the parent's leader opens a session, with Welcome.
+    }
+
+    @Override
+    public void onMessage(Connection<ChildMessage> connection, ParentMessage message) {
+        ParentSession open = findOpenSession();
+        if (message.hasWelcome()) {
+            startSession(connection, message.getWelcome().getParentTerm());
+        } else if (message.hasCommands() && open != null && open.connection.equals(connection)) {
+            queueCommands(open, message.getCommands());
+        }
+    }
+
+    @Override
+    public void onDisconnected(Connection<ChildMessage> connection) {
+        if (session != null && session.connection.equals(connection)) {
+            LOGGER.info("Lost the session with parent term {}", session.parentTerm);
+            endSession();
+        }
+    }
+
+    private void startSession(Connection<ChildMessage> connection, long parentTerm) {
+        if (parentTerm < highestParentTerm) {
+            LOGGER.info("Ignoring a Welcome with parent_term {}, below {}", parentTerm, highestParentTerm);
+            return;
+        }
+        ParentSession previous = session;
+        endSession();
+        if (previous != null && !previous.connection.equals(connection)) {
+            previous.connection.close("replaced by a session with parent_term " + parentTerm);
+        }
+        highestParentTerm = parentTerm;
+        session = new ParentSession(connection, parentTerm);
+    }
+
+    private void endSession() {
+        session = null;
+        child.onSessionEnded();
+    }
+
+    private void queueCommands(ParentSession open, Commands commands) {
+        if (open.getBacklog() >= MAX_BACKLOG) {
+            endSession();
+            open.connection.close("more than " + MAX_BACKLOG + " Commands are unacknowledged");
+            return;
+        }
+        child.onCommandsReceived(commands);
+        open.getQueuedCommands().add(commands);
+    }
+
+    /** Advances a session that waits for the child to know its own state, which it now does. */
+    public void synchronizeSession() {
+        ParentSession current = session;
+        if (current != null && current.state == State.WELCOMED) {
+            current.state = State.SYNCHRONIZING;
+            child.logParentTerm(current.parentTerm, () -> current.state = State.SYNCHRONIZED);
+        }
+    }
+
+    public void sendHelloIfDue(long nowNs) {
+        ParentSession current = session;
+        if (current == null || current.state != State.SYNCHRONIZED) {
+            return;
+        }
+        current.state = State.OPEN;
+        current.reportedAtNs = nowNs;
+        Hello.Builder hello = Hello.newBuilder()
+                .setParentTerm(current.parentTerm)
+                .setChildTerm(environment.getLog().getTerm());
+        child.describeState(hello, nowNs);
+        current.connection.send(ChildMessage.newBuilder().setHello(hello).build());
+        LOGGER.info("Opened a session with parent term {}", current.parentTerm);
+    }
+}
