@@ -66,7 +66,8 @@ final class Candidate {
                 lowerBoundUs += path.legLatenciesUs[domainLeg];
             }
             int legShareUs = demand.isEndDomain(domain) ? endShareUs : transitShareUs;
-            int shareUs = legs.length * (demand.topology().isRegion(domain) ? Math.min(toleranceUs, legShareUs) : legShareUs);
+            int shareUs =
+                    legs.length * (demand.topology().isRegion(domain) ? Math.min(toleranceUs, legShareUs) : legShareUs);
             DomainPlan plan = findPlan(domain);
             if (plan == null) {
                 plan = new DomainPlan(demand, domain);

@@ -128,7 +128,8 @@ final class CandidateSearch {
         } else if (needsPair()) {
             candidate = findShorterPair(outsideView, hasCapacity, maxTotalUs);
         } else {
-            candidate = findSinglePath(new AbstractPathFinder(demand, outsideView, hasCapacity), getConstraints(), limitUs);
+            candidate =
+                    findSinglePath(new AbstractPathFinder(demand, outsideView, hasCapacity), getConstraints(), limitUs);
         }
         int outside = demand.topology().getOutsideDomain();
         return candidate != null && candidate.paths.stream().anyMatch(path -> path.visitsDomain(outside));

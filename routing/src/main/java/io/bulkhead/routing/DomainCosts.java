@@ -87,7 +87,8 @@ public final class DomainCosts {
             throws InvalidClaimException {
         int[] portIndexes = parsePorts(topology, topology.getOutsideDomain(), advertisement);
         int portCount = topology.exits[topology.getOutsideDomain()].length;
-        checkSize("port_latencies_us", advertisement.getPortLatenciesUsCount(), portIndexes.length * portIndexes.length);
+        checkSize(
+                "port_latencies_us", advertisement.getPortLatenciesUsCount(), portIndexes.length * portIndexes.length);
         DomainCosts costs = createOutsideCosts(topology);
         int position = 0;
         for (int entryIndex : portIndexes) {

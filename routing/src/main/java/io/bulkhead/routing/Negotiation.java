@@ -34,7 +34,7 @@ public final class Negotiation {
     private final RelatedPaths related;
     private Shortage earlier = Shortage.NONE;
     private @Nullable TopologyView outsideView;
- private @Nullable Planner planner;
+    private @Nullable Planner planner;
 
     /** The flow's endpoints must be in the inventory. */
     public Negotiation(FlowSpec spec, Options options) {

@@ -21,14 +21,14 @@ final class Planner {
      */
     static final int TOLERANCE_PERCENT = 5;
 
-    /** Partners are sought in a reroute storm, where a round costs the most. A region's detours are too long for this. */
+    /** Partners are sought in a reroute storm, where a round costs the most.  */
     private static final int PARTNER_TOLERANCE_PERCENT = 20;
 
-    /** A region's correction has rows only for the requested ports, so its next ports can be worse. See journal/regions.md. */
+    /** With a third tier, the ports of the second round are often worse than those of the first. See journal/regions.md. */
     private static final int REGION_IMPROVEMENT_ROUND_COUNT = 3;
 
     /** A region escalates a flow if leaving it saves this share of the new paths' latency. See journal/regions.md. */
-    private static final int ESCALATION_PERCENT = 10;
+    private static final int ESCALATION_PERCENT = 5;
 
     private final Demand demand;
     private final RequestFactory requests;
@@ -42,7 +42,7 @@ final class Planner {
     private final BitSet contestedLinks = new BitSet(0);
 
     private final Shortage earlier;
- private final @Nullable TopologyView outsideView;
+    private final @Nullable TopologyView outsideView;
 
     private @Nullable Replay replay;
     private @Nullable PathRecord survivor;
@@ -58,8 +58,13 @@ final class Planner {
 
     private @Nullable Step finalStep;
 
-    Planner(Demand demand, Options options, RelatedPaths related, Shortage earlier, @Nullable TopologyView outsideView) {
- this.outsideView = outsideView;
+    Planner(
+            Demand demand,
+            Options options,
+            RelatedPaths related,
+            Shortage earlier,
+            @Nullable TopologyView outsideView) {
+        this.outsideView = outsideView;
         this.demand = demand;
         requests = new RequestFactory(demand, options.heldPaths(), related);
         search = new CandidateSearch(demand, options, related, findings);
@@ -250,9 +255,7 @@ final class Planner {
     /** Returns the tolerance for all new paths of {@code proposal} together. */
     private int computeToleranceUs(Candidate proposal) {
         long pairLatencyUs = proposal.getTotalLatencyUs() + (survivor == null ? 0L : survivor.getLatencyUs());
-        return (int) (pairLatencyUs
-                * (survivor == null || demand.topology().hasRegions() ? TOLERANCE_PERCENT : PARTNER_TOLERANCE_PERCENT)
-                / 100);
+        return (int) (pairLatencyUs * (survivor == null ? TOLERANCE_PERCENT : PARTNER_TOLERANCE_PERCENT) / 100);
     }
 
     private Step createAgreement(Candidate held) {

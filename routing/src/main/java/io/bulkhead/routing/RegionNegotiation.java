@@ -1,7 +1,5 @@
 package io.bulkhead.routing;
 
-import java.util.Objects;
-
 import com.google.common.primitives.Ints;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
@@ -11,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -203,7 +202,8 @@ public final class RegionNegotiation {
             next.addSides(
                     index,
                     lowerBoundUs <= targetUs ? targetUs : (lowerBoundUs + limitUs) / 2,
-                    limitUs, answeredCount == 0 ? computeToleranceUs(lowerBoundUs) : Latency.UNBOUNDED);
+                    limitUs,
+                    answeredCount == 0 ? computeToleranceUs(lowerBoundUs) : Latency.UNBOUNDED);
         }
         if (candidate != null) {
             next.adoptHolds(candidate);

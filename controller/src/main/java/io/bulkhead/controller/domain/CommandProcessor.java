@@ -1,7 +1,6 @@
 package io.bulkhead.controller.domain;
 
 import io.bulkhead.controller.uplink.ParentSession;
-
 import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
@@ -37,10 +36,10 @@ final class CommandProcessor {
     }
 
     void onSessionEnded() {
- reserveIndex = -1;
-}
+        reserveIndex = -1;
+    }
 
-/** Returns whether Commands remain. */
+    /** Returns whether Commands remain. */
     boolean processCommands(ParentSession session, long nowNs) {
         int budget = STEP_BUDGET;
         while (budget > 0 && !session.getQueuedCommands().isEmpty()) {

@@ -1,26 +1,17 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.controller.uplink.ParentSession;
-
-import io.bulkhead.controller.uplink.Uplink;
-
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
-import io.bulkhead.controller.PeerHandler;
-
+import io.bulkhead.controller.uplink.ParentSession;
+import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.protocol.ChildAlarms;
-import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
-import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Hello;
-import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The domain's side of its {@link Uplink}: what its Hello and its reports say, and when a report is due. */
 final class ParentClient implements Uplink.Child {
@@ -29,7 +20,6 @@ final class ParentClient implements Uplink.Child {
     private static final long PROBE_REPORT_INTERVAL_NS = 20_000_000;
 
     private static final int PROBE_REPORT_BURST_COUNT = 3;
-    
 
     private final DomainContext context;
     private final HopTable hops;
@@ -46,7 +36,7 @@ final class ParentClient implements Uplink.Child {
         this.hops = hops;
         this.flows = flows;
         this.processor = processor;
- uplink = new Uplink(context.environment, this);
+        uplink = new Uplink(context.environment, this);
         probeReportPacer =
                 new Pacer(PROBE_REPORT_INTERVAL_NS, PROBE_REPORT_BURST_COUNT, context.environment.getTimeNs());
     }
@@ -64,7 +54,8 @@ final class ParentClient implements Uplink.Child {
     @Override
     public void logParentTerm(long parentTerm, Runnable onLogged) {
         UpdatePipeline pipeline = context.pipeline;
-        StoredSession stored = StoredSession.newBuilder().setParentTerm(parentTerm).build();
+        StoredSession stored =
+                StoredSession.newBuilder().setParentTerm(parentTerm).build();
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_SESSION, 0, stored));
         pipeline.onSafeToMove(() -> pipeline.onConfirmed(onLogged));
     }
@@ -72,7 +63,7 @@ final class ParentClient implements Uplink.Child {
     @Override
     public void onSessionEnded() {
         processor.onSessionEnded();
-context.holds.releaseAll();
+        context.holds.releaseAll();
     }
 
     @Override
@@ -82,7 +73,6 @@ context.holds.releaseAll();
         for (int index = 0; index < commands.getFailedRoutesCount(); index++) {
             context.routes.acceptParentClaim(commands.getFailedRoutes(index), nowNs);
         }
-        
     }
 
     void markNetworkChanged(boolean isImproved) {
@@ -128,14 +118,15 @@ context.holds.releaseAll();
     }
 
     private void sendChanges(ParentSession current, long nowNs, boolean hasMoreCommands) {
-        
+
         boolean isAwaited = current.isAcknowledgementAwaited() || context.reports.hasAwaitedEvents();
         if (!isAwaited && context.reports.hasProbes() && probeReportPacer.hasToken(nowNs)) {
             probeReportPacer.takeToken(nowNs);
             isAwaited = true;
         }
         boolean isDue = isAwaited
-                ? !hasMoreCommands || current.getReportAgeNs(nowNs) >= BUSY_REPORT_INTERVAL_NS : current.isBackgroundReportDue(!context.reports.isEmpty(), nowNs);
+                ? !hasMoreCommands || current.getReportAgeNs(nowNs) >= BUSY_REPORT_INTERVAL_NS
+                : current.isBackgroundReportDue(!context.reports.isEmpty(), nowNs);
         if (!isDue && !isNetworkChanged && !context.neighbours.hasDuePortStatus(nowNs)) {
             return;
         }
@@ -145,8 +136,8 @@ context.holds.releaseAll();
         if (isNetworkChanged) {
             addNetworkChanges(report);
         }
-context.reports.drainTo(report);
- current.sendReport(report, nowNs);
+        context.reports.drainTo(report);
+        current.sendReport(report, nowNs);
     }
 
     private void addNetworkChanges(Report.Builder report) {

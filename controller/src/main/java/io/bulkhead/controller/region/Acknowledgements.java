@@ -1,13 +1,11 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
-
-import io.bulkhead.controller.uplink.ParentSession;
-
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.uplink.ParentSession;
+import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
 import io.bulkhead.protocol.Commands;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -29,30 +27,30 @@ final class Acknowledgements {
     private static final class Pending {
         final PendingCommands commands;
         final long receivedNs;
-        
 
         /** By child number. */
         final Int2ObjectMap<Wait> waits = new Int2ObjectLinkedOpenHashMap<>();
 
         boolean isLogged;
 
-        Pending(PendingCommands commands, long receivedNs) { this.commands = commands;
+        Pending(PendingCommands commands, long receivedNs) {
+            this.commands = commands;
             this.receivedNs = receivedNs;
-            
         }
     }
 
     private final RegionContext context;
     private final UpwardReport report;
     private final ArrayDeque<Pending> queue = new ArrayDeque<>();
-    
 
     Acknowledgements(RegionContext context, UpwardReport report) {
         this.context = context;
         this.report = report;
     }
 
-    void onSessionEnded() { queue.clear(); }
+    void onSessionEnded() {
+        queue.clear();
+    }
 
     /** {@code routes} are those whose hops this step sends for the Commands, apart from removals. */
     void add(ParentSession session, Commands commands, List<Route> routes, long nowNs) {

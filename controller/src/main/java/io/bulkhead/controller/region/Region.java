@@ -1,33 +1,26 @@
 package io.bulkhead.controller.region;
 
 import com.google.protobuf.ByteString;
-
-import io.bulkhead.protocol.Welcome;
-
-import io.bulkhead.controller.parent.state.Timing;
-
-import io.bulkhead.controller.parent.state.LogBatch;
-
-import io.bulkhead.controller.parent.child.TokenBucket;
-
-import io.bulkhead.controller.uplink.Uplink;
-
-import io.bulkhead.controller.uplink.ParentSession;
-
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
 import io.bulkhead.controller.parent.ReportHandler;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
 import io.bulkhead.controller.parent.operations.Operations;
+import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.Committer;
+import io.bulkhead.controller.uplink.ParentSession;
+import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
 import java.util.function.ObjDoubleConsumer;
 
@@ -57,8 +50,8 @@ public final class Region implements Uplink.Child {
     private final RegionAdvertiser advertiser;
     private final OperationRelay operationRelay;
     private final Acknowledgements acknowledgements;
-private final TokenBucket reportLimit;
-private final Uplink uplink;
+    private final TokenBucket reportLimit;
+    private final Uplink uplink;
 
     public Region(
             RegionContext context,
@@ -81,11 +74,13 @@ private final Uplink uplink;
         advertiser = new RegionAdvertiser(context, overviews, report);
         operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
         acknowledgements = new Acknowledgements(context, report);
-reportLimit = new TokenBucket(REPORT_BURST_COUNT, REPORT_INTERVAL_NS, context.environment().getTimeNs());
-uplink = new Uplink(context.environment(), this);
-for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
-uplink.restoreParentTerm(LogBatch.parseValue(Welcome.parser(), value).getParentTerm());
-}
+        reportLimit = new TokenBucket(
+                REPORT_BURST_COUNT, REPORT_INTERVAL_NS, context.environment().getTimeNs());
+        uplink = new Uplink(context.environment(), this);
+        for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
+            uplink.restoreParentTerm(
+                    LogBatch.parseValue(Welcome.parser(), value).getParentTerm());
+        }
         childReports.setListener(this::onChildReport);
     }
 
@@ -137,17 +132,21 @@ uplink.restoreParentTerm(LogBatch.parseValue(Welcome.parser(), value).getParentT
             acknowledgements.advance(session, nowNs);
             advertiser.addChanges(nowNs);
             operationRelay.addDrainedLegs(false, nowNs);
- sendReportIfDue(session, nowNs);
- return;
- }
- // Hello has all that is still true of these events.
- report.clear();
- if (!isWarmingUp) { uplink.synchronizeSession(); }
- uplink.sendHelloIfDue(nowNs);
+            sendReportIfDue(session, nowNs);
+            return;
         }
+        // Hello has all that is still true of these events.
+        report.clear();
+        if (!isWarmingUp) {
+            uplink.synchronizeSession();
+        }
+        uplink.sendHelloIfDue(nowNs);
+    }
 
     private void sendReportIfDue(ParentSession session, long nowNs) {
-        boolean isDue = report.isAwaited() || session.isAcknowledgementAwaited() || session.isBackgroundReportDue(!report.isEmpty(), nowNs);
+        boolean isDue = report.isAwaited()
+                || session.isAcknowledgementAwaited()
+                || session.isBackgroundReportDue(!report.isEmpty(), nowNs);
         if (isDue && session.isWritable() && reportLimit.tryAcquire(nowNs)) {
             session.sendReport(report.takeReport(), nowNs);
         }
@@ -155,25 +154,29 @@ uplink.restoreParentTerm(LogBatch.parseValue(Welcome.parser(), value).getParentT
 
     @Override
     public void logParentTerm(long parentTerm, Runnable onLogged) {
-        context.batch().put(LogBatch.PARENT_TERM_TABLE, 0, Welcome.newBuilder().setParentTerm(parentTerm).build());
+        context.batch()
+                .put(
+                        LogBatch.PARENT_TERM_TABLE,
+                        0,
+                        Welcome.newBuilder().setParentTerm(parentTerm).build());
         context.batch().runAfterCommit(onLogged);
     }
 
     @Override
-public void onSessionEnded() {
-acknowledgements.onSessionEnded();
+    public void onSessionEnded() {
+        acknowledgements.onSessionEnded();
         planner.releaseAllHolds();
         flows.dropPendingOffers();
     }
 
     @Override
-public void describeState(Hello.Builder hello, long nowNs) {
+    public void describeState(Hello.Builder hello, long nowNs) {
         routes.addHops(hello);
         flows.addStatuses();
         relay.addPorts();
         advertiser.addAll(nowNs);
         operationRelay.addDrainedLegs(true, nowNs);
-hello.setReport(report.takeReport());
+        hello.setReport(report.takeReport());
     }
 
     public void collectMetrics(ObjDoubleConsumer<String> collector) {

@@ -77,7 +77,8 @@ public final class ParentSession {
     }
 
     public boolean isBackgroundReportDue(boolean hasEvents, long nowNs) {
-        return getReportAgeNs(nowNs) >= BACKGROUND_REPORT_INTERVAL_NS && (hasEvents || appliedSequence != reportedSequence);
+        return getReportAgeNs(nowNs) >= BACKGROUND_REPORT_INTERVAL_NS
+                && (hasEvents || appliedSequence != reportedSequence);
     }
 
     public long getReportAgeNs(long nowNs) {
@@ -93,7 +94,9 @@ public final class ParentSession {
         reportedSequence = appliedSequence;
         reportedAtNs = nowNs;
         isAcknowledgementAwaited = false;
-        connection.send(ChildMessage.newBuilder().setReport(report.setAppliedSequence(appliedSequence)).build());
+        connection.send(ChildMessage.newBuilder()
+                .setReport(report.setAppliedSequence(appliedSequence))
+                .build());
     }
 
     int getBacklog() {

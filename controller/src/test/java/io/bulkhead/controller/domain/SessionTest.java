@@ -1,7 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.controller.uplink.Uplink;
-
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
 import static io.bulkhead.controller.domain.DomainFixture.SOUTH;
@@ -12,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.domain.DomainFixture.ParentConnection;
 import io.bulkhead.controller.domain.FakeDataPlane.RouteKey;
+import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
