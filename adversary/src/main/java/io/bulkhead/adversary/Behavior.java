@@ -13,6 +13,10 @@ public enum Behavior {
     LABEL_FLOOD,
     PORT_FLAP,
     OWN_FLOW_STALL,
+    SESSION_FLAP,
+    ROUTE_FLAP,
+    PATH_HOARD,
+    SLOW_CHURN,
     FORGE,
     CENSOR
 }

@@ -53,7 +53,10 @@ public record Lie(Behavior behavior, Costs costs, Map<String, Location> location
     }
 
     boolean withholdsRules() {
-        return behavior == Behavior.FALSE_ACK || behavior == Behavior.PORT_FLAP;
+        return switch (behavior) {
+            case FALSE_ACK, PORT_FLAP, SESSION_FLAP, ROUTE_FLAP -> true;
+            default -> false;
+        };
     }
 
     /** Returns the false latency between the group's ends of two boundary links. */

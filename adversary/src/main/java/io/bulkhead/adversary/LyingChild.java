@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** A real domain or region that tells its parent whichever lie {@code lies} supplies at each moment. It has no I/O or clock. */
 final class LyingChild implements Controller {
     private static final long REPEAT_INTERVAL_NS = 500_000_000;
+    /** The parent quarantines a child that keeps sending more than 100 advertisements a second. */
+    private static final long SLOW_CHURN_INTERVAL_NS = 11_000_000;
+
     private static final long STALL_NS = 4_000_000_000L;
     private static final int CHURN_MESSAGES_PER_STEP = 32;
 
@@ -98,7 +101,12 @@ final class LyingChild implements Controller {
         return new Session(
                 connection,
                 costs,
-                List.of(costs, new PortFlap(hello, parent, timing), new OwnFlowStall(hello, parent, timing)));
+                List.of(
+                        costs,
+                        new PortFlap(hello, parent, timing),
+                        new OwnFlowStall(hello, parent, timing),
+                        new SlowTransit(connection, parent, timing),
+                        new PathHoard(hello, parent)));
     }
 
     @Override
@@ -127,8 +135,11 @@ final class LyingChild implements Controller {
             return parent.isWritable();
         }
         if (nowNs >= nextRepeatNs) {
-            nextRepeatNs = nowNs + REPEAT_INTERVAL_NS;
-            if (lie.behavior() == Behavior.PHANTOM_PORTS) {
+            nextRepeatNs =
+                    nowNs + (lie.behavior() == Behavior.SLOW_CHURN ? SLOW_CHURN_INTERVAL_NS : REPEAT_INTERVAL_NS);
+            if (lie.behavior() == Behavior.SLOW_CHURN) {
+                sendReport(parent, Forgeries.createChurn(trueCosts, environment.getRandom()));
+            } else if (lie.behavior() == Behavior.PHANTOM_PORTS) {
                 sendReport(parent, Forgeries.addPhantomPorts(trueCosts));
             } else if (lie.behavior() == Behavior.FALSE_WITNESS) {
                 sendReport(parent, Forgeries.accuseAll());

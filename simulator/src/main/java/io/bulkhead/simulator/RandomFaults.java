@@ -13,10 +13,12 @@ import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Injects faults of a few kinds, chosen per run, so that rare combinations are not drowned by the others. */
 final class RandomFaults {
     private static final long MAX_DURATION_NS = 2_500 * MILLISECOND_NS;
+    private static final long MAX_LONG_DURATION_NS = 25_000 * MILLISECOND_NS;
     private static final long SILENT_DETECTION_NS = 150 * MILLISECOND_NS;
 
     private final Scheduler scheduler;
@@ -25,7 +27,7 @@ final class RandomFaults {
     private final List<Runnable> enabledFaults = new ArrayList<>();
     private long lastEndNs;
 
-    RandomFaults(Simulation simulation) {
+    RandomFaults(Simulation simulation, Profile profile) {
         scheduler = simulation.scheduler();
         fabric = simulation.fabric();
         cluster = simulation.cluster();
@@ -35,11 +37,37 @@ final class RandomFaults {
                 () -> scheduler.drawElement(cluster.getGroups()).closeConnections(),
                 this::cutLinks,
                 this::rebootSwitch,
-                this::disconnectSwitch);
+                () -> disconnectSwitch(this::drawFaultDuration));
         while (enabledFaults.isEmpty()) {
             faults.stream().filter(fault -> scheduler.drawChance(0.5)).forEach(enabledFaults::add);
         }
         fabric.setControlFrameFaultRate(scheduler.drawChance(0.5) ? 0.2 : 0);
+        if (profile == Profile.FULL) {
+            enableFault(0.4, () -> scheduler.drawElement(cluster.getGroups()).slowDown(drawFaultDuration()));
+            enableFault(0.2, () -> drawDomain().loseDisks(scheduler.drawChance(0.5), drawFaultDuration()));
+            enableFault(0.06, this::startLongOutage);
+        }
+    }
+
+    private void enableFault(double probability, Runnable fault) {
+        if (scheduler.drawChance(probability)) {
+            enabledFaults.add(fault);
+        }
+    }
+
+    private Group drawDomain() {
+        return cluster.getGroup(
+                scheduler.drawElement(fabric.getNetwork().domains()).id());
+    }
+
+    /** Outlasts every timeout of the controllers. */
+    private void startLongOutage() {
+        long durationNs = drawFaultDuration(MAX_DURATION_NS, MAX_LONG_DURATION_NS);
+        if (scheduler.drawChance(0.5)) {
+            drawDomain().injectFault(scheduler.drawElement(List.of(Group.Fault.values())), durationNs, true);
+        } else {
+            disconnectSwitch(() -> durationNs);
+        }
     }
 
     void injectFault() {
@@ -52,7 +80,11 @@ final class RandomFaults {
     }
 
     private long drawFaultDuration() {
-        long durationNs = scheduler.drawDuration(10 * MILLISECOND_NS, MAX_DURATION_NS);
+        return drawFaultDuration(10 * MILLISECOND_NS, MAX_DURATION_NS);
+    }
+
+    private long drawFaultDuration(long minNs, long maxNs) {
+        long durationNs = scheduler.drawDuration(minNs, maxNs);
         lastEndNs = Math.max(lastEndNs, scheduler.getNowNs() + durationNs + SILENT_DETECTION_NS);
         return durationNs;
     }
@@ -97,7 +129,7 @@ final class RandomFaults {
     }
 
     /** The switch goes on forwarding. */
-    private void disconnectSwitch() {
+    private void disconnectSwitch(LongSupplier durationNs) {
         Host host = scheduler.drawElement(fabric.getSwitches()).getHost();
         boolean isReset = scheduler.drawChance(0.5);
         scheduler.trace(() -> "isolate " + host + (isReset ? " and reset its connections" : ""));
@@ -107,7 +139,7 @@ final class RandomFaults {
         // The delay lets the reset reach the controllers first.
         long startNs = isReset ? scheduler.drawDuration(MILLISECOND_NS / 10, 5 * MILLISECOND_NS) : 0;
         scheduler.schedule(startNs, () -> host.setIsolated(true));
-        scheduler.schedule(drawFaultDuration(), () -> {
+        scheduler.schedule(durationNs.getAsLong(), () -> {
             scheduler.trace(() -> "reconnect " + host);
             host.setIsolated(false);
         });

@@ -20,13 +20,17 @@ final class RandomNetwork {
     private final Scheduler scheduler;
     private final NetworkBuilder builder = new NetworkBuilder();
 
-    private RandomNetwork(Scheduler scheduler) {
+    private final int capacityFactor;
+
+    private RandomNetwork(Scheduler scheduler, int capacityFactor) {
+        this.capacityFactor = capacityFactor;
         this.scheduler = scheduler;
     }
 
     /** Each tier above the second adds two domains. */
-    static Network generate(Scheduler scheduler, int tierCount) {
-        return new RandomNetwork(scheduler).build(scheduler.getRandom().nextInt(2, 6) + 2 * (tierCount - 2));
+    static Network generate(Scheduler scheduler, int tierCount, int capacityFactor) {
+        return new RandomNetwork(scheduler, capacityFactor)
+                .build(scheduler.getRandom().nextInt(2, 6) + 2 * (tierCount - 2));
     }
 
     /** Returns the region of each domain and region. Most have their predecessor's, so some regions are disconnected. */
@@ -80,7 +84,7 @@ final class RandomNetwork {
                     a,
                     b,
                     scheduler.getRandom().nextInt(50, MAX_LINK_LATENCY_US),
-                    scheduler.drawElement(CAPACITIES_KBPS),
+                    capacityFactor * scheduler.drawElement(CAPACITIES_KBPS),
                     scheduler.drawChance(SRLG_PROBABILITY) ? List.of(scheduler.drawElement(SRLGS)) : List.of());
         }
     }

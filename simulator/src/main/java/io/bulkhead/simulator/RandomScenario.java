@@ -2,14 +2,21 @@ package io.bulkhead.simulator;
 
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.simulator.check.ContainmentChecker;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -39,31 +46,68 @@ public final class RandomScenario {
     private static final int ROUND_COUNT = 2;
     private static final double LIAR_PROBABILITY = 0.33;
 
+    private static final double STORM_PROBABILITY = 0.02;
+
+    /** A storm has this many times the flows, the requests and the capacity. */
+    private static final int STORM_SCALE = 10;
+
+    /** Without the floods, because the simulator has neither link queues nor CPU time. */
+    private static final List<Behavior> TACTICS = List.of(
+            Behavior.FALSE_COSTS,
+            Behavior.BLACKHOLE,
+            Behavior.SELECTIVE_BLACKHOLE,
+            Behavior.FALSE_ACK,
+            Behavior.STALL,
+            Behavior.PORT_FLAP,
+            Behavior.OWN_FLOW_STALL,
+            Behavior.SESSION_FLAP,
+            Behavior.ROUTE_FLAP,
+            Behavior.PATH_HOARD,
+            Behavior.SLOW_CHURN);
+
+    /** An honest reroute, with a few rounds of negotiation, before and after the attempt that a liar wastes. */
+    private static final int REROUTE_STEP_COUNT = 10;
+
+    private final RunOptions options;
+    private final int scale;
+    private final ContainmentChecker containment;
     private final Simulation simulation;
     private final Scheduler scheduler;
     private final RandomLiar liar;
     private final RandomRequests requests;
     private final RandomFaults faults;
 
-    private RandomScenario(Simulation simulation, RandomLiar liar) {
+    private RandomScenario(Simulation simulation, RandomLiar liar, RunOptions options, int scale) {
         this.simulation = simulation;
+        this.options = options;
+        this.scale = scale;
         this.liar = liar;
         scheduler = simulation.scheduler();
         requests = new RandomRequests(simulation);
-        faults = new RandomFaults(simulation);
+        faults = new RandomFaults(simulation, options.profile());
+        simulation.checker().isStrict |= options.profile() == Profile.FULL;
+        containment = new ContainmentChecker(
+                scheduler, simulation.fabric(), simulation.cluster(), simulation.checker(), simulation.quiescence());
     }
 
     /** Runs {@code seed}. The same seed and code always give the same run, with or without {@code traceSink}. */
-    public static Result run(long seed, ParentMode mode, int tierCount, @Nullable Consumer<String> traceSink) {
+    public static Result run(long seed, RunOptions options, @Nullable Consumer<String> traceSink) {
         Scheduler scheduler = new Scheduler(seed, traceSink);
         Throwable failure = null;
         try {
-            Network network = RandomNetwork.generate(scheduler, tierCount);
-            Map<String, String> regionIds = RandomNetwork.drawRegions(scheduler, network, tierCount);
+            boolean isFull = options.profile() == Profile.FULL;
+            if (isFull) {
+                scheduler.setConditions(Conditions.draw(scheduler));
+            }
+            int scale = isFull && scheduler.drawChance(STORM_PROBABILITY) ? STORM_SCALE : 1;
+            Network network = RandomNetwork.generate(scheduler, options.tierCount(), scale);
+            Map<String, String> regionIds = RandomNetwork.drawRegions(scheduler, network, options.tierCount());
             regionIds.forEach((id, regionId) -> scheduler.trace(() -> id + " is in " + regionId));
             network.links().forEach(link -> scheduler.trace(link::toString));
             RandomLiar liar = new RandomLiar(scheduler);
-            new RandomScenario(Simulation.start(scheduler, network, regionIds, liar, mode), liar).runRounds();
+            new RandomScenario(
+                            Simulation.start(scheduler, network, regionIds, liar, options.mode()), liar, options, scale)
+                    .runRounds();
         } catch (AssertionError | RuntimeException e) {
             failure = e;
         }
@@ -71,10 +115,11 @@ public final class RandomScenario {
     }
 
     private void runRounds() {
-        for (int count = scheduler.getRandom().nextInt(4, 16); count > 0; count--) {
+        for (int count = scale * scheduler.getRandom().nextInt(4, 16); count > 0; count--) {
             requests.createFlow();
         }
         simulation.quiescence().waitUntilResolved();
+        simulation.cluster().getGroups().forEach(Group::saveBackup);
         for (int round = 0; round < ROUND_COUNT; round++) {
             runRound();
             simulation.quiescence().waitUntilResolved();
@@ -82,9 +127,29 @@ public final class RandomScenario {
         if (scheduler.drawChance(LIAR_PROBABILITY)) {
             runRoundWithLiars();
             simulation.quiescence().waitUntilResolved();
+            if (simulation.checker().isStrict) {
+                simulation.fabric().getSwitches().forEach(SwitchNode::markRecovered);
+            }
+            if (drawFullChance(0.3)) {
+                runRound();
+                simulation.quiescence().waitUntilResolved();
+            }
+        }
+        if (drawFullChance(0.1)) {
+            runWithoutFaults();
         }
         requests.deleteAllFlows();
         simulation.quiescence().waitUntilEmpty();
+    }
+
+    private boolean drawFullChance(double probability) {
+        return options.profile() == Profile.FULL && scheduler.drawChance(probability);
+    }
+
+    /** Gives the loss and latency detectors traffic and time. Every installed flow is a bystander. */
+    private void runWithoutFaults() {
+        simulation.checker().setPacketInterval(scheduler.drawDuration(10 * MILLISECOND_NS, 100 * MILLISECOND_NS));
+        scheduler.runFor(scheduler.drawDuration(3_000 * MILLISECOND_NS, 30_000 * MILLISECOND_NS));
     }
 
     private void runRound() {
@@ -93,7 +158,9 @@ public final class RandomScenario {
             if (scheduler.drawChance(0.35)) {
                 faults.injectFault();
             } else {
-                requests.sendRequest();
+                for (int index = 0; index < scale; index++) {
+                    requests.sendRequest();
+                }
             }
             scheduler.runFor(scheduler.drawDuration(MILLISECOND_NS / 2, 400 * MILLISECOND_NS));
         }
@@ -116,14 +183,54 @@ public final class RandomScenario {
         liarIds.stream()
                 .flatMap(id -> cluster.listDomainIds(id).stream())
                 .forEach(id -> simulation.fabric().getDomainSwitches(id).forEach(SwitchNode::markCompromised));
-        liar.setLiars(liarIds, scheduler.drawElement(List.of(0.05, 0.3, 1.0)));
+        if (drawFullChance(0.6)) {
+            liarIds.forEach(this::startTactic);
+        } else {
+            liar.setLiars(liarIds, scheduler.drawElement(List.of(0.05, 0.3, 1.0)));
+        }
+        if (drawFullChance(0.5)) {
+            rerouteAroundLiars(liarIds.size());
+        }
         runRound();
-        simulation.quiescence().waitUntilContained();
+        containment.waitUntilContained();
         scheduler.trace(() -> "recover " + liarIds);
         liar.setLiars(Set.of(), 0);
+        liarIds.forEach(id -> cluster.setLie(id, Optional.empty()));
         simulation.quiescence().waitUntilParentAnswers();
         liarIds.forEach(id -> simulation.cluster().getGroup(id).closeConnections());
         scheduler.runFor(100 * MILLISECOND_NS);
         groupIds.forEach(simulation.getOperator()::releaseDomain);
+    }
+
+    private void startTactic(String groupId) {
+        Cluster cluster = simulation.cluster();
+        Lie.Costs costs = scheduler.drawChance(0.5) ? Lie.Costs.PLAUSIBLE : Lie.Costs.HONEST;
+        cluster.setLie(
+                groupId,
+                Optional.of(Lie.of(
+                        scheduler.drawElement(TACTICS),
+                        costs,
+                        simulation.fabric().getNetwork(),
+                        cluster.listDomainIds(groupId))));
+    }
+
+    /** Cuts a link of honest domains and adds flows, while the liars are still trusted and nothing else fails. */
+    private void rerouteAroundLiars(int liarCount) {
+        Fabric fabric = simulation.fabric();
+        List<Wire> wires = fabric.getWires().stream()
+                .filter(wire -> fabric.isUp(wire)
+                        && !wire.from().wasCompromised()
+                        && !wire.to().wasCompromised())
+                .toList();
+        if (!wires.isEmpty()) {
+            fabric.setLinkCut(scheduler.drawElement(wires).link().id(), true, MILLISECOND_NS);
+        }
+        requests.createFlow();
+        requests.createFlow();
+        // A lying replica of the parent adds delays of its own, which the agreement's tests bound.
+        if (options.mode() == ParentMode.MODEL) {
+            containment.waitUntilRerouted(liarCount * 1_000 * MILLISECOND_NS
+                    + REROUTE_STEP_COUNT * scheduler.getConditions().getMaxStepNs());
+        }
     }
 }

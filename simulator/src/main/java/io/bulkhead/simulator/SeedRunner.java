@@ -1,7 +1,6 @@
 package io.bulkhead.simulator;
 
 import io.bulkhead.simulator.RandomScenario.Result;
-import io.bulkhead.simulator.cluster.ParentMode;
 import java.util.Collections;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -17,12 +16,12 @@ public final class SeedRunner {
 
     /** Runs {@code seedCount} seeds from {@code firstSeed}. {@code listener} is called by one thread at a time. */
     public static void runSeeds(
-            long firstSeed, long seedCount, ParentMode mode, int tierCount, int threadCount, Consumer<Result> listener)
+            long firstSeed, long seedCount, RunOptions options, int threadCount, Consumer<Result> listener)
             throws InterruptedException, ExecutionException {
         AtomicLong nextIndex = new AtomicLong();
         Callable<Object> worker = Executors.callable(() -> {
             for (long index = nextIndex.getAndIncrement(); index < seedCount; index = nextIndex.getAndIncrement()) {
-                Result result = RandomScenario.run(firstSeed + index, mode, tierCount, null);
+                Result result = RandomScenario.run(firstSeed + index, options, null);
                 synchronized (nextIndex) {
                     listener.accept(result);
                 }

@@ -36,7 +36,7 @@ class RandomOperationsTest {
     @MethodSource("listSeeds")
     void leavesOnlyListedFlowsOnDrainedLink(long seed, int tierCount) {
         Scheduler scheduler = new Scheduler(seed, null);
-        Network network = RandomNetwork.generate(scheduler, tierCount);
+        Network network = RandomNetwork.generate(scheduler, tierCount, 1);
         Simulation simulation = Simulation.start(
                 scheduler,
                 network,
@@ -78,7 +78,7 @@ class RandomOperationsTest {
 
     private static void injectFaults(Simulation simulation, RandomRequests requests) {
         Scheduler scheduler = simulation.scheduler();
-        RandomFaults faults = new RandomFaults(simulation);
+        RandomFaults faults = new RandomFaults(simulation, Profile.BASIC);
         for (int count = 0; count < 10; count++) {
             scheduler.runFor(scheduler.drawDuration(MILLISECOND_NS / 2, 100 * MILLISECOND_NS));
             if (scheduler.drawChance(0.4)) {

@@ -17,27 +17,29 @@ class RandomScenarioTest {
     @CsvSource({"MODEL, 2, 300", "REPLICAS, 2, 5", "LIAR, 2, 15", "MODEL, 3, 80", "LIAR, 3, 3", "MODEL, 4, 40"})
     void keepsInvariantsOnFixedSeeds(ParentMode mode, int tierCount, int seedCount) throws Exception {
         List<Result> results = new ArrayList<>();
-        SeedRunner.runSeeds(1, seedCount, mode, tierCount, 2, results::add);
+        SeedRunner.runSeeds(1, seedCount, new RunOptions(Profile.BASIC, mode, tierCount), 2, results::add);
 
         assertThat(results)
                 .hasSize(seedCount)
                 .filteredOn(result -> result.failure() != null)
                 .as(
-                        "failures; replay one with: bulkhead lab simulate --parent %s --tiers %d --seeds SEED --trace",
+                        "failures; replay one with: bulkhead lab simulate --profile basic --parent %s --tiers %d --seeds SEED --trace",
                         mode, tierCount)
                 .isEmpty();
     }
 
     @Test
     void keepsTimersRunningAfterRestartsPullTheGroupClockBack() {
-        assertThat(RandomScenario.run(33_461, ParentMode.LIAR, 2, null).failure())
+        assertThat(RandomScenario.run(33_461, new RunOptions(Profile.BASIC, ParentMode.LIAR, 2), null)
+                        .failure())
                 .isNull();
     }
 
     @Test
     void findsViolationWithoutAttestation() {
         assertThat(LongStream.rangeClosed(1, 20)
-                        .mapToObj(seed -> RandomScenario.run(seed, ParentMode.UNATTESTED_LIAR, 2, null))
+                        .mapToObj(seed -> RandomScenario.run(
+                                seed, new RunOptions(Profile.BASIC, ParentMode.UNATTESTED_LIAR, 2), null))
                         .anyMatch(result -> result.failure() instanceof Violation))
                 .isTrue();
     }
@@ -56,10 +58,11 @@ class RandomScenarioTest {
     void replaysSeedExactly(ParentMode mode, int tierCount, long seed) {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
-        Result traced = RandomScenario.run(seed, mode, tierCount, firstTrace::add);
-        RandomScenario.run(seed, mode, tierCount, secondTrace::add);
+        Result traced = RandomScenario.run(seed, new RunOptions(Profile.BASIC, mode, tierCount), firstTrace::add);
+        RandomScenario.run(seed, new RunOptions(Profile.BASIC, mode, tierCount), secondTrace::add);
 
         assertThat(firstTrace).isNotEmpty().isEqualTo(secondTrace);
-        assertThat(RandomScenario.run(seed, mode, tierCount, null)).isEqualTo(traced);
+        assertThat(RandomScenario.run(seed, new RunOptions(Profile.BASIC, mode, tierCount), null))
+                .isEqualTo(traced);
     }
 }

@@ -2,8 +2,10 @@ package io.bulkhead.cli.lab;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import io.bulkhead.simulator.Profile;
 import io.bulkhead.simulator.RandomScenario;
 import io.bulkhead.simulator.RandomScenario.Result;
+import io.bulkhead.simulator.RunOptions;
 import io.bulkhead.simulator.SeedRunner;
 import io.bulkhead.simulator.cluster.ParentMode;
 import java.io.PrintWriter;
@@ -52,6 +54,13 @@ final class SimulateCommand implements Callable<Integer> {
                     + " fail). Default: model.")
     private ParentMode mode = ParentMode.MODEL;
 
+    @Option(
+            names = "--profile",
+            paramLabel = "NAME",
+            description =
+                    "What a seed draws: basic (requests, faults and lies), or full (also timings, storms, lost disks and more). Default: full.")
+    private Profile profile = Profile.FULL;
+
     @Option(names = "--trace", description = "Print each fault, control message and path change of one seed.")
     private boolean isTraced;
 
@@ -71,16 +80,16 @@ final class SimulateCommand implements Callable<Integer> {
         // The controllers would log every injected fault. A replay keeps that, next to the trace.
         ((Logger) LoggerFactory.getLogger("io.bulkhead")).setLevel(isTraced ? Level.INFO : Level.ERROR);
 
+        RunOptions options = new RunOptions(profile, mode, tierCount);
         PrintWriter out = spec.commandLine().getOut();
         if (isTraced) {
-            Result result = RandomScenario.run(firstSeed, mode, tierCount, out::println);
+            Result result = RandomScenario.run(firstSeed, options, out::println);
             reportResult(result, seedCount);
             if (result.failure() != null) {
                 result.failure().printStackTrace(out);
             }
         } else {
-            SeedRunner.runSeeds(
-                    firstSeed, seedCount, mode, tierCount, threadCount, result -> reportResult(result, seedCount));
+            SeedRunner.runSeeds(firstSeed, seedCount, options, threadCount, result -> reportResult(result, seedCount));
         }
         out.printf("%d of %d seeds passed%n", seedCount - failedCount, seedCount);
         if (failedCount > 0 && !isTraced) {

@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.check.Violation.Invariant.NO_OVERLOAD;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -20,6 +21,7 @@ import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Walk;
 import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -37,10 +39,16 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
     /** Every switch ID and interior link ID contains this, so that one search finds any of them in a message. */
     public static final String INTERIOR_MARKER = "interior-";
 
+    private static final long SAMPLE_INTERVAL_NS = 20 * MILLISECOND_NS;
+    private static final long STATUS_INTERVAL_NS = 250 * MILLISECOND_NS;
+
     private final Scheduler scheduler;
     private final Fabric fabric;
     private final Map<String, RequestHistory> histories = new LinkedHashMap<>();
     private final Map<FlowKey, FlowMonitor> monitors = new LinkedHashMap<>();
+    private final DomainClocks clocks;
+    private final StatusChecker statuses;
+    public boolean isStrict = Boolean.getBoolean("bulkhead.simulator.strict");
     private long packetIntervalNs = 100 * MILLISECOND_NS;
     private long lastTableChangeNs;
     private long tableChangeCount;
@@ -59,6 +67,18 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                 .ifPresent(id -> {
                     throw new IllegalArgumentException("id " + id + " does not contain " + INTERIOR_MARKER);
                 });
+        clocks = new DomainClocks(fabric, cluster);
+        statuses = new StatusChecker(fabric, cluster, this);
+        Host host = new Host(scheduler, "checker");
+        host.repeat(SAMPLE_INTERVAL_NS, () -> {
+            clocks.advanceClocks(SAMPLE_INTERVAL_NS);
+            monitors.values().forEach(FlowMonitor::recordOutages);
+        });
+        host.repeat(STATUS_INTERVAL_NS, () -> {
+            if (isStrict) {
+                statuses.checkDelays(STATUS_INTERVAL_NS);
+            }
+        });
         fabric.addListener(this);
         cluster.getOperator().addListener(this);
         cluster.setParentInputListener(Checker::checkAbstraction);
@@ -97,7 +117,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         tableChangeCount++;
         boolean isPathChanged = false;
         for (FlowMonitor monitor : monitors.values()) {
-            isPathChanged |= monitor.dependsOn(node) && monitor.checkTables();
+            isPathChanged |= monitor.dependsOn(node) && monitor.checkTables(node);
         }
         if (isPathChanged) {
             checkActiveLoad();
@@ -141,7 +161,10 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         }
         if (spec != null) {
             for (FlowKey key : FlowKey.listKeys(spec)) {
-                monitors.computeIfAbsent(key, absent -> new FlowMonitor(scheduler, fabric, key, history));
+                FlowMonitor monitor = monitors.computeIfAbsent(
+                        key, absent -> new FlowMonitor(scheduler, fabric, clocks, key, history));
+                monitor.isRetired = false;
+                monitor.isStrict = isStrict;
             }
         }
     }
@@ -153,13 +176,38 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
 
     @Override
     public void onRecord(FlowRecord record) {
-        Objects.requireNonNull(histories.get(record.getSpec().getId())).addRecord(record);
+        scheduler.trace(() -> "record of %s: key %d, %s %s at revision %d, versions %s, health %s"
+                .formatted(
+                        record.getSpec().getId(),
+                        record.getKey(),
+                        record.getState(),
+                        record.hasRefusal() ? record.getRefusal().getReason() : "",
+                        record.getRevision(),
+                        Lists.transform(record.getPathsList(), path -> Long.toHexString(path.getVersion())),
+                        record.getHealth().getCause()));
+        RequestHistory history =
+                Objects.requireNonNull(histories.get(record.getSpec().getId()));
+        history.addRecord(record);
+        if (isStrict) {
+            statuses.checkRecord(history, record);
+        }
     }
 
-    /** From now on, a change of an installed flow's paths needs a request or a failure on them. */
-    void markBystanders(Operator operator) {
+    void checkSettledRecords() {
+        if (isStrict) {
+            statuses.checkSettledRecords();
+        }
+    }
+
+    boolean hasEndpointInLiar(RequestHistory history) {
+        return history.hasSpec(
+                spec -> fabric.getEndpointSwitch(spec.getSource()).wasCompromised()
+                        || fabric.getEndpointSwitch(spec.getDestination()).wasCompromised());
+    }
+
+    void markQuiescent(Operator operator) {
         for (FlowMonitor monitor : monitors.values()) {
-            monitor.isBystander = operator.findState(monitor.history.flowId) == FlowState.INSTALLED;
+            monitor.markQuiescent(operator.findState(monitor.history.flowId) == FlowState.INSTALLED);
         }
     }
 

@@ -6,6 +6,7 @@ import static io.bulkhead.simulator.check.Violation.Invariant.WHOLE_PATH;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
@@ -22,28 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks FailStatic, Containment and WholePath for one match, after every table change and for every packet. */
 final class FlowMonitor {
-    /** A controller that was stalled may act on an outage this long after it ended. */
-    private static final long STALE_NEWS_NS = 4 * SECOND_NS;
 
     /** Keeps the packets within the meters' bursts. */
     private static final long MIN_PACKET_INTERVAL_NS = MILLISECOND_NS;
-
-    private static final class Version {
-        /** The longest walk seen. */
-        Walk reference;
-
-        final long firstSeenNs;
-        final int bandwidthKbps;
-        final int oldestRequestIndex;
-        boolean isRemoved;
-
-        Version(Walk reference, long firstSeenNs, int bandwidthKbps, int oldestRequestIndex) {
-            this.reference = reference;
-            this.firstSeenNs = firstSeenNs;
-            this.bandwidthKbps = bandwidthKbps;
-            this.oldestRequestIndex = oldestRequestIndex;
-        }
-    }
 
     final FlowKey key;
     final SwitchNode ingress;
@@ -58,14 +40,21 @@ final class FlowMonitor {
     /** The flow was installed at the last quiescence, and no request has changed it since. */
     boolean isBystander;
 
+    /** The match had no path and no request at the last quiescence, and no request has named it since. */
+    boolean isRetired;
+
+    boolean isStrict;
     long deliveredCount;
 
     private final Scheduler scheduler;
     private final Fabric fabric;
-    private final Long2ObjectMap<Version> versions = new Long2ObjectOpenHashMap<>();
+    private final DomainClocks clocks;
+    private final Long2ObjectMap<PathVersion> versions = new Long2ObjectOpenHashMap<>();
     private long nextPacketNs;
+    private boolean wasLastPacketDelivered;
 
-    FlowMonitor(Scheduler scheduler, Fabric fabric, FlowKey key, RequestHistory history) {
+    FlowMonitor(Scheduler scheduler, Fabric fabric, DomainClocks clocks, FlowKey key, RequestHistory history) {
+        this.clocks = clocks;
         this.scheduler = scheduler;
         this.fabric = fabric;
         this.key = key;
@@ -83,8 +72,8 @@ final class FlowMonitor {
                 || (standby != null && standby.crosses(node));
     }
 
-    /** Walks the tables again, and returns whether the flow's paths have changed. */
-    boolean checkTables() {
+    /** Walks the tables again after a change in {@code node}, and returns whether the flow's paths have changed. */
+    boolean checkTables(SwitchNode node) {
         Walk newActive = fabric.walkTables(key, false);
         Walk newStandby = newActive == null ? null : fabric.walkTables(key, true);
         if (Objects.equals(newActive, active) && Objects.equals(newStandby, standby)) {
@@ -93,7 +82,7 @@ final class FlowMonitor {
         scheduler.trace(() -> "tables of " + history.flowId + ": active " + newActive + ", standby " + newStandby);
         checkWalk(newActive);
         checkWalk(newStandby);
-        checkTransition(newActive, newStandby);
+        checkTransition(newActive, newStandby, node);
         for (Walk previous : getWalks()) {
             if (!hasVersion(newActive, previous) && !hasVersion(newStandby, previous)) {
                 // A standby can lack an entry for one message while it becomes active.
@@ -117,9 +106,10 @@ final class FlowMonitor {
             int index = history.getOldestLiveIndex();
             versions.put(
                     walk.version(),
-                    new Version(walk, scheduler.getNowNs(), history.getMinBandwidthKbps(key, index), index));
+                    new PathVersion(scheduler, fabric, clocks, walk, history.getMinBandwidthKbps(key, index), index));
         }
-        Version version = getVersion(walk);
+        PathVersion version = getVersion(walk);
+        version.recordWalk(walk);
         if (!version.reference.isComplete() && startsWith(walk.wires(), version.reference.wires())) {
             version.reference = walk;
         }
@@ -142,7 +132,18 @@ final class FlowMonitor {
         return wires.size() >= prefix.size() && wires.subList(0, prefix.size()).equals(prefix);
     }
 
-    private void checkTransition(@Nullable Walk newActive, @Nullable Walk newStandby) {
+    private void checkTransition(@Nullable Walk newActive, @Nullable Walk newStandby, SwitchNode node) {
+        boolean isShut = active != null
+                && active.isOpen()
+                && (newActive == null || (hasVersion(newActive, active) && !newActive.isOpen()));
+        if (isStrict
+                && active != null
+                && isShut
+                && !isUnprotected(active)
+                && !getVersion(active).mayBeShutBy(node.getDomain())) {
+            throw createViolation(
+                    FAIL_STATIC, node + " shut the working active " + active + " with no current failure");
+        }
         if (active != null && newActive == null && !isExcused(active)) {
             throw createViolation(FAIL_STATIC, "the healthy active " + active + " was removed");
         }
@@ -157,15 +158,48 @@ final class FlowMonitor {
 
     /** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */
     private boolean isExcused(Walk walk) {
-        Version version = getVersion(walk);
-        long sinceNs = version.firstSeenNs - STALE_NEWS_NS;
-        // A commit can race the removal of a failed route. The failure is then beyond the part that the tables show.
-        boolean mayHideFailure = !version.reference.isComplete()
-                && (fabric.getLastOutageNs() >= sinceNs || fabric.hasCompromisedDomain());
-        return mayHideFailure
-                || version.reference.crossesCompromisedDomain()
-                || fabric.wasDownSince(version.reference, sinceNs)
+        PathVersion version = getVersion(walk);
+        boolean mayHideFailure = !isStrict
+                && !version.reference.isComplete()
+                && (fabric.getLastOutageNs() >= scheduler.getNowNs() - 30 * SECOND_NS || fabric.hasCompromisedDomain());
+        return mayHideFailure || version.hasFailed() || isUnprotected(walk);
+    }
+
+    private boolean isUnprotected(Walk walk) {
+        PathVersion version = getVersion(walk);
+        return version.reference.crossesCompromisedDomain()
                 || history.isWithdrawnSince(key, version.oldestRequestIndex);
+    }
+
+    void recordOutages() {
+        if (active != null) {
+            getVersion(active).recordOutages();
+        }
+        if (standby != null) {
+            getVersion(standby).recordOutages();
+        }
+    }
+
+    /** From now on, earlier requests excuse nothing, and a change of an installed flow's paths needs a request or a failure on them. */
+    void markQuiescent(boolean isInstalled) {
+        FlowSpec spec = history.getLatestSpec();
+        isBystander = isInstalled;
+        isRetired = active == null && (spec == null || !FlowKey.listKeys(spec).contains(key));
+        if (isInstalled && isStrict) {
+            getWalks().forEach(walk -> getVersion(walk).oldestRequestIndex = history.getOldestLiveIndex());
+        }
+    }
+
+    boolean hasSeenVersion(long version) {
+        return versions.containsKey(version);
+    }
+
+    boolean hasSeenPath() {
+        return !versions.isEmpty();
+    }
+
+    boolean isDelivering() {
+        return active != null && wasLastPacketDelivered;
     }
 
     void sendPacket() {
@@ -173,13 +207,18 @@ final class FlowMonitor {
         if (expected == null || scheduler.getNowNs() < nextPacketNs) {
             return;
         }
-        nextPacketNs = scheduler.getNowNs() + MIN_PACKET_INTERVAL_NS;
+        long sentNs = scheduler.getNowNs();
+        nextPacketNs = sentNs + MIN_PACKET_INTERVAL_NS;
         fabric.sendPacket(key, (wires, outcome) -> {
             boolean isDelivered = outcome.equals(Packet.DELIVERED);
+            wasLastPacketDelivered = isDelivered;
             Walk reference = getVersion(expected).reference;
             if (isDelivered && (wires.equals(reference.wires()) || !reference.isComplete())) {
                 deliveredCount++;
-            } else if (isDelivered || !isExcused(expected)) {
+            } else if (isDelivered
+                    || !(isStrict
+                            ? isUnprotected(expected) || getVersion(expected).mayLosePacket(sentNs)
+                            : isExcused(expected))) {
                 throw createViolation(WHOLE_PATH, "a packet of " + expected + " took " + wires + " and was " + outcome);
             }
         });
@@ -196,7 +235,7 @@ final class FlowMonitor {
         return group.isEmpty() || isExcused(walk) ? "" : group;
     }
 
-    private Version getVersion(Walk walk) {
+    private PathVersion getVersion(Walk walk) {
         return Objects.requireNonNull(versions.get(walk.version()));
     }
 

@@ -2,7 +2,6 @@ package io.bulkhead.simulator.check;
 
 import static io.bulkhead.simulator.check.Violation.Invariant.COMPLETENESS;
 import static io.bulkhead.simulator.check.Violation.Invariant.COMPLIANCE;
-import static io.bulkhead.simulator.check.Violation.Invariant.CONTAINMENT;
 import static io.bulkhead.simulator.check.Violation.Invariant.DURABILITY;
 import static io.bulkhead.simulator.check.Violation.Invariant.NO_LEAK;
 import static io.bulkhead.simulator.check.Violation.Invariant.NO_OVERLOAD;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks what must hold once the faults have ended: each wait runs until it does, or throws what still does not. */
 public final class QuiescenceChecker {
-    private static final long TIMEOUT_NS = 30 * SECOND_NS;
+    static final long TIMEOUT_NS = 30 * SECOND_NS;
     private static final long POLL_INTERVAL_NS = 100 * MILLISECOND_NS;
     private static final long QUIET_PERIOD_NS = 250 * MILLISECOND_NS;
     private static final List<String> DOMAIN_GAUGES =
@@ -91,35 +90,10 @@ public final class QuiescenceChecker {
             checkRequests();
             checkPaths();
             checkRefusals();
+            checker.checkSettledRecords();
             checkControllers();
         });
-        checker.markBystanders(operator);
-    }
-
-    /** Waits until no flow is pending but those with an endpoint in a liar, and checks that only liars are quarantined. */
-    public void waitUntilContained() {
-        long deadlineNs = scheduler.getNowNs() + TIMEOUT_NS;
-        for (RequestHistory history : checker.getHistories()) {
-            FlowSpec spec = history.getLatestSpec();
-            boolean isExempt = spec == null
-                    || history.hasSpec(any -> isCompromised(any.getSource()) || isCompromised(any.getDestination()));
-            while (!isExempt && !isResolved(history)) {
-                if (scheduler.getNowNs() >= deadlineNs) {
-                    throw new Violation(
-                            CONTAINMENT, "flow " + history.flowId + " is still pending, and has no endpoint in a liar");
-                }
-                scheduler.runFor(POLL_INTERVAL_NS);
-            }
-        }
-        Overview overview = operator.findOverview();
-        if (overview != null) {
-            listStates(overview).forEach((id, state) -> {
-                if (state == TrustState.QUARANTINED
-                        && !listSwitches(id).stream().allMatch(SwitchNode::wasCompromised)) {
-                    throw new Violation(CONTAINMENT, "the honest " + id + " is quarantined: " + overview);
-                }
-            });
-        }
+        checker.markQuiescent(operator);
     }
 
     public void waitUntilParentAnswers() {
@@ -128,18 +102,14 @@ public final class QuiescenceChecker {
         }
     }
 
-    private boolean isCompromised(String endpointId) {
-        return fabric.getEndpointSwitch(endpointId).wasCompromised();
-    }
-
-    private List<SwitchNode> listSwitches(String groupId) {
+    List<SwitchNode> listSwitches(String groupId) {
         return cluster.listDomainIds(groupId).stream()
                 .flatMap(id -> fabric.getDomainSwitches(id).stream())
                 .toList();
     }
 
     /** Returns the state of each of the top group's children, and of each domain in a region, by ID. */
-    private Map<String, TrustState> listStates(Overview overview) {
+    Map<String, TrustState> listStates(Overview overview) {
         Map<String, TrustState> states = new LinkedHashMap<>();
         List<DomainEntry> children = Objects.requireNonNull(
                         cluster.getParentInventories().get(Network.PARENT_GROUP))
@@ -196,7 +166,7 @@ public final class QuiescenceChecker {
         return overview;
     }
 
-    private boolean isResolved(RequestHistory history) {
+    boolean isResolved(RequestHistory history) {
         FlowSpec spec = history.getLatestSpec();
         FlowRecord record = operator.findRecord(history.flowId);
         return spec == null
@@ -301,7 +271,7 @@ public final class QuiescenceChecker {
     }
 
     /** Returns the capacity that a path of {@code spec} can use on each wire, under its flow rules. */
-    private long[] computeUsableResiduals(FlowSpec spec) {
+    long[] computeUsableResiduals(FlowSpec spec) {
         List<FlowMonitor> directions = checker.listMonitors(spec);
         long[] residualsKbps = computeResiduals(directions.get(0), false);
         if (directions.size() == 2) {

@@ -75,6 +75,18 @@ final class RequestHistory {
         return requests.stream().anyMatch(request -> request.spec != null && predicate.test(request.spec));
     }
 
+    /** Returns whether a put of {@code key} follows the request that got {@code revision}, whose acknowledgement may be missing. */
+    boolean hasPutAfter(long revision, FlowKey key) {
+        int index = 0;
+        while (index < acknowledgedCount && requests.get(index).revision < revision) {
+            index++;
+        }
+        return requests.stream()
+                .skip(index + 1L)
+                .anyMatch(request ->
+                        request.spec != null && FlowKey.listKeys(request.spec).contains(key));
+    }
+
     long getLatestRevision() {
         return requests.get(requests.size() - 1).revision;
     }

@@ -13,6 +13,7 @@ public final class Violation extends AssertionError {
         DURABILITY,
         COMPLETENESS,
         ABSTRACTION,
+        TRUE_STATUS,
         COMPLIANCE,
         GROUP_DIVERSITY,
         CO_ROUTING,

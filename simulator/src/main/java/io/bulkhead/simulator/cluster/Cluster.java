@@ -103,6 +103,12 @@ public final class Cluster {
         return groups.stream().allMatch(Group::isHealthy) && (replicatedParent == null || replicatedParent.isHealthy());
     }
 
+    /** Returns whether the top group and the regions are healthy. */
+    public boolean areParentsHealthy() {
+        return groups.stream().allMatch(group -> group.isHealthy() || !parentInventories.containsKey(group.getId()))
+                && (replicatedParent == null || replicatedParent.isHealthy());
+    }
+
     /** Returns the inventory of the top group, and then those of the regions, by group ID. */
     public Map<String, ParentInventory> getParentInventories() {
         return parentInventories;

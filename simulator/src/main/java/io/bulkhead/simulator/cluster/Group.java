@@ -34,7 +34,8 @@ public final class Group {
     private final Scheduler scheduler;
     private final String id;
     private final ReplicaFactory replicaFactory;
-    private final ReplicatedStore store;
+    private ReplicatedStore store;
+    private ReplicatedStore backup;
     private @Nullable Leader leader;
     private int replicaCount;
     private int activeFaultCount;
@@ -45,6 +46,7 @@ public final class Group {
         this.id = id;
         this.replicaFactory = replicaFactory;
         store = new ReplicatedStore(scheduler);
+        backup = store.copyDisk();
         startElection(0);
     }
 
@@ -85,6 +87,39 @@ public final class Group {
                 }
             });
         });
+    }
+
+    public void saveBackup() {
+        backup = store.copyDisk();
+    }
+
+    /** Kills all replicas, and restarts them after {@code durationNs} with empty disks or with the last backup. It does nothing unless the group is healthy. */
+    public void loseDisks(boolean restoresBackup, long durationNs) {
+        if (isHealthy() && hasReachableLeader()) {
+            scheduler.trace(() -> id + (restoresBackup ? " gets old disks" : " gets empty disks"));
+            injectFault(Fault.KILL, durationNs, true);
+            store = restoresBackup ? backup.copyDisk() : new ReplicatedStore(scheduler);
+        }
+    }
+
+    /** Lets the leader run only briefly between stalls, for {@code durationNs}. */
+    public void slowDown(long durationNs) {
+        if (leader == null) {
+            return;
+        }
+        Host host = leader.host;
+        scheduler.trace(() -> "slow down %s for %d ms".formatted(host, durationNs / MILLISECOND_NS));
+        activeFaultCount++;
+        for (long startNs = 0; startNs < durationNs; ) {
+            long stallNs = Math.min(durationNs - startNs, scheduler.drawDuration(10 * MILLISECOND_NS, MAX_ELECTION_NS));
+            scheduler.schedule(startNs, () -> host.stallFor(stallNs));
+            startNs += stallNs + scheduler.drawDuration(MILLISECOND_NS / 10, 5 * MILLISECOND_NS);
+        }
+        scheduler.schedule(durationNs, () -> activeFaultCount--);
+    }
+
+    public boolean hasReachableLeader() {
+        return leader != null && leader.host.isReachable();
     }
 
     /** Resets every connection of the leader. */

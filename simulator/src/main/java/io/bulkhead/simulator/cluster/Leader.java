@@ -71,9 +71,16 @@ final class Leader implements Environment {
 
     @Override
     public void runOnWorker(Runnable task, Runnable onDone) {
-        host.schedule(scheduler.drawDuration(10 * MICROSECOND_NS, 3 * MILLISECOND_NS), () -> {
-            task.run();
-            host.schedule(scheduler.drawDuration(10 * MICROSECOND_NS, 3 * MILLISECOND_NS), onDone);
-        });
+        host.schedule(
+                scheduler.drawDuration(
+                        10 * MICROSECOND_NS, scheduler.getConditions().maxWorkerDelayNs()),
+                () -> {
+                    task.run();
+                    host.schedule(
+                            scheduler.drawDuration(
+                                    10 * MICROSECOND_NS,
+                                    scheduler.getConditions().maxWorkerDelayNs()),
+                            onDone);
+                });
     }
 }

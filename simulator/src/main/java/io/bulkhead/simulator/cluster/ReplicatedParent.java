@@ -116,7 +116,10 @@ public final class ReplicatedParent {
             clients.forEach(client -> scheduleConnect(client, server));
         }
         Executor ordered = task -> host.schedule(0, task);
-        Executor pool = task -> host.schedule(scheduler.drawDuration(10 * MICROSECOND_NS, 3 * MILLISECOND_NS), task);
+        Executor pool = task -> host.schedule(
+                scheduler.drawDuration(
+                        10 * MICROSECOND_NS, scheduler.getConditions().maxWorkerDelayNs()),
+                task);
         List<String> names = IntStream.range(0, Quorums.REPLICA_COUNT)
                 .mapToObj(index -> SimulatedKeys.getReplicaIdentity(index).name())
                 .toList();

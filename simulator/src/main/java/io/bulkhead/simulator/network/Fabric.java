@@ -54,7 +54,8 @@ public final class Fabric {
         this.scheduler = scheduler;
         this.network = network;
         for (Switch element : network.switches()) {
-            switches.add(new SwitchNode(element, new Host(scheduler, element.id()), Output::new));
+            switches.add(
+                    new SwitchNode(element, new Host(scheduler, element.id()), scheduler.getConditions(), Output::new));
         }
         for (Link link : network.links()) {
             addWire(link, getSwitch(link.a()), link.portA(), getSwitch(link.b()), link.portB());
@@ -165,6 +166,11 @@ public final class Fabric {
 
     public boolean isUp(Wire wire) {
         return !cutLinks[wire.index() / 2] && !wire.from().isDown && !wire.to().isDown;
+    }
+
+    /** Returns whether a packet would follow {@code walk} to its destination. */
+    public boolean isWorking(Walk walk) {
+        return walk.isOpen() && !wasDownSince(walk, Long.MAX_VALUE);
     }
 
     /** Returns whether any link or switch of {@code walk} has been down at any time since {@code sinceNs}. */

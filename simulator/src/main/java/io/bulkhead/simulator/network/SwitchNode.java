@@ -3,6 +3,7 @@ package io.bulkhead.simulator.network;
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.core.SwitchLimits;
@@ -34,10 +35,14 @@ public final class SwitchNode {
     private final Switch element;
     private final Host host;
 
-    SwitchNode(Switch element, Host host, Function<SwitchNode, SwitchOutput> outputFactory) {
+    SwitchNode(Switch element, Host host, Conditions conditions, Function<SwitchNode, SwitchOutput> outputFactory) {
         this.element = element;
         this.host = host;
-        core = new OpenFlowSwitch(element.datapathId(), SwitchLimits.NONE, outputFactory.apply(this));
+        host.setMessageDelay(conditions.switchRoundTripNs() / 2);
+        SwitchLimits none = SwitchLimits.NONE;
+        SwitchLimits limits = new SwitchLimits(
+                none.maxEntryCount(), none.maxMeterCount(), none.maxChangesPerSecond(), conditions.counterAgeMs());
+        core = new OpenFlowSwitch(element.datapathId(), limits, outputFactory.apply(this));
     }
 
     public String getDomain() {
@@ -49,9 +54,19 @@ public final class SwitchNode {
         return host;
     }
 
-    /** Notes that its domain has started to lie. That stays an excuse for the rest of the run. */
+    /** Notes that its domain has started to lie. That is an excuse until {@link #markRecovered}. */
     public void markCompromised() {
         wasCompromised = true;
+    }
+
+    /** Notes that its domain is honest again, and that the damage has been repaired. */
+    public void markRecovered() {
+        wasCompromised = false;
+    }
+
+    /** Returns whether a controller could reach it. */
+    public boolean isControllable() {
+        return !isDown && host.isReachable();
     }
 
     /** Sets what its domain does from now on; null makes it honest. */

@@ -1,6 +1,7 @@
 package io.bulkhead.simulator.network;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where the tables send a packet, whether or not the links are up.
@@ -10,6 +11,18 @@ import java.util.List;
  * @param loadedWireCount the number of wires before the first meter that admits next to nothing
  */
 public record Walk(long version, SwitchNode ingress, List<Wire> wires, boolean isComplete, int loadedWireCount) {
+    /** Returns whether the tables and the meters let the flow's traffic through. */
+    public boolean isOpen() {
+        return isComplete && loadedWireCount == wires.size();
+    }
+
+    public List<String> listDomains() {
+        return Stream.concat(Stream.of(ingress), wires.stream().map(Wire::to))
+                .map(SwitchNode::getDomain)
+                .distinct()
+                .toList();
+    }
+
     public boolean hasLoop() {
         return wires.stream().distinct().count() < wires.size();
     }
@@ -30,6 +43,6 @@ public record Walk(long version, SwitchNode ingress, List<Wire> wires, boolean i
 
     @Override
     public String toString() {
-        return "version %x %s%s".formatted(version, wires, isComplete ? "" : " (incomplete)");
+        return "version %x %s%s".formatted(version, wires, isOpen() ? "" : isComplete ? " (shut)" : " (incomplete)");
     }
 }

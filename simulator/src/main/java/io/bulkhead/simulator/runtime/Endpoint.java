@@ -94,8 +94,13 @@ public final class Endpoint<M> implements Connection<M> {
     }
 
     private void transmit(Runnable delivery) {
-        long maxDelayNs = scheduler.drawChance(DELAY_SPIKE_PROBABILITY) ? 40 * MILLISECOND_NS : MILLISECOND_NS;
-        long delayNs = scheduler.getRandom().nextLong(50 * MICROSECOND_NS, maxDelayNs);
+        Conditions conditions = scheduler.getConditions();
+        long maxDelayNs = scheduler.drawChance(DELAY_SPIKE_PROBABILITY)
+                ? conditions.maxDelaySpikeNs()
+                : conditions.maxMessageDelayNs();
+        long delayNs = scheduler.getRandom().nextLong(50 * MICROSECOND_NS, maxDelayNs)
+                + host.getMessageDelayNs()
+                + peerHost.getMessageDelayNs();
         inFlight.add(new Segment(scheduler.getNowNs() + delayNs, delivery));
         if (inFlight.size() == 1) {
             scheduler.schedule(delayNs, this::deliverFirst);

@@ -12,7 +12,9 @@ public final class Host {
     private final List<Endpoint<?>> endpoints = new ArrayList<>();
     private Runnable afterTask = () -> {};
     private boolean isAlive = true;
+    private long messageDelayNs;
     private boolean isPaused;
+    private boolean isBusy;
     private boolean isIsolated;
 
     public Host(Scheduler scheduler, String name) {
@@ -39,7 +41,7 @@ public final class Host {
     }
 
     void execute(Runnable task) {
-        if (isAlive && isPaused) {
+        if (isAlive && (isPaused || isBusy)) {
             pausedTasks.add(task);
         } else if (isAlive) {
             task.run();
@@ -49,7 +51,29 @@ public final class Host {
 
     public void setPaused(boolean paused) {
         isPaused = paused;
-        while (!isPaused && !pausedTasks.isEmpty()) {
+        runPausedTasks();
+    }
+
+    /** Runs no task for {@code durationNs}, as in a long step or a garbage collection. */
+    public void stallFor(long durationNs) {
+        isBusy = true;
+        scheduler.schedule(durationNs, () -> {
+            isBusy = false;
+            runPausedTasks();
+        });
+    }
+
+    /** Adds {@code delayNs} to each message to or from this process. */
+    public void setMessageDelay(long delayNs) {
+        messageDelayNs = delayNs;
+    }
+
+    long getMessageDelayNs() {
+        return messageDelayNs;
+    }
+
+    private void runPausedTasks() {
+        while (!isPaused && !isBusy && !pausedTasks.isEmpty()) {
             execute(pausedTasks.remove());
         }
     }

@@ -49,11 +49,18 @@ public final class ReplicatedStore {
         return current;
     }
 
-    public StoreContents copyContents() {
-        Int2ObjectMap<Long2ObjectMap<ByteString>> copy = new Int2ObjectOpenHashMap<>();
+    /** Returns a store with the committed contents and the term of this one, and no leader. */
+    public ReplicatedStore copyDisk() {
+        ReplicatedStore copy = new ReplicatedStore(scheduler);
         tables.int2ObjectEntrySet()
-                .forEach(table -> copy.put(table.getIntKey(), new Long2ObjectOpenHashMap<>(table.getValue())));
-        return table -> copy.getOrDefault(table, Long2ObjectMaps.emptyMap());
+                .forEach(table -> copy.tables.put(table.getIntKey(), new Long2ObjectOpenHashMap<>(table.getValue())));
+        copy.lastTerm = lastTerm;
+        return copy;
+    }
+
+    public StoreContents copyContents() {
+        ReplicatedStore copy = copyDisk();
+        return table -> copy.tables.getOrDefault(table, Long2ObjectMaps.emptyMap());
     }
 
     private void applyAppend(Append append) {
@@ -95,8 +102,11 @@ public final class ReplicatedStore {
         /** One disk write commits all that was appended before it started. */
         private void scheduleCommit() {
             int appendCount = appends.size();
-            long maxDelayMs = scheduler.drawChance(SLOW_COMMIT_PROBABILITY) ? 60 : 5;
-            long delayNs = scheduler.getRandom().nextLong(MILLISECOND_NS, maxDelayMs * MILLISECOND_NS);
+            Conditions conditions = scheduler.getConditions();
+            long maxDelayNs = scheduler.drawChance(SLOW_COMMIT_PROBABILITY)
+                    ? conditions.getMaxSlowCommitNs()
+                    : conditions.maxCommitNs();
+            long delayNs = scheduler.getRandom().nextLong(MILLISECOND_NS, maxDelayNs);
             scheduler.schedule(delayNs, () -> commitAppends(appendCount));
         }
 

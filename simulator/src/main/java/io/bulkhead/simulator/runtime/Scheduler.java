@@ -23,6 +23,7 @@ public final class Scheduler {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final SplittableRandom random;
     private final @Nullable Consumer<String> traceSink;
+    private Conditions conditions = Conditions.FAST;
     private long nowNs;
     private long eventCount;
 
@@ -39,6 +40,16 @@ public final class Scheduler {
     /** Returns the number of events scheduled so far, which two runs of one seed must agree on. */
     public long getEventCount() {
         return eventCount;
+    }
+
+    public Conditions getConditions() {
+        return conditions;
+    }
+
+    /** Call it before the simulation starts. */
+    public void setConditions(Conditions newConditions) {
+        trace(newConditions::toString);
+        conditions = newConditions;
     }
 
     public SplittableRandom getRandom() {

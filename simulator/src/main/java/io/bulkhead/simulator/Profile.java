@@ -1,0 +1,10 @@
+package io.bulkhead.simulator;
+
+/** What a seed draws. */
+public enum Profile {
+    /** Requests, faults and lies, on fast machines with the default settings. Its draws never change, so pinned seeds keep their scenarios. */
+    BASIC,
+
+    /** Also the machines' speed, the controllers' settings, storms, long outages, lost disks, and liars with one tactic. */
+    FULL
+}

@@ -1,0 +1,142 @@
+package io.bulkhead.simulator.check;
+
+import static io.bulkhead.simulator.check.Violation.Invariant.TRUE_STATUS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+
+import com.google.common.collect.Lists;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.simulator.cluster.Cluster;
+import io.bulkhead.simulator.cluster.Operator;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.SwitchNode;
+import io.bulkhead.simulator.network.Walk;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks TrueStatus: what the operator is told about a flow, against the switches' tables. */
+final class StatusChecker {
+    /** For a dead group to be noticed, and for a change of the tables to be published. */
+    private static final long MAX_DELAY_NS = 5 * SECOND_NS;
+
+    /** An idle switch gets an echo request every 10 s, and has 3 s to answer. */
+    private static final long MAX_SWITCH_SILENCE_NS = 15 * SECOND_NS;
+
+    /** For how long each reason not to report a flow as forwarding has held, while it was reported so. */
+    private static final class Contradictions {
+        long noLeaderNs;
+        long noSwitchNs;
+        long noPathNs;
+    }
+
+    private final Fabric fabric;
+    private final Cluster cluster;
+    private final Checker checker;
+    private final Map<String, Contradictions> contradictionsByFlow = new HashMap<>();
+
+    StatusChecker(Fabric fabric, Cluster cluster, Checker checker) {
+        this.fabric = fabric;
+        this.cluster = cluster;
+        this.checker = checker;
+    }
+
+    private static boolean isForwarding(FlowRecord record) {
+        FlowHealth.Level level = record.getHealth().getLevel();
+        return record.getPathsCount() > 0 && level != FlowHealth.Level.DOWN && level != FlowHealth.Level.UNKNOWN;
+    }
+
+    /** A record never runs ahead of the switches. */
+    void checkRecord(RequestHistory history, FlowRecord record) {
+        if (checker.hasEndpointInLiar(history)) {
+            return;
+        }
+        if (record.getState() == FlowState.DELETED) {
+            for (FlowMonitor monitor : checker.getMonitors()) {
+                if (monitor.history.equals(history)
+                        && monitor.active != null
+                        && !history.hasPutAfter(record.getRevision(), monitor.key)) {
+                    throw createViolation(record, "the tables still have " + monitor.active);
+                }
+            }
+            return;
+        }
+        boolean isInstalled = record.getState() == FlowState.INSTALLED;
+        List<FlowMonitor> directions = checker.listMonitors(record.getSpec());
+        if (!listVersions(record).stream().allMatch(directions.get(0)::hasSeenVersion)
+                || (isInstalled && !directions.stream().allMatch(FlowMonitor::hasSeenPath))) {
+            throw createViolation(record, "no switch has had these paths");
+        }
+    }
+
+    /** A record does not stay behind the switches while the parent can publish. {@code durationNs} has passed since the last call. */
+    void checkDelays(long durationNs) {
+        Operator operator = cluster.getOperator();
+        if (operator.findOverview() == null || !cluster.areParentsHealthy()) {
+            contradictionsByFlow.clear();
+            return;
+        }
+        boolean areAllObserving =
+                cluster.isHealthy() && fabric.getSwitches().stream().allMatch(SwitchNode::isControllable);
+        for (RequestHistory history : checker.getHistories()) {
+            FlowRecord record = operator.findRecord(history.flowId);
+            if (record == null || !isForwarding(record) || checker.hasEndpointInLiar(history)) {
+                contradictionsByFlow.remove(history.flowId);
+                continue;
+            }
+            FlowMonitor monitor = checker.getMonitor(record.getSpec());
+            Walk active = monitor.active;
+            boolean mayForward = active != null && (fabric.isWorking(active) || active.crossesCompromisedDomain());
+            Contradictions times = contradictionsByFlow.computeIfAbsent(history.flowId, unused -> new Contradictions());
+            times.noLeaderNs = cluster.getGroup(monitor.ingress.getDomain()).hasReachableLeader()
+                    ? 0
+                    : times.noLeaderNs + durationNs;
+            times.noSwitchNs = monitor.ingress.isControllable() ? 0 : times.noSwitchNs + durationNs;
+            times.noPathNs = mayForward || !areAllObserving ? 0 : times.noPathNs + durationNs;
+            if (times.noLeaderNs > MAX_DELAY_NS || times.noSwitchNs > MAX_SWITCH_SILENCE_NS) {
+                throw createViolation(record, "no controller has seen " + monitor.ingress + " for seconds");
+            }
+            if (times.noPathNs > MAX_DELAY_NS) {
+                throw createViolation(record, "its active path " + active + " has carried nothing for seconds");
+            }
+        }
+    }
+
+    /** At quiescence, each record says exactly what the tables do. */
+    void checkSettledRecords() {
+        for (RequestHistory history : checker.getHistories()) {
+            FlowRecord record = cluster.getOperator().findRecord(history.flowId);
+            if (record == null || record.getState() == FlowState.DELETED) {
+                continue;
+            }
+            List<Walk> walks = checker.getMonitor(record.getSpec()).getWalks();
+            boolean isWorking = !walks.isEmpty() && fabric.isWorking(walks.get(0));
+            boolean isHealthy = record.getHealth().getLevel() == FlowHealth.Level.OK;
+            if (!listVersions(record).equals(Lists.transform(walks, Walk::version))
+                    || isForwarding(record) != isWorking
+                    || (record.getState() == FlowState.INSTALLED && !isHealthy)) {
+                throw createViolation(record, "the tables have " + walks);
+            }
+        }
+    }
+
+    private static List<Long> listVersions(FlowRecord record) {
+        return Lists.transform(record.getPathsList(), PathRecord::getVersion);
+    }
+
+    private static Violation createViolation(FlowRecord record, String truth) {
+        return new Violation(
+                TRUE_STATUS,
+                "flow %s is %s at revision %d with versions %s and health %s (%s), but %s"
+                        .formatted(
+                                record.getSpec().getId(),
+                                record.getState(),
+                                record.getRevision(),
+                                Lists.transform(listVersions(record), Long::toHexString),
+                                record.getHealth().getLevel(),
+                                record.getHealth().getCause(),
+                                truth));
+    }
+}
