@@ -1,7 +1,10 @@
 package io.bulkhead.adversary;
 
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.wire.PortCounters;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call on, so that a {@link DomainWrapper} overrides only those that it alters. */
@@ -81,6 +84,16 @@ public class ForwardingDataPlane implements DataPlane {
     @Override
     public void requestHopCounters(long round, @Nullable IntSet routeLabels) {
         delegate.requestHopCounters(round, routeLabels);
+    }
+
+    @Override
+    public boolean sendLinkToken(int switchNumber, int switchPort, long nonce) {
+        return delegate.sendLinkToken(switchNumber, switchPort, nonce);
+    }
+
+    @Override
+    public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {
+        delegate.readPortCounters(switchNumber, onRead);
     }
 
     @Override

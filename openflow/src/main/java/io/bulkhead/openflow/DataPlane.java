@@ -1,9 +1,12 @@
 package io.bulkhead.openflow;
 
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.openflow.wire.PortCounters;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +106,24 @@ public interface DataPlane {
      */
     boolean pingSwitch(int switchNumber, Runnable onReply);
 
+    /** Sends {@code nonce} out of an interior port, to {@link Listener#onLinkToken}. Returns whether it was sent. */
+    boolean sendLinkToken(int switchNumber, int switchPort, long nonce);
+
+    /** Passes the counters of a switch's ports to {@code onRead}; never, if the switch does not provide them. */
+    void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead);
+
+    /**
+     * How a synchronized switch differed from the desired state.
+     *
+     * @param missingCount the entries and meters that were absent or altered
+     * @param missingVersions the cookies of the active ingress entries among them
+     */
+    record AuditResult(int missingCount, int unexpectedCount, LongSet missingVersions) {
+        public boolean hasDifference() {
+            return missingCount + unexpectedCount > 0;
+        }
+    }
+
     /**
      * The packets, probes included, that passed a hop's meter or an exit counter. The count restarts when the switch
      * does and, on Open vSwitch, when the rate changes.
@@ -136,6 +157,15 @@ public interface DataPlane {
         void onNeighbourMessage(int boundaryPort, byte[] payload);
 
         void onProbe(long nonce);
+
+        /** A token of {@link #sendLinkToken} has arrived at this interior port. */
+        default void onLinkToken(int switchNumber, int switchPort, long nonce) {}
+
+        /** A periodic audit has ended. The driver repairs a difference by itself, and then audits the switch again. */
+        default void onTablesAudited(int switchNumber, AuditResult result) {}
+
+        /** By switch number, the address of a second device with the same datapath ID. Replaces the previous map. */
+        default void onDuplicateSwitches(Int2ObjectMap<String> addresses) {}
 
         /**
          * {@code asOfRound} is the latest round whose earlier packets the counts all include, or {@link #UNKNOWN_ROUND}.

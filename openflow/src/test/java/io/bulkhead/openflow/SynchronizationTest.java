@@ -177,7 +177,7 @@ class SynchronizationTest {
         dataPlane.flush(() -> {});
         leader.advanceTime(5000);
         assertThat(leader.unavailableReasons).isEmpty();
-        assertThat(smallDomain.getEntryCounts().get(1)).isEqualTo(3 + 10);
+        assertThat(smallDomain.getEntryCounts().get(1)).isEqualTo(4 + 10);
     }
 
     @Test

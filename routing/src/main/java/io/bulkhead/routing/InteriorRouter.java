@@ -23,10 +23,15 @@ public final class InteriorRouter {
     private final LocalFlowSolver localFlowSolver;
 
     public InteriorRouter(InteriorGraph graph) {
+        this(graph, null);
+    }
+
+    /** Shares the ledger and the shortages of {@code other}, but has its own set of usable elements. */
+    public InteriorRouter(InteriorGraph graph, @Nullable InteriorRouter other) {
         this.graph = graph;
         state = new InteriorState(graph);
-        ledger = new CapacityLedger(graph);
-        shortages = new ShortageWatch(ledger);
+        ledger = other == null ? new CapacityLedger(graph) : other.ledger;
+        shortages = other == null ? new ShortageWatch(ledger) : other.shortages;
         finder = new InteriorPathFinder(graph, state, ledger);
         InteriorRisks risks = new InteriorRisks(graph);
         requestSolver = new RequestSolver(graph, finder, risks);

@@ -16,6 +16,8 @@ final class DomainContext {
     final HoldTable holds;
     final RouteTable routes;
     final InteriorDrains drains;
+    final LinkVerifier linkVerifier;
+    final SwitchFindings switchFindings = new SwitchFindings();
 
     /** By switch. */
     final IdPool[] meterPools;
@@ -29,6 +31,7 @@ final class DomainContext {
         legs = new LegTable(interior, pipeline, dataPlane, environment);
         holds = new HoldTable(interior, legs, pipeline);
         routes = new RouteTable(neighbours, reports);
+        linkVerifier = new LinkVerifier(interior, dataPlane, environment);
         drains = new InteriorDrains(this);
         meterPools = IdPool.createPools(interior.graph.getSwitchCount());
     }

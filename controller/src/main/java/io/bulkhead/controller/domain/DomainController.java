@@ -102,6 +102,8 @@ public final class DomainController implements Controller {
             cleanUp(nowNs, hasCommands);
         }
         context.pipeline.submitDueChanges(nowNs);
+        context.linkVerifier.advanceRounds(
+                nowNs, hasCommands || nowNs - failedAtNs < STORM_DURATION_NS || !context.pipeline.isIdle(nowNs));
         return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork();
     }
 
@@ -132,7 +134,8 @@ public final class DomainController implements Controller {
             failures.removeBrokenPaths(parent.isSessionOpen());
         }
         if (isNetworkChanged) {
-            parent.markNetworkChanged(context.interior.updateRouter(context.interior.router));
+            context.linkVerifier.updateLinkStates(nowNs);
+            parent.markNetworkChanged(context.interior.updateRouters());
             context.neighbours.updatePortStates(nowNs);
             routingQueue.retryRefusedFlows();
         }

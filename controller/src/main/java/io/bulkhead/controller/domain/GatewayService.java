@@ -46,7 +46,8 @@ final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply
                 context.environment.runOnWorker(() -> cut.addConsequences(reply.getFootprintBuilder()), sendReply);
                 return;
             }
-            case LIST_ALARMS, BODY_NOT_SET -> reply.setCode(InteriorReply.Code.DECLINED);
+            case LIST_ALARMS -> reply.addAllAlarms(new DomainAlarms(context).listForOperators());
+            case BODY_NOT_SET -> reply.setCode(InteriorReply.Code.DECLINED);
         }
         sendReply.run();
     }

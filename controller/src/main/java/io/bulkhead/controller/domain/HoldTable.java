@@ -92,11 +92,15 @@ final class HoldTable {
             return createRejection(true);
         }
         try {
-            return interior.router.answerRequest(
-                    reserve.getRequest(),
-                    flow == null ? null : flow.getReservations(),
-                    reverse == null ? null : reverse.getReservations(),
-                    legFinder);
+            // A correction for a search without the impaired links would hide legs that the flow may need.
+            return interior.runSearch(
+                    router -> router.answerRequest(
+                            reserve.getRequest(),
+                            flow == null ? null : flow.getReservations(),
+                            reverse == null ? null : reverse.getReservations(),
+                            legFinder),
+                    offer -> reserve.getRequest().getExcludesImpairedLinks()
+                            || !(offer.legs().isEmpty() || offer.answer().hasCorrection()));
         } catch (RuntimeException e) {
             // A search changes no state, so the other flows of the batch can go on.
             LOGGER.error("Cannot answer the Reserve of flow_key {}", reserve.getFlowKey(), e);

@@ -15,6 +15,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The domain's network as legs see it: their ports, their health and their capacity. */
@@ -30,6 +32,11 @@ final class Interior {
     private final Int2IntMap boundarySwitchPorts = new Int2IntOpenHashMap();
     private final Int2IntMap accessSwitchPorts = new Int2IntOpenHashMap();
     private final Map<String, AccessPort> endpoints = new HashMap<>();
+
+    /** As {@link #router}, without the {@link #impairedLinks}. It is current only while there are any. */
+    private final InteriorRouter unimpairedRouter;
+
+    private final BitSet impairedLinks = new BitSet();
     private BitSet drainedLinks = new BitSet();
     private BitSet drainedSwitches = new BitSet();
     private long reservedKbps;
@@ -40,6 +47,7 @@ final class Interior {
         this.inventory = inventory;
         graph = new InteriorGraph(inventory);
         router = new InteriorRouter(graph);
+        unimpairedRouter = new InteriorRouter(graph, router);
         network = new NetworkState(inventory, graph.getLinkCount());
         linkPorts = new int[2 * graph.getLinkCount()];
         for (InteriorLink link : inventory.getLinksList()) {
@@ -78,6 +86,38 @@ final class Interior {
         drainedLinks = links;
         drainedSwitches = switches;
         network.markChanged();
+    }
+
+    /** A lossy, slow or unverified link is a last resort for new legs. The legs on it go on forwarding. */
+    void setLinkImpaired(int linkNumber, boolean isImpaired) {
+        if (impairedLinks.get(linkNumber) != isImpaired) {
+            impairedLinks.set(linkNumber, isImpaired);
+            network.markChanged();
+        }
+    }
+
+    boolean hasImpairedLinks() {
+        return !impairedLinks.isEmpty();
+    }
+
+    /** Runs {@code search} without the impaired links, and again with them unless its result {@code isFinal}. */
+    <T> T runSearch(Function<InteriorRouter, T> search, Predicate<T> isFinal) {
+        if (hasImpairedLinks()) {
+            T result = search.apply(unimpairedRouter);
+            if (isFinal.test(result)) {
+                return result;
+            }
+        }
+        return search.apply(router);
+    }
+
+    /** Copies the network's state to the domain's own routers, and returns whether any element became usable. */
+    boolean updateRouters() {
+        if (hasImpairedLinks()) {
+            updateRouter(unimpairedRouter);
+            impairedLinks.stream().forEach(link -> unimpairedRouter.setLinkUsable(link, false));
+        }
+        return updateRouter(router);
     }
 
     /** Copies the network's state to {@code target}, and returns whether any element became usable. */

@@ -92,8 +92,14 @@ final class LocalRouter {
             return refuseEndpoint(spec.getDestination(), destinationSwitch);
         }
         try {
-            return interior.router.placeLocalFlow(
-                    spec, flow.getIngressSwitch(), destinationSwitch, flow.getReservations(), findSurvivor(flow));
+            return interior.runSearch(
+                    router -> router.placeLocalFlow(
+                            spec,
+                            flow.getIngressSwitch(),
+                            destinationSwitch,
+                            flow.getReservations(),
+                            findSurvivor(flow)),
+                    placement -> placement.refusal() == null);
         } catch (RuntimeException e) {
             // A search changes no state, so the other flows can go on.
             LOGGER.error("Cannot route flow {}", spec.getId(), e);

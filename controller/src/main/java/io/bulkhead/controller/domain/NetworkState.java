@@ -1,13 +1,18 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.DataPlane;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -19,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What the switches have said about themselves, their links and the boundary ports. An element is <em>down</em> only
- * on a switch's word, and <em>usable</em> by new legs only while every switch on it is ready and says that it is up.
+ * What the switches have said about themselves, their links and their ports. An element is <em>down</em> only
+ * on a switch's word or if it is miscabled, and <em>usable</em> by new legs only while every switch on it is ready and says that it is up.
  * Otherwise it is unknown, and what uses it stays.
  */
 final class NetworkState {
@@ -39,10 +44,12 @@ final class NetworkState {
     private static final class Switch {
         final String id;
         final Int2ObjectMap<LinkEnd> ends = new Int2ObjectOpenHashMap<>();
+        final Int2IntMap endpointsByPort = new Int2IntOpenHashMap();
         final List<Link> interiorLinks = new ArrayList<>();
         final List<Runnable> settledActions = new ArrayList<>();
         final List<Runnable> readyActions = new ArrayList<>();
         Session session = Session.CONNECTING;
+        String unavailableReason = "is not connected";
 
         /** Each of its neighbours that is ready drops its packets. */
         boolean isFenced;
@@ -87,19 +94,26 @@ final class NetworkState {
         final ArrayList<LinkEnd> ends = new ArrayList<>(2);
         final Damper damper = new Damper();
         int stalePathCount;
+        int outageCount;
+        boolean isMiscabled;
+        boolean isAwaitingToken;
 
         Link(String id) {
             this.id = id;
         }
 
         boolean isUsable() {
+            return isReportedUp() && !damper.isDown() && stalePathCount == 0 && !isAwaitingToken;
+        }
+
+        boolean isReportedUp() {
             for (int index = 0; index < ends.size(); index++) {
                 LinkEnd end = ends.get(index);
                 if (!end.isUp || end.owner.session != Session.READY) {
                     return false;
                 }
             }
-            return !damper.isDown() && stalePathCount == 0;
+            return true;
         }
     }
 
@@ -124,6 +138,7 @@ final class NetworkState {
     private final @Nullable Link[] links;
 
     private final Int2ObjectMap<Link> ports = new Int2ObjectOpenHashMap<>();
+    private final IntSet downEndpoints = new IntOpenHashSet();
     private final List<Damper> recoveringDampers = new ArrayList<>();
     private int connectingCount;
     private int readyCount;
@@ -146,6 +161,9 @@ final class NetworkState {
             Link link = new Link(entry.getLinkId());
             ports.put(entry.getNumber(), link);
             addEnd(link, entry.getSwitchNumber(), entry.getSwitchPort());
+        }
+        for (AccessPort entry : inventory.getEndpointsList()) {
+            get(switches, entry.getSwitchNumber()).endpointsByPort.put(entry.getSwitchPort(), entry.getNumber());
         }
         connectingCount = switches.size();
     }
@@ -177,6 +195,7 @@ final class NetworkState {
     void setSwitchUnavailable(int switchNumber, String reason) {
         Switch target = get(switches, switchNumber);
         LOGGER.warn("Switch {} {}", target.id, reason);
+        target.unavailableReason = reason;
         if (reason.startsWith(DataPlane.Listener.REJECTED_CHANGE)) {
             target.rejection = reason;
             isChanged = true;
@@ -194,9 +213,18 @@ final class NetworkState {
         isChanged = true;
     }
 
-    /** Ignores ports that are on no link, such as access ports: an unplugged host is no reason to move a flow. */
+    /** An access port changes only the findings: an unplugged host is no reason to move a flow. */
     void setPortStatus(int switchNumber, int switchPort, boolean isUp, long nowNs) {
-        LinkEnd changed = get(switches, switchNumber).ends.get(switchPort);
+        Switch owner = get(switches, switchNumber);
+        if (owner.endpointsByPort.containsKey(switchPort)) {
+            int endpoint = owner.endpointsByPort.get(switchPort);
+            if (isUp) {
+                downEndpoints.remove(endpoint);
+            } else {
+                downEndpoints.add(endpoint);
+            }
+        }
+        LinkEnd changed = owner.ends.get(switchPort);
         if (changed == null || (isUp ? changed.isUp : changed.isDown)) {
             return;
         }
@@ -205,11 +233,31 @@ final class NetworkState {
         }
         changed.isUp = isUp;
         changed.isDown = !isUp;
-        Link link = changed.link;
-        hasNewFailure |= !isUp && !link.damper.isDown();
+        changed.link.outageCount += isUp ? 0 : 1;
+        updateDamper(changed.link, nowNs);
+    }
+
+    void setLinkMiscabled(int linkNumber, boolean isMiscabled, long nowNs) {
+        Link link = Objects.requireNonNull(links[linkNumber]);
+        if (link.isMiscabled != isMiscabled) {
+            link.isMiscabled = isMiscabled;
+            updateDamper(link, nowNs);
+        }
+    }
+
+    /** A link that awaits a token is not usable, since it may have come up with the wrong cable. */
+    void setLinkAwaitingToken(int linkNumber, boolean isAwaiting) {
+        Link link = Objects.requireNonNull(links[linkNumber]);
+        isChanged |= link.isAwaitingToken != isAwaiting;
+        link.isAwaitingToken = isAwaiting;
+    }
+
+    private void updateDamper(Link link, long nowNs) {
         LinkEnd first = link.ends.get(0);
         LinkEnd last = link.ends.get(link.ends.size() - 1);
-        link.damper.setReport(first.isDown || last.isDown, first.isUp && last.isUp, nowNs);
+        boolean isDown = first.isDown || last.isDown || link.isMiscabled;
+        hasNewFailure |= isDown && !link.damper.isDown();
+        link.damper.setReport(isDown, first.isUp && last.isUp, nowNs);
         if (link.damper.isRecovering()) {
             recoveringDampers.add(link.damper);
         }
@@ -341,6 +389,24 @@ final class NetworkState {
         return Objects.requireNonNull(links[linkNumber]).isUsable();
     }
 
+    /** Returns whether both of its switches are ready and report it up. */
+    boolean isLinkReportedUp(int linkNumber) {
+        return Objects.requireNonNull(links[linkNumber]).isReportedUp();
+    }
+
+    /** Returns a number that changes whenever a switch reports the link down. */
+    int getOutageCount(int linkNumber) {
+        return Objects.requireNonNull(links[linkNumber]).outageCount;
+    }
+
+    boolean isEndpointDown(int endpointNumber) {
+        return downEndpoints.contains(endpointNumber);
+    }
+
+    boolean hasDownEndpoints() {
+        return !downEndpoints.isEmpty();
+    }
+
     boolean isPortDown(int portNumber) {
         return get(ports, portNumber).damper.isDown();
     }
@@ -349,13 +415,14 @@ final class NetworkState {
         return get(ports, portNumber).isUsable();
     }
 
-    /** Returns the distinct errors of the switches that have rejected a change. */
-    List<String> listRejections() {
-        return switches.values().stream()
-                .map(candidate -> candidate.rejection)
-                .filter(Objects::nonNull)
-                .distinct()
-                .toList();
+    /** Returns the latest error with which a switch that is not ready rejected a change. */
+    @Nullable
+    String findRejection(int switchNumber) {
+        return get(switches, switchNumber).rejection;
+    }
+
+    String getUnavailableReason(int switchNumber) {
+        return get(switches, switchNumber).unavailableReason;
     }
 
     int countUnreadySwitches() {

@@ -4,7 +4,6 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.Uplink;
-import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Hello;
@@ -25,17 +24,18 @@ final class ParentClient implements Uplink.Child {
     private final HopTable hops;
     private final IngressTable flows;
     private final CommandProcessor processor;
+    private final FindingReporter findings;
     private final Pacer probeReportPacer;
     private final Uplink uplink;
     private boolean isNetworkChanged;
     private @Nullable CostAdvertisement reportedCosts;
-    private @Nullable ChildAlarms reportedAlarms;
 
     ParentClient(DomainContext context, HopTable hops, IngressTable flows, CommandProcessor processor) {
         this.context = context;
         this.hops = hops;
         this.flows = flows;
         this.processor = processor;
+        findings = new FindingReporter(context, flows);
         uplink = new Uplink(context.environment, this);
         probeReportPacer =
                 new Pacer(PROBE_REPORT_INTERVAL_NS, PROBE_REPORT_BURST_COUNT, context.environment.getTimeNs());
@@ -94,6 +94,9 @@ final class ParentClient implements Uplink.Child {
 
     /** {@code hasMoreCommands} says that the next step follows at once, with more to report. */
     void sendReport(long nowNs, boolean hasMoreCommands) {
+        if (!isNetworkChanged || !isSessionOpen()) {
+            findings.refreshIfDue(nowNs);
+        }
         ParentSession session = uplink.findOpenSession();
         if (session == null) {
             // Hello has all that is still true of these events.
@@ -107,12 +110,12 @@ final class ParentClient implements Uplink.Child {
     @Override
     public void describeState(Hello.Builder hello, long nowNs) {
         reportedCosts = null;
-        reportedAlarms = null;
         hops.addHops(hello);
         Report.Builder report = hello.getReportBuilder();
         context.neighbours.addPortStatuses(report, true, nowNs);
         context.drains.addDrainedLegs(report, true, nowNs);
         addNetworkChanges(report);
+        findings.addState(report, true);
         context.routes.addFailedRoutes(report);
         flows.addStatuses(report);
     }
@@ -127,7 +130,7 @@ final class ParentClient implements Uplink.Child {
         boolean isDue = isAwaited
                 ? !hasMoreCommands || current.getReportAgeNs(nowNs) >= BUSY_REPORT_INTERVAL_NS
                 : current.isBackgroundReportDue(!context.reports.isEmpty(), nowNs);
-        if (!isDue && !isNetworkChanged && !context.neighbours.hasDuePortStatus(nowNs)) {
+        if (!isDue && !isNetworkChanged && !findings.hasChanges() && !context.neighbours.hasDuePortStatus(nowNs)) {
             return;
         }
         Report.Builder report = Report.newBuilder();
@@ -136,6 +139,7 @@ final class ParentClient implements Uplink.Child {
         if (isNetworkChanged) {
             addNetworkChanges(report);
         }
+        findings.addState(report, false);
         context.reports.drainTo(report);
         current.sendReport(report, nowNs);
     }
@@ -147,11 +151,7 @@ final class ParentClient implements Uplink.Child {
             reportedCosts = costs;
             report.setCosts(costs);
         }
-        ChildAlarms alarms = DomainAlarms.createAlarms(context.interior.network);
-        if (!Objects.equals(alarms, reportedAlarms)) {
-            reportedAlarms = alarms;
-            report.setAlarms(alarms);
-        }
+        findings.refreshState(context.environment.getTimeNs());
     }
 
     boolean isSessionOpen() {

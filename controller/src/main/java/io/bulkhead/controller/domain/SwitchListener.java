@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain;
 
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.HopCounter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
@@ -47,6 +48,21 @@ final class SwitchListener implements DataPlane.Listener {
         for (int routeLabel : context.neighbours.receiveFrame(boundaryPort, payload)) {
             context.routes.acceptNeighbourClaim(boundaryPort, routeLabel, nowNs);
         }
+    }
+
+    @Override
+    public void onLinkToken(int switchNumber, int switchPort, long nonce) {
+        context.linkVerifier.receiveToken(switchNumber, switchPort, nonce);
+    }
+
+    @Override
+    public void onTablesAudited(int switchNumber, DataPlane.AuditResult result) {
+        context.switchFindings.recordAudit(switchNumber, result, context.environment.getTimeNs());
+    }
+
+    @Override
+    public void onDuplicateSwitches(Int2ObjectMap<String> addresses) {
+        context.switchFindings.setDuplicateAddresses(addresses);
     }
 
     @Override

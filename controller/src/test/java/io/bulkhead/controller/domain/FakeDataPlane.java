@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.wire.PortCounters;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Records the desired state, and confirms flushes only on request. */
@@ -123,6 +125,14 @@ final class FakeDataPlane implements DataPlane {
     public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
         sentProbes.add(new RouteKey(boundaryPort, routeLabel));
     }
+
+    @Override
+    public boolean sendLinkToken(int switchNumber, int switchPort, long nonce) {
+        return false;
+    }
+
+    @Override
+    public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {}
 
     @Override
     public boolean pingSwitch(int switchNumber, Runnable onReply) {

@@ -38,6 +38,9 @@ public final class Frames {
     private static final int NONCE_OFFSET = HEADER_LENGTH + Integer.BYTES;
     private static final int BOTTOM_OF_STACK = 1 << 8;
 
+    /** Below the labels of routes, segments and endpoints. MPLS reserves it for maintenance packets. */
+    private static final int LINK_TOKEN_LABEL = 13;
+
     private Frames() {}
 
     /** The payload follows its length, since Ethernet pads short frames. */
@@ -73,6 +76,16 @@ public final class Frames {
                 .putInt(routeLabel << 12 | PROBE_TRAFFIC_CLASS << 9 | BOTTOM_OF_STACK | INITIAL_TTL)
                 .putLong(nonce)
                 .array();
+    }
+
+    /** A token is a probe with a label that no boundary port admits, so it neither leaves nor enters a domain. */
+    public static byte[] encodeLinkToken(long nonce) {
+        return encodeProbe(LINK_TOKEN_LABEL, nonce);
+    }
+
+    /** {@code probe} must have a nonce. */
+    public static boolean isLinkToken(byte[] probe) {
+        return Wire.readU32(probe, HEADER_LENGTH) >>> 12 == LINK_TOKEN_LABEL;
     }
 
     public static OptionalLong decodeProbeNonce(byte[] frame) {

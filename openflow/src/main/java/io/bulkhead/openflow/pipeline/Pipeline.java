@@ -89,13 +89,12 @@ final class Pipeline {
             entries.accept(
                     deliver(matchLabel(toLabel(endpoint.getNumber()), true).popLabel(IPV4), endpoint));
         }
-        if (!layout.getEndpoints().isEmpty()) {
-            entries.accept(new EntryWriter(LABEL_TABLE, OVERRIDE_PRIORITY, 0)
-                    .match(Field.ETH_TYPE, MPLS)
-                    .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
-                    .match(Field.MPLS_BOS, 1)
-                    .outputTo(EntryWriter.CONTROLLER_PORT));
-        }
+        // The probes of routes that end here, and link tokens.
+        entries.accept(new EntryWriter(LABEL_TABLE, OVERRIDE_PRIORITY, 0)
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
+                .match(Field.MPLS_BOS, 1)
+                .outputTo(EntryWriter.CONTROLLER_PORT));
     }
 
     static byte[] compileBlockedPort(int port) {

@@ -11,12 +11,15 @@ import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
+import io.bulkhead.openflow.wire.PortCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The data plane of one term: directs each call to the switch that it concerns. */
@@ -31,12 +34,14 @@ final class DomainDataPlane implements DataPlane {
     private final Int2ObjectMap<ManagedSwitch> switches = new Int2ObjectLinkedOpenHashMap<>();
 
     private final IntSet changedSwitches = new IntLinkedOpenHashSet();
+    private final AuditSchedule audits = new AuditSchedule();
     private final FlushQueue flushes;
 
     /** The flush that {@link #start} stands for. Being first, it holds back all others. */
     private final Flush initialFlush;
 
     private @Nullable Term term;
+    private Int2ObjectMap<String> reportedDuplicates = Int2ObjectMaps.emptyMap();
     private boolean isClosed;
 
     DomainDataPlane(SwitchDriver driver, DomainInventory inventory) {
@@ -60,6 +65,7 @@ final class DomainDataPlane implements DataPlane {
             int switchNumber = layout.getEntry().getNumber();
             ManagedSwitch managedSwitch = new ManagedSwitch(layout, tablesBySwitch.get(switchNumber), term);
             switches.put(switchNumber, managedSwitch);
+            audits.addSwitch(managedSwitch);
             managedSwitch.holdFlush(initialFlush);
             SwitchSession session = driver.findSession(switchNumber);
             if (session != null) {
@@ -148,6 +154,20 @@ final class DomainDataPlane implements DataPlane {
         return managedSwitch != null && managedSwitch.sendPing(onReply);
     }
 
+    @Override
+    public boolean sendLinkToken(int switchNumber, int switchPort, long nonce) {
+        ManagedSwitch managedSwitch = switches.get(switchNumber);
+        return managedSwitch != null && managedSwitch.sendFrame(switchPort, Frames.encodeLinkToken(nonce));
+    }
+
+    @Override
+    public void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead) {
+        ManagedSwitch managedSwitch = switches.get(switchNumber);
+        if (managedSwitch != null) {
+            managedSwitch.readPortCounters(onRead);
+        }
+    }
+
     boolean isRunning() {
         return term != null && !isClosed;
     }
@@ -160,6 +180,12 @@ final class DomainDataPlane implements DataPlane {
         if (term != null) {
             term.takeover().onTick();
             List.copyOf(switches.values()).forEach(ManagedSwitch::onTick);
+            audits.onTick();
+            Int2ObjectMap<String> duplicates = driver.findDuplicates();
+            if (!duplicates.equals(reportedDuplicates)) {
+                reportedDuplicates = duplicates;
+                term.listener().onDuplicateSwitches(duplicates);
+            }
         }
     }
 
@@ -171,7 +197,8 @@ final class DomainDataPlane implements DataPlane {
     }
 
     private void commitChanges(Flush flush) {
-        changedSwitches.forEach(switchNumber -> switches.get(switchNumber).commitChanges(flush));
+        changedSwitches.forEach(
+                switchNumber -> audits.recordChanges(switches.get(switchNumber).commitChanges(flush)));
         driver.flushOutput();
         changedSwitches.clear();
         flush.release();

@@ -3,15 +3,18 @@ package io.bulkhead.openflow.session;
 import static java.util.Objects.requireNonNull;
 
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.DataPlane.AuditResult;
 import io.bulkhead.openflow.pipeline.ChangeSet;
 import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Difference;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
+import io.bulkhead.openflow.wire.PortCounters;
 import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
 import org.projectfloodlight.openflow.protocol.OFErrorMsg;
@@ -57,6 +60,12 @@ final class ManagedSwitch implements SessionHandler {
     /** While waiting for segments: what the switch has. Nobody else can change that, so it is not read again. */
     private @Nullable TableRead comparedRead;
 
+    private @Nullable TableAudit audit;
+    private int auditedRuleCount;
+
+    /** The number of consecutive audits that found a difference. */
+    private int failedAuditCount;
+
     private Phase phase = Phase.SUSPENDED;
     private Availability availability = Availability.UNKNOWN;
     private String unavailableReason = "";
@@ -100,8 +109,8 @@ final class ManagedSwitch implements SessionHandler {
         }
     }
 
-    /** Commits the staged changes. In any phase but WRITING, the coming comparison will find them. */
-    void commitChanges(Flush flush) {
+    /** Commits the staged changes, and counts them. In any phase but WRITING, the coming comparison will find them. */
+    int commitChanges(Flush flush) {
         List<byte[]> changes = tables.commit().toMessages();
         if (!changes.isEmpty()) {
             holdFlush(flush);
@@ -109,6 +118,27 @@ final class ManagedSwitch implements SessionHandler {
                 getSession().sendAll(changes);
                 barriers.sendBarrier(getSession());
             }
+            if (audit != null) {
+                audit.addConcurrentChanges(changes);
+            }
+        }
+        return changes.size();
+    }
+
+    void startAudit() {
+        if (audit == null && isAuditable()) {
+            audit = new TableAudit(getSession());
+        }
+    }
+
+    /** Returns the number of entries and meters in the latest audit. */
+    int getAuditedRuleCount() {
+        return auditedRuleCount;
+    }
+
+    void readPortCounters(Consumer<List<PortCounters>> onRead) {
+        if (isConfirmedMaster()) {
+            monitor.readPortCounters(getSession(), onRead);
         }
     }
 
@@ -156,6 +186,9 @@ final class ManagedSwitch implements SessionHandler {
             }
         } else if (hasStaleSegments && phase == Phase.WRITING && term.takeover().canDeleteSegments()) {
             startSynchronization();
+        } else if (failedAuditCount == 1) {
+            // Checks the repair. One that did not last is repeated only at the pace of the schedule.
+            startAudit();
         }
     }
 
@@ -206,6 +239,7 @@ final class ManagedSwitch implements SessionHandler {
         attempt++;
         read = null;
         comparedRead = null;
+        audit = null;
         stepXid = SwitchSession.NO_XID;
         hasRejectedChange = false;
         remainingRetryTicks = 0;
@@ -236,18 +270,44 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private void onReadReply(byte[] reply) {
-        TableRead currentRead = read;
+        TableRead currentRead = findCurrentRead();
         if (currentRead == null) {
             return;
         }
         currentRead.addReply(reply);
         if (currentRead.isOversized()) {
             getSession().close("the tables have more than " + TableRead.MAX_ITEM_COUNT + " items");
+        } else if (currentRead.isComplete() && audit != null) {
+            finishAudit(audit);
         } else if (currentRead.isComplete()) {
             read = null;
             term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(currentRead.entries));
             writeDifference(currentRead);
             monitor.reportPorts(currentRead.upPorts);
+        }
+    }
+
+    private @Nullable TableRead findCurrentRead() {
+        return audit == null ? read : audit.read;
+    }
+
+    private boolean isAuditable() {
+        return phase == Phase.WRITING && availability == Availability.READY;
+    }
+
+    /** The repair is a synchronization, which also finds out whether a later leader made the changes. */
+    private void finishAudit(TableAudit finished) {
+        audit = null;
+        auditedRuleCount = finished.read.entries.size() + finished.read.meters.size();
+        monitor.reportPorts(finished.read.upPorts);
+        if (!isAuditable()) {
+            return;
+        }
+        AuditResult result = finished.compareWith(tables, !hasStaleSegments);
+        failedAuditCount = result.hasDifference() ? failedAuditCount + 1 : 0;
+        term.listener().onTablesAudited(switchNumber, result);
+        if (result.hasDifference()) {
+            startSynchronization();
         }
     }
 
@@ -287,8 +347,9 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private void onPortStatus(PortState port) {
-        if (read != null) {
-            read.updatePort(port);
+        TableRead currentRead = findCurrentRead();
+        if (currentRead != null) {
+            currentRead.updatePort(port);
         }
         monitor.reportPort(port);
     }

@@ -41,6 +41,8 @@ final class Requests {
     static final byte[] METER_READ =
             encode(FACTORY.buildMeterConfigStatsRequest().setMeterId(ALL_METERS));
     static final byte[] PORT_READ = encode(FACTORY.buildPortDescStatsRequest());
+    static final byte[] PORT_COUNTER_READ =
+            encode(FACTORY.buildPortStatsRequest().setPortNo(OFPort.ANY));
     static final byte[] COUNTER_READ = encode(FACTORY.buildMeterStatsRequest().setMeterId(ALL_METERS));
 
     private Requests() {}

@@ -5,14 +5,18 @@ import static com.google.common.base.Preconditions.checkState;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.protocol.ControlLink;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -32,6 +36,7 @@ public final class SwitchDriver {
     private final Long2ObjectMap<SwitchEntry> switchesByDatapathId = new Long2ObjectOpenHashMap<>();
     private final Set<SwitchSession> sessions = new LinkedHashSet<>();
     private final Int2ObjectMap<SwitchSession> sessionsBySwitch = new Int2ObjectLinkedOpenHashMap<>();
+    private final Map<SwitchSession, CompetingSession> competitors = new LinkedHashMap<>();
     private final Queue<SwitchSession> sessionsWithOutput = new ArrayDeque<>();
     private DomainInventory inventory;
     private @Nullable DomainDataPlane dataPlane;
@@ -91,6 +96,7 @@ public final class SwitchDriver {
         for (SwitchSession session : List.copyOf(sessions)) {
             session.onTick(tick);
         }
+        List.copyOf(competitors.values()).forEach(CompetingSession::onTick);
         if (dataPlane != null) {
             dataPlane.onTick();
         }
@@ -146,11 +152,37 @@ public final class SwitchDriver {
             session.close("datapath ID %016x is not in domain %s".formatted(datapathId, inventory.getId()));
             return;
         }
+        session.setSwitchEntry(entry);
+        if (!sessionsBySwitch.containsKey(entry.getNumber())) {
+            adoptSession(session, entry);
+            return;
+        }
+        SwitchLayout layout = SwitchLayout.fromInventory(inventory)
+                .get(inventory.getSwitchesList().indexOf(entry));
+        CompetingSession competitor = new CompetingSession(this, session, layout);
+        competitors.put(session, competitor);
+        session.setHandler(competitor);
+    }
+
+    /** Returns, by switch number, the address of a second device with the same datapath ID. */
+    Int2ObjectMap<String> findDuplicates() {
+        Int2ObjectMap<String> addresses = new Int2ObjectArrayMap<>();
+        for (CompetingSession competitor : competitors.values()) {
+            if (competitor.isDuplicate()) {
+                addresses.put(
+                        competitor.getSwitchNumber(), competitor.getSession().getAddress());
+            }
+        }
+        return addresses;
+    }
+
+    /** Makes {@code session} the one that controls the switch. */
+    void adoptSession(SwitchSession session, SwitchEntry entry) {
+        competitors.remove(session);
         SwitchSession previous = sessionsBySwitch.get(entry.getNumber());
         if (previous != null) {
             previous.close("the switch opened another connection");
         }
-        session.setSwitchEntry(entry);
         sessionsBySwitch.put(entry.getNumber(), session);
         session.send(Requests.ASYNC_CONFIGURATION);
         if (dataPlane != null && dataPlane.isRunning()) {
@@ -162,6 +194,10 @@ public final class SwitchDriver {
 
     void removeSession(SwitchSession session) {
         sessions.remove(session);
+        competitors.remove(session);
+        if (!competitors.isEmpty()) {
+            executor.execute(() -> List.copyOf(competitors.values()).forEach(CompetingSession::resolveConflict));
+        }
         SwitchEntry entry = session.getSwitchEntry();
         if (entry != null) {
             sessionsBySwitch.remove(entry.getNumber(), session);

@@ -5,9 +5,14 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.PacketMessages;
+import io.bulkhead.openflow.wire.PortCounters;
 import io.bulkhead.openflow.wire.PortState;
+import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** Passes what one switch observes to the listener: port states, and frames for the controller. */
 final class SwitchMonitor {
@@ -32,11 +37,28 @@ final class SwitchMonitor {
         }
     }
 
+    void readPortCounters(SwitchSession session, Consumer<List<PortCounters>> onRead) {
+        List<PortCounters> counters = new ArrayList<>();
+        session.sendQuery(Requests.PORT_COUNTER_READ, reply -> {
+            if (Wire.getType(reply) == Wire.MULTIPART_REPLY && counters.size() <= TableRead.MAX_ITEM_COUNT) {
+                PortCounters.readCounters(reply, counters::add);
+                if (Wire.isLastPart(reply)) {
+                    onRead.accept(counters);
+                }
+            }
+        });
+    }
+
     void reportFrame(byte[] packetIn) {
         byte[] frame = PacketMessages.getFrame(packetIn);
         OptionalLong nonce = Frames.decodeProbeNonce(frame);
         if (nonce.isPresent()) {
-            listener.onProbe(nonce.getAsLong());
+            if (Frames.isLinkToken(frame)) {
+                listener.onLinkToken(
+                        layout.getEntry().getNumber(), PacketMessages.getInPort(packetIn), nonce.getAsLong());
+            } else {
+                listener.onProbe(nonce.getAsLong());
+            }
             return;
         }
         BoundaryPort port = layout.findBoundaryPortAt(PacketMessages.getInPort(packetIn));

@@ -4,9 +4,12 @@ import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.wire.MalformedMessageException;
 import io.bulkhead.openflow.wire.Wire;
 import io.bulkhead.protocol.ControlLink;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.protocol.OFErrorMsg;
 import org.projectfloodlight.openflow.protocol.OFFeaturesReply;
@@ -35,9 +38,12 @@ public final class SwitchSession implements ControlLink {
 
     /** A slow hardware switch applies about 500 changes a second, and may answer an echo only after them. */
     private static final long MAX_CHANGE_TIME_MS = 2;
+    /** Bounds the memory for a switch that ignores one kind of request. */
+    private static final int MAX_QUERY_COUNT = 64;
 
     private final SwitchDriver driver;
     private final SwitchChannel channel;
+    private final Long2ObjectMap<Consumer<byte[]>> queriesByXid = new Long2ObjectArrayMap<>();
     private List<byte[]> outbox = new ArrayList<>();
     private @Nullable SwitchEntry switchEntry;
     private @Nullable SessionHandler handler;
@@ -154,6 +160,21 @@ public final class SwitchSession implements ControlLink {
         return awaitedXid;
     }
 
+    /** Sends a request whose reply parts, or error, go to {@code onReply} and not to the handler. */
+    void sendQuery(byte[] template, Consumer<byte[]> onReply) {
+        if (queriesByXid.size() < MAX_QUERY_COUNT) {
+            queriesByXid.put(sendRequest(template), onReply);
+        }
+    }
+
+    boolean isSilent() {
+        return isSilent;
+    }
+
+    String getAddress() {
+        return channel.toString();
+    }
+
     void flushOutput() {
         List<byte[]> messages = outbox;
         outbox = new ArrayList<>();
@@ -205,6 +226,9 @@ public final class SwitchSession implements ControlLink {
         }
         if (type == Wire.ECHO_REQUEST) {
             send(Requests.createEchoReply(message));
+        } else if (isReply(type) && queriesByXid.containsKey(Wire.getXid(message))) {
+            long xid = Wire.getXid(message);
+            (Wire.isLastPart(message) ? queriesByXid.remove(xid) : queriesByXid.get(xid)).accept(message);
         } else if (handler != null) {
             handler.onMessage(message);
         } else if (type == Wire.FEATURES_REPLY) {

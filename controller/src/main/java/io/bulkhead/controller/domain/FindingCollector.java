@@ -1,0 +1,96 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.protocol.Findings;
+import io.bulkhead.protocol.FlowFinding;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.routing.Leg;
+import java.util.Comparator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Translates what is wrong with switches, links and ports into the endpoints, legs and flows that the parent knows. */
+final class FindingCollector {
+    private final DomainContext context;
+    private final IngressTable flows;
+
+    FindingCollector(DomainContext context, IngressTable flows) {
+        this.context = context;
+        this.flows = flows;
+    }
+
+    /** Reads no leg or flow unless an element has a finding. */
+    Findings collectFindings() {
+        Findings.Builder findings = Findings.newBuilder();
+        NetworkState network = context.interior.network;
+        if (!network.areAllSwitchesReady() || network.hasDownEndpoints()) {
+            for (AccessPort endpoint : context.interior.inventory.getEndpointsList()) {
+                if (network.isEndpointDown(endpoint.getNumber())) {
+                    findings.addDownEndpoints(endpoint.getNumber());
+                } else if (!network.isSwitchReady(endpoint.getSwitchNumber())) {
+                    findings.addDisconnectedEndpoints(endpoint.getNumber());
+                }
+            }
+        }
+        if (context.interior.hasImpairedLinks()
+                || !context.switchFindings.getFailedAudits().isEmpty()) {
+            context.legs
+                    .streamLegs()
+                    .map(this::findImpairment)
+                    .filter(Objects::nonNull)
+                    .sorted(Comparator.comparingLong(ImpairedLeg::getLegId))
+                    .forEach(findings::addLegs);
+            addFlowsWithoutEntry(findings);
+        }
+        return findings.build();
+    }
+
+    private @Nullable ImpairedLeg findImpairment(Leg leg) {
+        boolean lacksRules = context.switchFindings.isLosingRules(leg.getStartSwitch());
+        boolean deliversNothing = false;
+        boolean isLossy = false;
+        int excessUs = 0;
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            LinkDirection direction = context.linkVerifier.getDirection(leg.getLink(index));
+            lacksRules |= context.switchFindings.isLosingRules(direction.toSwitch);
+            deliversNothing |= direction.deliversNothing();
+            isLossy |= direction.loss.isLossy();
+            excessUs += direction.delay.getExcessUs();
+        }
+        FlowHealth.Cause cause;
+        if (isLossy || deliversNothing) {
+            cause = FlowHealth.Cause.PACKET_LOSS;
+        } else if (lacksRules) {
+            cause = FlowHealth.Cause.RULE_MISSING;
+        } else if (excessUs > 0) {
+            cause = FlowHealth.Cause.LATENCY_EXCEEDED;
+        } else {
+            return null;
+        }
+        return ImpairedLeg.newBuilder()
+                .setLegId(leg.getId())
+                .setCause(cause)
+                .setExcessLatencyUs(excessUs)
+                .setDeliversNothing(deliversNothing)
+                .build();
+    }
+
+    private void addFlowsWithoutEntry(Findings.Builder findings) {
+        FlowFinding.Builder finding = FlowFinding.newBuilder();
+        context.switchFindings.getFailedAudits().forEach((switchNumber, audit) -> {
+            if (audit.consecutiveCount() > 0) {
+                for (IngressFlow flow : flows.getFlowsAt(switchNumber)) {
+                    if (!flow.paths.isEmpty()
+                            && audit.result().missingVersions().contains(flow.paths.get(0).version)) {
+                        finding.addFlowKeys(flow.key);
+                    }
+                }
+            }
+        });
+        if (finding.getFlowKeysCount() > 0) {
+            findings.addFlows(finding.setHealth(
+                    FlowHealth.newBuilder().setLevel(FlowHealth.Level.DOWN).setCause(FlowHealth.Cause.RULE_MISSING)));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.InteriorLink;
+
+/** What verification knows of one direction of an interior link. */
+final class LinkDirection {
+    private static final int MIN_LOST_TOKEN_COUNT = 4;
+
+    final int linkNumber;
+    final int fromSwitch;
+    final int fromPort;
+    final int toSwitch;
+    final int toPort;
+    final long latencyNs;
+    final LinkLossDetector loss = new LinkLossDetector();
+    final LinkDelayDetector delay;
+
+    /** Its token arrived at another port, or another's at its port, and none of its own has arrived since. */
+    boolean isMiscabled;
+
+    /** A token has arrived since the link last came up. */
+    boolean isVerified;
+
+    /** Its token of the latest complete round was late or lost, which may be due to a control channel. */
+    boolean needsRecheck;
+
+    /** The consecutive tokens that the link, and not a control channel, has lost. */
+    int lostTokenCount;
+
+    LinkDirection(InteriorLink link, boolean isReverse, LinkDelayDetector.NoiseFloor noiseFloor) {
+        linkNumber = link.getNumber();
+        fromSwitch = isReverse ? link.getSwitchB() : link.getSwitchA();
+        fromPort = isReverse ? link.getPortB() : link.getPortA();
+        toSwitch = isReverse ? link.getSwitchA() : link.getSwitchB();
+        toPort = isReverse ? link.getPortA() : link.getPortB();
+        latencyNs = link.getLatencyUs() * 1000L;
+        delay = new LinkDelayDetector(noiseFloor);
+    }
+
+    boolean deliversNothing() {
+        return lostTokenCount >= MIN_LOST_TOKEN_COUNT;
+    }
+
+    boolean isSuspect() {
+        return isMiscabled || needsRecheck || lostTokenCount > 0 || loss.isSuspect() || delay.isSuspect();
+    }
+
+    boolean isImpaired() {
+        return deliversNothing() || loss.isLossy() || delay.getExcessUs() > 0;
+    }
+}

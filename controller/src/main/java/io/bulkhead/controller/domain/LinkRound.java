@@ -1,0 +1,166 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.wire.PortCounters;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One simultaneous measurement of interior links: a token in each direction, and the port counters at both ends. */
+final class LinkRound {
+    private static final long NO_COUNT = -1;
+
+    private static final class Measurement {
+        final LinkDirection direction;
+        final LinkToken token;
+        long sentCount = NO_COUNT;
+        long receivedCount = NO_COUNT;
+        long replyNs;
+
+        Measurement(LinkDirection direction, LinkToken token) {
+            this.direction = direction;
+            this.token = token;
+        }
+    }
+
+    private record SwitchMeasurements(List<Measurement> outgoing, List<Measurement> incoming) {}
+
+    private final Environment environment;
+    private final long startNs;
+    private final boolean coversAllLinks;
+    private final Long2ObjectMap<Measurement> measurementsByNonce = new Long2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<SwitchMeasurements> measurementsBySwitch = new Int2ObjectLinkedOpenHashMap<>();
+    private final List<LinkToken> tokensInFlight = new ArrayList<>();
+    private final BitSet interruptedLinks = new BitSet();
+
+    /** Sends the tokens and the requests. */
+    LinkRound(List<LinkDirection> directions, boolean coversAllLinks, DataPlane dataPlane, Environment environment) {
+        this.environment = environment;
+        this.coversAllLinks = coversAllLinks;
+        startNs = environment.getTimeNs();
+        for (LinkDirection direction : directions) {
+            boolean isPrecise = direction.needsRecheck || direction.delay.isSuspect();
+            LinkToken token = new LinkToken(direction, isPrecise, dataPlane, environment);
+            Measurement measurement = new Measurement(direction, token);
+            measurementsByNonce.put(token.nonce, measurement);
+            tokensInFlight.add(token);
+            getMeasurementsAt(direction.fromSwitch).outgoing.add(measurement);
+            getMeasurementsAt(direction.toSwitch).incoming.add(measurement);
+        }
+        measurementsBySwitch.forEach((switchNumber, measurements) -> {
+            for (Measurement sent : measurements.outgoing) {
+                dataPlane.sendLinkToken(switchNumber, sent.direction.fromPort, sent.token.nonce);
+            }
+            dataPlane.pingSwitch(
+                    switchNumber,
+                    () -> measurements.outgoing.forEach(sent -> sent.token.recordDeparture(environment.getTimeNs())));
+            dataPlane.readPortCounters(switchNumber, counters -> recordCounters(measurements, counters));
+        });
+    }
+
+    private SwitchMeasurements getMeasurementsAt(int switchNumber) {
+        return measurementsBySwitch.computeIfAbsent(
+                switchNumber, unused -> new SwitchMeasurements(new ArrayList<>(), new ArrayList<>()));
+    }
+
+    private void recordCounters(SwitchMeasurements measurements, List<PortCounters> counters) {
+        long nowNs = environment.getTimeNs();
+        for (PortCounters port : counters) {
+            for (Measurement measurement : measurements.outgoing) {
+                if (measurement.direction.fromPort == port.port()) {
+                    measurement.sentCount = port.sentCount();
+                    measurement.replyNs = nowNs;
+                }
+            }
+            for (Measurement measurement : measurements.incoming) {
+                if (measurement.direction.toPort == port.port()) {
+                    measurement.receivedCount = port.receivedCount();
+                    measurement.replyNs = nowNs;
+                }
+            }
+        }
+    }
+
+    /** Returns the direction in which the token was sent, or null if it is not a valid one of this round. */
+    @Nullable
+    LinkDirection recordArrival(long nonce) {
+        Measurement measurement = measurementsByNonce.get(nonce);
+        if (measurement == null || interruptedLinks.get(measurement.direction.linkNumber)) {
+            return null;
+        }
+        measurement.token.recordArrival(environment.getTimeNs());
+        return measurement.direction;
+    }
+
+    /** Discards the measurements of a link that has gone down, or lost a switch, since the round began. */
+    void discardLink(int linkNumber) {
+        interruptedLinks.set(linkNumber);
+    }
+
+    void pingReceivers(long nowNs) {
+        if (!tokensInFlight.isEmpty()) {
+            tokensInFlight.removeIf(LinkToken::isFinished);
+            tokensInFlight.forEach(token -> token.pingReceiverIfDue(nowNs));
+        }
+    }
+
+    /** Passes the results to the detectors. What has no result by now counts neither way. */
+    void applyResults(long nowNs) {
+        for (Measurement measurement : measurementsByNonce.values()) {
+            if (interruptedLinks.get(measurement.direction.linkNumber)) {
+                continue;
+            }
+            if (measurement.sentCount >= 0 && measurement.receivedCount >= 0) {
+                measurement.direction.loss.addSample(
+                        measurement.sentCount,
+                        measurement.receivedCount,
+                        startNs,
+                        measurement.replyNs,
+                        !measurement.token.isLost());
+            }
+            applyTokenResult(measurement, nowNs);
+        }
+    }
+
+    /** A delay or a loss that all the tokens of one switch share may lie between its ports and its control channel. */
+    private void applyTokenResult(Measurement measurement, long nowNs) {
+        LinkDirection direction = measurement.direction;
+        LinkToken token = measurement.token;
+        List<Measurement> sameSender = getMeasurementsAt(direction.fromSwitch).outgoing;
+        List<Measurement> sameReceiver = getMeasurementsAt(direction.toSwitch).incoming;
+        direction.needsRecheck = token.isLost() || (coversAllLinks && token.isReportLate());
+        if (token.hasArrived()) {
+            long sharedNs =
+                    Math.max(findLeastExcessNs(sameSender, measurement), findLeastExcessNs(sameReceiver, measurement));
+            direction.delay.addSample(token.getExcessNs() - sharedNs, nowNs);
+        } else if (token.isLost()) {
+            boolean doSwitchesPassTokens = streamArrivedTokens(sameSender, measurement)
+                            .findAny()
+                            .isPresent()
+                    && streamArrivedTokens(sameReceiver, measurement).findAny().isPresent();
+            if (doSwitchesPassTokens || direction.loss.isLossy()) {
+                direction.lostTokenCount++;
+            }
+        }
+    }
+
+    private static long findLeastExcessNs(List<Measurement> measurements, Measurement excluded) {
+        return streamArrivedTokens(measurements, excluded)
+                .mapToLong(LinkToken::getExcessNs)
+                .min()
+                .orElse(0);
+    }
+
+    private static Stream<LinkToken> streamArrivedTokens(List<Measurement> measurements, Measurement excluded) {
+        return measurements.stream()
+                .filter(other -> !other.equals(excluded) && other.token.hasArrived())
+                .map(other -> other.token);
+    }
+}
