@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -29,10 +30,14 @@ final class ElectionMonitor {
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long RECOVERY_WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
+    private static final long FIRST_WARNING_DELAY_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final long WARNING_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
 
     /** In election timeouts. Terms fence a leader that was cut off, so it need not hurry, and slow disks are common. */
     private static final int STEP_DOWN_FACTOR = 4;
+
+    /** In election timeouts. A peer that is silent for longer counts as lost in the status. */
+    private static final int LIVENESS_FACTOR = 2;
 
     private final RaftServer.Division division;
     private final DivisionInfo info;
@@ -51,7 +56,7 @@ final class ElectionMonitor {
     private long searchStartNs = startNs;
 
     private long nextPollNs = startNs;
-    private long nextWarningNs = startNs + RECOVERY_WARNING_INTERVAL_NS;
+    private long nextWarningNs = startNs;
 
     /** When this replica last lacked the support of a majority. */
     private long unsupportedNs = startNs;
@@ -98,7 +103,25 @@ final class ElectionMonitor {
         TermIndex lastEntry = getLastEntry();
         String leaderId = info.isFollower() ? failureDetector.getLiveLeaderId(System.nanoTime()) : ownId;
         return new PeerState(
-                info.getCurrentTerm(), lastEntry, leaderId, gate.getRequiredEntry(lastEntry), directory.isDamaged());
+                info.getCurrentTerm(),
+                lastEntry,
+                leaderId,
+                gate.getRequiredEntry(lastEntry),
+                directory.isDamaged(),
+                null);
+    }
+
+    /** Is meaningful only on a leader, which calls every peer regularly. Thread-safe. */
+    int countLiveReplicas() {
+        return countLiveReplicas(System.nanoTime(), LIVENESS_FACTOR);
+    }
+
+    private int countLiveReplicas(long nowNs, int timeoutFactor) {
+        long timeoutNs = timeoutFactor * failureDetector.getTimeoutNs();
+        return 1
+                + (int) clients.stream()
+                        .filter(client -> nowNs - client.getLastReplyNs() < timeoutNs)
+                        .count();
     }
 
     /** Returns the time until the next step. */
@@ -132,22 +155,33 @@ final class ElectionMonitor {
         List<PeerState> states = new ArrayList<>(poller.getStates(startNs).values());
         states.add(getOwnState());
         long damagedCount = states.stream().filter(PeerState::damaged).count();
-        boolean proven = states.size() == clients.size() + 1 && damagedCount < majority;
+        List<PeerState> stopStates = states.stream()
+                .map(PeerState::callerAtStop)
+                .filter(Objects::nonNull)
+                .toList();
+        boolean proven = (states.size() == clients.size() + 1 || !stopStates.isEmpty()) && damagedCount < majority;
         if (proven || (states.size() >= majority && directory.isRecoveryForced())) {
+            states.addAll(stopStates);
             adoptHighestTerm(states);
             gate.setBounds(states);
         }
         if (gate.tryOpen(getLastEntry())) {
             directory.finishRecovery();
             LOGGER.info("Recovered at {} in term {}", getLastEntry(), info.getCurrentTerm());
-        } else if (nowNs - nextWarningNs >= 0) {
-            nextWarningNs = nowNs + RECOVERY_WARNING_INTERVAL_NS;
+        } else if (claimWarning(nowNs, startNs)) {
             LOGGER.warn(
-                    "Not voting until this replica has heard from all peers and caught up. Unreachable: {}. Replicas"
-                            + " with a corrupt disk: {}. Start or replace the missing replicas, or force recovery.",
+                    "This replica cannot prove that its disk is current, and does not vote until it has heard from all peers and caught up. Unreachable: {}. Replicas with a corrupt disk: {}. Start or replace the missing replicas. 'bulkhead replica force-recovery' proceeds without them, and loses the writes that only they have.",
                     poller.getErrors(),
                     damagedCount);
         }
+    }
+
+    private boolean claimWarning(long nowNs, long waitStartNs) {
+        if (nowNs - waitStartNs < FIRST_WARNING_DELAY_NS || nowNs - nextWarningNs < 0) {
+            return false;
+        }
+        nextWarningNs = nowNs + WARNING_INTERVAL_NS;
+        return true;
     }
 
     private void seekElection(long nowNs, long ownTerm) throws IOException {
@@ -168,6 +202,13 @@ final class ElectionMonitor {
             betterCandidate |= order > 0 || (order == 0 && peer.getKey().compareTo(ownId) < 0);
         }
         if (voteCount < majority) {
+            if (claimWarning(nowNs, searchStartNs)) {
+                LOGGER.warn(
+                        "The group has no leader, and this replica would get {} of the {} votes that it needs. Unreachable: {}. Start or replace the missing replicas; a peer that is recovering logs its own remedy.",
+                        voteCount,
+                        majority,
+                        poller.getErrors());
+            }
             unsupportedNs = nowNs;
             return;
         }
@@ -182,12 +223,7 @@ final class ElectionMonitor {
     }
 
     private void checkQuorum(long nowNs) throws IOException {
-        long timeoutNs = STEP_DOWN_FACTOR * failureDetector.getTimeoutNs();
-        long liveCount = 1
-                + clients.stream()
-                        .filter(client -> nowNs - client.getLastReplyNs() < timeoutNs)
-                        .count();
-        if (liveCount < majority) {
+        if (countLiveReplicas(nowNs, STEP_DOWN_FACTOR) < majority) {
             LOGGER.warn("Stepping down in term {}: no majority has answered", info.getCurrentTerm());
             RatisInternals.becomeFollower(division, info.getCurrentTerm());
         }

@@ -19,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.thirdparty.com.google.common.primitives.Bytes;
 import org.apache.ratis.thirdparty.com.google.common.primitives.Ints;
 import org.apache.ratis.thirdparty.com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class PeerClient {
     private record Call(Thread thread, long deadlineNs) {}
 
     private final Member peer;
+    private final long incarnation;
     private final SSLContext sslContext;
     private final FailureDetector failureDetector;
     private final ReentrantLock callLock = new ReentrantLock(true);
@@ -48,8 +50,10 @@ final class PeerClient {
 
     private volatile long lastReplyNs = System.nanoTime();
 
-    PeerClient(Member peer, SSLContext sslContext, FailureDetector failureDetector) {
+    /** {@code incarnation} is a random number that names this run of the calling replica. */
+    PeerClient(Member peer, long incarnation, SSLContext sslContext, FailureDetector failureDetector) {
         this.peer = peer;
+        this.incarnation = incarnation;
         this.sslContext = sslContext;
         this.failureDetector = failureDetector;
     }
@@ -63,7 +67,14 @@ final class PeerClient {
     }
 
     PeerState getState() throws IOException {
-        return PeerState.parse(call(FrameType.GET_STATE, new byte[0], CALL_TIMEOUT_FACTOR));
+        return PeerState.parse(call(FrameType.GET_STATE, Longs.toByteArray(incarnation), CALL_TIMEOUT_FACTOR));
+    }
+
+    void recordStop(PeerState state) throws IOException {
+        call(
+                FrameType.RECORD_STOP,
+                Bytes.concat(Longs.toByteArray(incarnation), state.toByteArray()),
+                CALL_TIMEOUT_FACTOR);
     }
 
     /** Throws unless the peer follows the leader of {@code term} and has recovered. */

@@ -31,13 +31,14 @@ final class PeerConnection {
         INSTALL_SNAPSHOT,
         HEARTBEAT,
         SURVEY,
-        START_ELECTION
+        START_ELECTION,
+        RECORD_STOP
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared, and a copy would cost a megabyte.
     record Frame(FrameType type, byte[] body) {}
 
-    private static final int PROTOCOL_VERSION = 1;
+    private static final int PROTOCOL_VERSION = 2;
     private static final int MAX_BODY_BYTES = 2 * RatisSettings.MAX_REQUEST_BYTES;
     private static final int TLS_RECORD_BYTES = 16_384;
     private static final FrameType[] FRAME_TYPES = FrameType.values();

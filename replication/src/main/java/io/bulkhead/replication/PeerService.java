@@ -3,6 +3,7 @@ package io.bulkhead.replication;
 import io.bulkhead.replication.PeerConnection.Frame;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.Arrays;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -21,17 +22,23 @@ import org.apache.ratis.util.function.CheckedSupplier;
 final class PeerService {
     private final RaftServer.Division division;
     private final RaftServerProtocol ratis;
+    private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
     private final VoteGate gate;
     private final FailureDetector failureDetector;
     private final ElectionMonitor monitor;
     private final Leadership leadership;
+    private final StopRecords stopRecords = new StopRecords();
 
     /** Held until a leader's request is on disk, so that no reply vouches for an entry that is only in memory. */
     private final Object logLock = new Object();
 
+    /** Guarded by logLock. */
+    private long syncedTerm;
+
     PeerService(
             RaftServer.Division division,
+            ReplicaDirectory directory,
             SnapshotStore snapshots,
             VoteGate gate,
             FailureDetector failureDetector,
@@ -40,6 +47,7 @@ final class PeerService {
         this.division = division;
         // The division runs a request on the calling thread, while the server would hand it to a pool.
         this.ratis = (RaftServerProtocol) division;
+        this.directory = directory;
         this.snapshots = snapshots;
         this.gate = gate;
         this.failureDetector = failureDetector;
@@ -50,7 +58,11 @@ final class PeerService {
     byte[] handle(String peerId, Frame request) throws IOException {
         byte[] body = request.body();
         return switch (request.type()) {
-            case GET_STATE -> monitor.getOwnState().toByteArray();
+            case GET_STATE ->
+                monitor.getOwnState()
+                        .withCallerAtStop(stopRecords.claimRecord(peerId, Longs.fromByteArray(body)))
+                        .toByteArray();
+            case RECORD_STOP -> recordStop(peerId, body);
             case HEARTBEAT -> acceptHeartbeat(peerId, Longs.fromByteArray(body));
             case SURVEY -> answerSurvey(Survey.parse(body));
             case START_ELECTION -> startElection(Longs.fromByteArray(body));
@@ -77,6 +89,12 @@ final class PeerService {
         return new byte[0];
     }
 
+    private byte[] recordStop(String peerId, byte[] body) throws IOException {
+        stopRecords.addRecord(
+                peerId, Longs.fromByteArray(body), PeerState.parse(Arrays.copyOfRange(body, Long.BYTES, body.length)));
+        return new byte[0];
+    }
+
     private byte[] answerSurvey(Survey survey) throws IOException {
         checkRecoveredInTerm(survey.term());
         return Ints.toByteArray(leadership.answerSurvey(survey));
@@ -99,6 +117,7 @@ final class PeerService {
         gate.checkVote(request);
         RequestVoteReplyProto reply = ratis.requestVote(request);
         if (reply.getServerReply().getSuccess()) {
+            directory.syncLogDirectory();
             failureDetector.recordContact(peerId, System.nanoTime());
         }
         // Ratis ignores a voter that reports an empty log. The gate is the stronger rule, and lets one survivor lead.
@@ -131,7 +150,12 @@ final class PeerService {
             failureDetector.recordContact(peerId, System.nanoTime());
             failureDetector.setRequestRunning(true);
             try {
-                return handler.get();
+                T reply = handler.get();
+                if (term != syncedTerm) {
+                    directory.syncLogDirectory();
+                    syncedTerm = term;
+                }
+                return reply;
             } finally {
                 failureDetector.recordContact(peerId, System.nanoTime());
                 failureDetector.setRequestRunning(false);

@@ -6,6 +6,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica tells a peer that is recovering or is looking for a leader.
@@ -14,8 +15,15 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param leaderId the live leader or candidate that it supports, possibly itself, or the empty string
  * @param requiredEntry how far a candidate's log must reach to get its vote
  * @param damaged whether it discarded a corrupt disk and has not caught up since
+ * @param callerAtStop the state in which the caller last stopped, if this replica holds it in its {@link StopRecords}
  */
-record PeerState(long term, TermIndex lastEntry, String leaderId, TermIndex requiredEntry, boolean damaged) {
+record PeerState(
+        long term,
+        TermIndex lastEntry,
+        String leaderId,
+        TermIndex requiredEntry,
+        boolean damaged,
+        @Nullable PeerState callerAtStop) {
     static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, -1);
 
     /** The {@code requiredEntry} of a replica that votes for nobody. */
@@ -28,7 +36,8 @@ record PeerState(long term, TermIndex lastEntry, String leaderId, TermIndex requ
                 TermIndex.valueOf(input.readLong(), input.readLong()),
                 input.readUTF(),
                 TermIndex.valueOf(input.readLong(), input.readLong()),
-                input.readBoolean());
+                input.readBoolean(),
+                input.available() > 0 ? parse(input.readAllBytes()) : null);
     }
 
     byte[] toByteArray() throws IOException {
@@ -41,7 +50,14 @@ record PeerState(long term, TermIndex lastEntry, String leaderId, TermIndex requ
         output.writeLong(requiredEntry.getTerm());
         output.writeLong(requiredEntry.getIndex());
         output.writeBoolean(damaged);
+        if (callerAtStop != null) {
+            output.write(callerAtStop.toByteArray());
+        }
         return bytes.toByteArray();
+    }
+
+    PeerState withCallerAtStop(@Nullable PeerState state) {
+        return new PeerState(term, lastEntry, leaderId, requiredEntry, damaged, state);
     }
 
     boolean wouldVoteFor(TermIndex candidateLastEntry) {

@@ -49,6 +49,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     private final InetSocketAddress listenAddress;
     private final Map<String, PeerClient> clients;
     private final VoteGate gate;
+    private final ReplicaDirectory directory;
     private final Leadership leadership;
     private final Tuning tuning;
     private final Consumer<Exception> onFailure;
@@ -60,12 +61,14 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
             InetSocketAddress listenAddress,
             Map<String, PeerClient> clients,
             VoteGate gate,
+            ReplicaDirectory directory,
             Leadership leadership,
             Tuning tuning,
             Consumer<Exception> onFailure) {
         this.listenAddress = listenAddress;
         this.clients = clients;
         this.gate = gate;
+        this.directory = directory;
         this.leadership = leadership;
         this.tuning = tuning;
         this.onFailure = onFailure;
@@ -98,6 +101,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         gate.checkVote(request);
+        directory.syncLogDirectory();
         return getClient(request.getServerRequest()).requestVote(request);
     }
 

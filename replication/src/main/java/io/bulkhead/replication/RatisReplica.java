@@ -7,6 +7,7 @@ import io.bulkhead.replication.ReplicaStatus.Role;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ final class RatisReplica implements Replica {
     /** Switches and other groups fence terms that they have seen, which may be later than those in a backup. */
     private static final long RESTORE_TERM_INCREMENT = 1_000_000;
 
+    /** In election timeouts. */
+    private static final int STOP_TIMEOUT_FACTOR = 3;
+
     private final ReplicaConfig config;
     private final Tuning tuning;
     private final ReplicaListener listener;
@@ -51,6 +55,7 @@ final class RatisReplica implements Replica {
     private final ExecutorService threads;
     private final ReplicaDirectory directory;
     private final FailureDetector failureDetector;
+    private final long incarnation = new SecureRandom().nextLong();
     private final VoteGate gate = new VoteGate();
     private final Map<String, PeerClient> clients = new LinkedHashMap<>();
     private final Leadership leadership;
@@ -97,7 +102,7 @@ final class RatisReplica implements Replica {
                 new ThreadPoolExecutor.DiscardPolicy());
         failureDetector = new FailureDetector(tuning);
         for (Member peer : config.peers()) {
-            clients.put(peer.id(), new PeerClient(peer, config.sslContext(), failureDetector));
+            clients.put(peer.id(), createClient(peer));
         }
         leadership = new Leadership(tuning, listener, listenerExecutor, threads, this::fail);
         peerServer = new PeerServer(config, threads);
@@ -122,6 +127,8 @@ final class RatisReplica implements Replica {
                 getRole(log != null),
                 info.getCurrentTerm(),
                 leaderId.isEmpty() ? null : leaderId,
+                log == null ? 0 : monitor.countLiveReplicas(),
+                clients.size() + 1,
                 info.getLastAppliedIndex(),
                 writeCount,
                 writeCount >= BACKLOG_WRITE_COUNT);
@@ -175,9 +182,12 @@ final class RatisReplica implements Replica {
 
     @Override
     public void close() {
-        stopped.set(true);
+        boolean wasRunning = !stopped.getAndSet(true);
         disconnect();
         monitor.close();
+        if (wasRunning && gate.isOpen() && !clients.isEmpty()) {
+            recordStop();
+        }
         threads.shutdown();
         try {
             if (!threads.awaitTermination(10, TimeUnit.SECONDS)) {
@@ -188,6 +198,23 @@ final class RatisReplica implements Replica {
         }
         RatisInternals.stopCacheEviction(division);
         IOUtils.cleanup(LOGGER, server, directory);
+    }
+
+    private PeerClient createClient(Member peer) {
+        return new PeerClient(peer, incarnation, config.sslContext(), failureDetector);
+    }
+
+    /** Uses new connections: the state is final only because Raft's own are closed. */
+    private void recordStop() {
+        try {
+            StopRecords.sendRecord(
+                    monitor.getOwnState(),
+                    config.peers().stream().map(this::createClient).toList(),
+                    threads,
+                    STOP_TIMEOUT_FACTOR * failureDetector.getTimeoutNs());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private Role getRole(boolean elected) {
@@ -207,7 +234,8 @@ final class RatisReplica implements Replica {
                 RatisInternals.becomeFollower(division, division.getInfo().getCurrentTerm() + RESTORE_TERM_INCREMENT);
             }
             SnapshotStore snapshots = (SnapshotStore) division.getStateMachine().getStateMachineStorage();
-            peerServer.start(new PeerService(division, snapshots, gate, failureDetector, monitor, leadership));
+            peerServer.start(
+                    new PeerService(division, directory, snapshots, gate, failureDetector, monitor, leadership));
             monitor.run();
         } catch (IOException | InterruptedException | RuntimeException e) {
             fail(e);
@@ -239,18 +267,18 @@ final class RatisReplica implements Replica {
                 .map(id -> RaftPeer.newBuilder().setId(id).build())
                 .toList();
         PeerTransport transport =
-                new PeerTransport(config.listenAddress(), clients, gate, leadership, tuning, this::fail);
+                new PeerTransport(config.listenAddress(), clients, gate, directory, leadership, tuning, this::fail);
         RaftServer newServer = RaftServer.newBuilder()
                 .setServerId(members.get(0).getId())
                 .setGroup(RaftGroup.valueOf(RaftGroupId.valueOf(directory.getGroupUuid()), members))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.create(directory.getRaftDirectory(), tuning, !clients.isEmpty()))
                 .setParameters(transport.toParameters())
-                .setStateMachine(
-                        new StoreStateMachine(new SnapshotStore(directory), leadership, tuning, threads, this::fail))
+                .setStateMachine(new StoreStateMachine(directory, leadership, tuning, threads, this::fail))
                 .build();
         try {
             newServer.start();
+            directory.syncDirectories();
             RatisInternals.stopPauseMonitor(newServer);
             checkContiguous(newServer
                     .getDivision(RaftGroupId.valueOf(directory.getGroupUuid()))

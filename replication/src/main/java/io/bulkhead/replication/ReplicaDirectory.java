@@ -35,6 +35,7 @@ final class ReplicaDirectory implements Closeable {
     private final UUID groupUuid;
     private final FileChannel lockFile;
     private volatile boolean damaged;
+    private volatile List<Path> syncedLogFiles = List.of();
 
     ReplicaDirectory(ReplicaConfig config) throws IOException {
         root = config.directory().toAbsolutePath().normalize();
@@ -89,6 +90,7 @@ final class ReplicaDirectory implements Closeable {
         for (String marker : List.of(RECOVERING_MARKER, FORCE_RECOVERY_MARKER, RESTORED_MARKER, DAMAGED_MARKER)) {
             Files.deleteIfExists(root.resolve(marker));
         }
+        sync(root);
         damaged = false;
     }
 
@@ -112,11 +114,47 @@ final class ReplicaDirectory implements Closeable {
         lockFile.close();
     }
 
+    /** Flushes the directories that Ratis creates at its start, and their entries in their parents. */
+    void syncDirectories() throws IOException {
+        for (Path path : List.of(getLogDirectory(), getGroupDirectory(), getRaftDirectory(), root)) {
+            sync(path);
+        }
+        Path parent = root.resolve("..");
+        if (Files.isReadable(parent)) {
+            sync(parent);
+        }
+    }
+
+    /** Ratis flushes the contents of its segments and of the file with its term and vote, but not their names. */
+    void syncLogDirectory() throws IOException {
+        sync(getLogDirectory());
+    }
+
+    /** Spares a commit the second fsync, unless a segment was created, renamed or deleted. */
+    void syncNewSegments() throws IOException {
+        try (Stream<Path> listing = Files.list(getLogDirectory())) {
+            List<Path> files = listing.toList();
+            if (!files.equals(syncedLogFiles)) {
+                syncLogDirectory();
+                syncedLogFiles = files;
+            }
+        }
+    }
+
+    /** A truncation may delete a segment, and the next append create another of the same name. */
+    void recordTruncation() {
+        syncedLogFiles = List.of();
+    }
+
     /** Flushes a file or a directory to the disk. */
     static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }
+    }
+
+    private Path getLogDirectory() {
+        return getGroupDirectory().resolve("current");
     }
 
     private Path getGroupDirectory() {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's state at one moment, for readiness checks and metrics.
  *
  * @param leaderId the leader that this replica knows of, if any
+ * @param liveReplicaCount on a leader, the replicas that have answered it recently, itself included; else 0
  * @param appliedIndex the index of the last log entry applied to the store
  * @param uncommittedWriteCount the number of writes that this leader has accepted and not yet committed
  * @param backlogged whether so many writes are uncommitted that the leader should refuse new requests
@@ -14,6 +15,8 @@ public record ReplicaStatus(
         Role role,
         long term,
         @Nullable String leaderId,
+        int liveReplicaCount,
+        int replicaCount,
         long appliedIndex,
         long uncommittedWriteCount,
         boolean backlogged) {
@@ -27,8 +30,9 @@ public record ReplicaStatus(
         STOPPED
     }
 
-    /** Returns whether the replica votes, in a group that has a leader. */
+    /** Returns whether the replica votes, in a group that has a leader and a quorum. */
     public boolean isReady() {
-        return role == Role.LEADER || (role == Role.FOLLOWER && leaderId != null);
+        return (role == Role.LEADER && 2 * liveReplicaCount > replicaCount)
+                || (role == Role.FOLLOWER && leaderId != null);
     }
 }

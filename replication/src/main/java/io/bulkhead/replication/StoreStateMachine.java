@@ -30,6 +30,7 @@ final class StoreStateMachine extends BaseStateMachine {
     private static final long APPLY_POLL_INTERVAL_NS = 1_000_000;
     private static final CompletableFuture<Message> EMPTY_REPLY = CompletableFuture.completedFuture(Message.EMPTY);
 
+    private final ReplicaDirectory directory;
     private final SnapshotStore snapshots;
     private final Leadership leadership;
     private final SnapshotPolicy snapshotPolicy;
@@ -49,12 +50,13 @@ final class StoreStateMachine extends BaseStateMachine {
     private @Nullable TermIndex tablesPosition;
 
     StoreStateMachine(
-            SnapshotStore snapshots,
+            ReplicaDirectory directory,
             Leadership leadership,
             Tuning tuning,
             Executor backgroundExecutor,
             Consumer<Exception> onFailure) {
-        this.snapshots = snapshots;
+        this.directory = directory;
+        snapshots = new SnapshotStore(directory);
         this.leadership = leadership;
         snapshotPolicy = new SnapshotPolicy(tuning);
         this.backgroundExecutor = backgroundExecutor;
@@ -155,6 +157,23 @@ final class StoreStateMachine extends BaseStateMachine {
         } catch (IOException e) {
             onFailure.accept(e);
         }
+    }
+
+    /** Ratis's log writer calls this before it counts the entries up to {@code logIndex} as durable. */
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        try {
+            directory.syncNewSegments();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> truncate(long logIndex) {
+        directory.recordTruncation();
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class TestGroup {
     private final PortAllocator ports = new PortAllocator();
     private final List<TestReplica> replicas = new ArrayList<>();
     private final Map<List<Integer>, TestLink> links = new HashMap<>();
+    private final BitSet isolatedIndexes = new BitSet();
     private final Map<Long, String> committedValues = new TreeMap<>();
 
     TestGroup(Path directory, int size, Tuning tuning) throws Exception {
@@ -101,11 +103,15 @@ final class TestGroup {
     }
 
     void setIsolated(TestReplica replica, boolean isolated) {
-        links.forEach((ends, link) -> {
-            if (ends.contains(replicas.indexOf(replica))) {
-                link.setBlocked(isolated);
-            }
-        });
+        isolatedIndexes.set(replicas.indexOf(replica), isolated);
+        links.forEach((ends, link) -> link.setBlocked(ends.stream().anyMatch(isolatedIndexes::get)));
+    }
+
+    /** Stops {@code replica} without a last message to its peers. */
+    void crash(TestReplica replica) throws Exception {
+        setIsolated(replica, true);
+        replica.stop();
+        setIsolated(replica, false);
     }
 
     TestReplica awaitLeader() {
