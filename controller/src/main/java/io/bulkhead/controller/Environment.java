@@ -23,6 +23,10 @@ public interface Environment {
 
     LeaderLog getLog();
 
+    default Settings getSettings() {
+        return Settings.DEFAULTS;
+    }
+
     /** Returns the present alarms about the group's own replicas, without their times. */
     default List<Alarm> listReplicaAlarms() {
         return List.of();

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.GeneralCodingRules.NO_CLASSES_SHOULD_ACCESS_STANDARD_STREAMS;
 import static java.util.function.Predicate.not;
@@ -12,12 +13,21 @@ import com.google.protobuf.MessageLiteOrBuilder;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowLog;
+import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathEditor;
+import io.bulkhead.controller.parent.state.RequestEditor;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import java.security.SecureRandom;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -91,5 +101,39 @@ class ArchitectureTest {
                                 not(belongToAnyOf(
                                         DataPlane.class, LeaderLog.class, StoreContents.class, Write.class)))))
                 .check(CLASSES);
+    }
+
+    @Test
+    void onlyTheUpdateEngineChangesPathState() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("..parent.state", "..parent.update")
+                .should()
+                .dependOnClassesThat(belongToAnyOf(PathEditor.class, RequestEditor.class, FlowLog.class))
+                .check(CLASSES);
+        fields().that()
+                .areDeclaredInClassesThat(
+                        belongToAnyOf(Flow.class, Path.class, Route.class, FlowTable.class, RouteTable.class))
+                .and()
+                .arePublic()
+                .should()
+                .beFinal()
+                .check(CLASSES);
+    }
+
+    @Test
+    void parentPackagesUseOnlyThoseBelowThem() {
+        List<String> layers = List.of(
+                "..parent.state", "..parent.child", "..parent.update", "..parent.detection", "..controller.region");
+        for (int index = 0; index < layers.size() - 1; index++) {
+            noClasses()
+                    .that()
+                    .resideInAPackage(layers.get(index))
+                    .should()
+                    .dependOnClassesThat(resideInAnyPackage(
+                                    layers.subList(index + 1, layers.size()).toArray(String[]::new))
+                            .or(resideInAnyPackage("..parent.operations", "..parent.api", "..controller.parent")))
+                    .check(CLASSES);
+        }
     }
 }

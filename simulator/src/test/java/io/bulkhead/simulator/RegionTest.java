@@ -16,6 +16,7 @@ import io.bulkhead.protocol.BlockedFlow;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.DomainLeg;
 import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
@@ -219,7 +220,8 @@ class RegionTest {
         fixture.putFlow(added, 5_000);
 
         assertThat(fixture.getRecord(added).getRefusal().getReason()).isEqualTo(RefusalReason.DOMAIN_UNAVAILABLE);
-        assertThat(fixture.getRecord(deleted).getState()).isEqualTo(FlowState.DELETED);
+        assertThat(fixture.getRecord(deleted).getState()).isEqualTo(FlowState.PENDING);
+        assertThat(fixture.getRecord(deleted).getHealth().getCause()).isEqualTo(FlowHealth.Cause.REMOVAL_UNCONFIRMED);
         assertThat(fixture.getParentMetric("bulkhead_routes"))
                 .as("routes that are still reserved")
                 .isEqualTo(1);

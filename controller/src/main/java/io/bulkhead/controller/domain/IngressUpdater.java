@@ -206,7 +206,7 @@ final class IngressUpdater {
                 if (!flow.paths.isEmpty()) {
                     return reject(Rejection.FAILED_KEPT_VERSION);
                 }
-            } else if (flow.paths.indexOf(path) == 0) {
+            } else if (flow.paths.indexOf(path) == 0 && !newPaths.isEmpty()) {
                 paths.add(0, path);
             } else if (flow.paths.contains(path) || canAdopt(flow, path)) {
                 paths.add(path);

@@ -6,11 +6,11 @@ import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.controller.parent.update.ActiveUpdates;
-import io.bulkhead.controller.parent.update.Synchronizer;
+import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Connection;
@@ -45,34 +45,23 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final Children children;
     private final AbstractNetwork network;
     private final TrustRegistry trust;
-    private final ActiveUpdates updates;
-    private final Synchronizer synchronizer;
+    private final UpdateEngine engine;
     private final ReportHandler reports;
     private final Map<Connection<ParentMessage>, Peer> peers = new LinkedHashMap<>();
     private final long electedNs;
     private long warmUpEndNs;
     private boolean hasUnwelcomedPeers;
 
-    ChildSessions(
-            Environment environment,
-            BoundaryTopology topology,
-            Children children,
-            AbstractNetwork network,
-            TrustRegistry trust,
-            ActiveUpdates updates,
-            Synchronizer synchronizer,
-            ReportHandler reports,
-            long electedNs) {
-        this.environment = environment;
-        this.topology = topology;
-        this.children = children;
-        this.network = network;
-        this.trust = trust;
-        this.updates = updates;
-        this.synchronizer = synchronizer;
+    ChildSessions(ParentContext context, UpdateEngine engine, ReportHandler reports, long electedNs) {
+        environment = context.environment();
+        topology = context.topology();
+        children = context.children();
+        network = context.network();
+        trust = context.trust();
+        this.engine = engine;
         this.reports = reports;
         this.electedNs = electedNs;
-        warmUpEndNs = electedNs + Timing.FAILOVER_GRACE_NS;
+        warmUpEndNs = electedNs + environment.getSettings().failoverGraceNs();
     }
 
     @Override
@@ -133,10 +122,11 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
                                 .filter(other -> other.getSession() != null)
                                 .count()
                 > children.getAll().size()) {
-            warmUpEndNs = Math.min(warmUpEndNs, nowNs + Timing.STEP_TIMEOUT_NS);
+            warmUpEndNs =
+                    Math.min(warmUpEndNs, nowNs + environment.getSettings().deadlineNs());
         }
         LOG.info("Session with domain {} opened in its term {}", child.id, hello.getChildTerm());
-        synchronizer.synchronize(child, session, hello, nowNs);
+        engine.onSessionOpened(child, session, hello, nowNs);
         reports.handleReport(child, session, hello.getReport(), nowNs);
     }
 
@@ -153,8 +143,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         peers.remove(session.connection);
         session.connection.close(reason);
         network.onSessionLost(child);
-        updates.findUpdates(update -> update.domains.get(child.number))
-                .forEach(update -> updates.restart(update, nowNs));
+        engine.onSessionEnded(child, nowNs);
     }
 
     /** Returns whether a new leader should still wait for its children, rather than plan around them. */
@@ -168,7 +157,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
                     child.getSession() == null ? 0 : child.getSession().getLagNs(nowNs) - deadlines.getCongestionNs();
             if (lagNs > MAX_LAG_NS) {
                 endSession(child, "it has applied no command for " + lagNs / Timing.MS + " ms");
-            } else if (lagNs > Timing.STEP_TIMEOUT_NS) {
+            } else if (lagNs > environment.getSettings().deadlineNs()) {
                 trust.markSlow(child.number, nowNs);
             }
         }
@@ -176,7 +165,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     void sendMessages(long nowNs) {
         // Paths that the last leader was draining are not logged, and synchronizing removes them.
-        if (hasUnwelcomedPeers && nowNs - electedNs >= Timing.DRAIN_NS) {
+        if (hasUnwelcomedPeers && nowNs - electedNs >= environment.getSettings().drainNs()) {
             hasUnwelcomedPeers = false;
             peers.forEach((connection, peer) -> sendWelcome(connection, peer, nowNs));
         }

@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent;
 
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.detection.LatencyAuditor;
@@ -10,17 +11,10 @@ import io.bulkhead.controller.parent.detection.RouteMonitor;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
-import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
-import io.bulkhead.controller.parent.update.ActiveUpdates;
-import io.bulkhead.controller.parent.update.Committer;
 import io.bulkhead.controller.parent.update.FailureHandler;
-import io.bulkhead.controller.parent.update.FlowDamper;
-import io.bulkhead.controller.parent.update.Installer;
-import io.bulkhead.controller.parent.update.Planner;
-import io.bulkhead.controller.parent.update.RetryQueue;
-import io.bulkhead.controller.parent.update.Update;
+import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.PortStatus;
@@ -41,49 +35,34 @@ public final class ReportHandler {
     private final RouteTable routes;
     private final AbstractNetwork network;
     private final TrustRegistry trust;
-    private final RetryQueue retries;
-    private final ActiveUpdates updates;
-    private final Planner planner;
-    private final Installer installer;
-    private final Committer committer;
+    private final ParentContext context;
+    private final UpdateEngine engine;
     private final FailureHandler failures;
     private final RouteMonitor monitor;
     private final Operations operations;
-    private final FlowDamper damper;
+
     private final LatencyAuditor auditor;
     private final LiarEvacuator liarEvacuator;
     private long ignoredClaimCount;
     private BiConsumer<Child, Report> listener = (child, report) -> {};
 
     ReportHandler(
-            FlowTable flows,
-            RouteTable routes,
-            AbstractNetwork network,
-            TrustRegistry trust,
-            RetryQueue retries,
-            ActiveUpdates updates,
-            Planner planner,
-            Installer installer,
-            Committer committer,
-            FailureHandler failures,
+            ParentContext context,
+            UpdateEngine engine,
             RouteMonitor monitor,
             Operations operations,
-            FlowDamper damper,
             LatencyAuditor auditor) {
-        this.flows = flows;
-        this.routes = routes;
-        this.network = network;
-        this.trust = trust;
-        this.retries = retries;
-        this.updates = updates;
-        this.planner = planner;
-        this.installer = installer;
-        this.committer = committer;
-        this.failures = failures;
+        this.context = context;
+        this.engine = engine;
+        flows = context.flows();
+        routes = context.routes();
+        network = context.network();
+        trust = context.trust();
+        failures = engine.failures;
         liarEvacuator = new LiarEvacuator(routes, trust, failures);
         this.monitor = monitor;
         this.operations = operations;
-        this.damper = damper;
+
         this.auditor = auditor;
     }
 
@@ -107,22 +86,22 @@ public final class ReportHandler {
         report.getUnconfirmedRoutesList().stream()
                 .distinct()
                 .forEach(label -> handleUnconfirmedRoute(child, label, nowNs));
-        report.getRepliesList().forEach(reply -> planner.onReply(child, reply));
+        report.getRepliesList().forEach(reply -> context.rounds().onReply(child.number, reply));
         report.getIngressesList().forEach(status -> handleIngressStatus(child, status, nowNs));
         for (BrokenPath broken : report.getBrokenPathsList()) {
             Flow flow = flows.findByKey(broken.getFlowKey());
             if (flow != null && flow.source.getDomain() == child.number) {
-                damper.handleBrokenPath(flow, broken.getVersion(), nowNs);
+                engine.onPathBroken(flow, broken.getVersion(), nowNs);
             }
         }
         for (int index = 0; index < report.getRemovedFlowsCount(); index++) {
             Flow flow = flows.findByKey(report.getRemovedFlows(index));
             if (flow != null && flow.source.getDomain() == child.number) {
-                committer.completeRemoval(flow);
+                engine.onRemovalConfirmed(flow);
             }
         }
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
-            installer.onProbeReceived(child, report.getReceivedProbes(index));
+            engine.onProbeReceived(child.number, report.getReceivedProbes(index));
             if (index < report.getProbeTimesNsCount()) {
                 auditor.onProbeReceived(child, report.getReceivedProbes(index), report.getProbeTimesNs(index));
             }
@@ -130,7 +109,7 @@ public final class ReportHandler {
         report.getLostHoldsList().forEach(flowKey -> handleLostHold(child, flowKey, nowNs));
         report.getCountersList().forEach(counters -> monitor.onCounters(child, counters));
         operations.handleReport(child, report);
-        retries.onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
+        context.changes().onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
         if (report.hasMembers() && child.isRegion) {
             child.setMembers(report.getMembers().getMembersList());
         }
@@ -163,7 +142,7 @@ public final class ReportHandler {
         Flow flow = flows.findByKey(status.getFlowKey());
         if (flow != null && flow.source.getDomain() == child.number) {
             child.setLastFlowStatusNs(nowNs);
-            damper.handleStatus(flow, status, nowNs);
+            engine.onStatus(flow, status, nowNs);
         } else if (flow != null) {
             ignoredClaimCount++;
             if (!child.foreignStatusLimit.tryAcquire(nowNs)) {
@@ -174,12 +153,8 @@ public final class ReportHandler {
 
     private void handleLostHold(Child child, long flowKey, long nowNs) {
         Flow flow = flows.findByKey(flowKey);
-        Update update = flow == null ? null : flow.owner.getUpdate();
-        if (update != null && update.domains.get(child.number)) {
-            if (update.flow.getFailedUpdateCount() > 0 && !update.flow.hasEndpointIn(child.number)) {
-                update.flow.getOrCreateStrikes().strikeDomain(child.number, nowNs);
-            }
-            updates.restart(update, nowNs);
+        if (flow != null) {
+            engine.onHoldLost(flow.owner, child.number, nowNs);
         }
     }
 
@@ -197,17 +172,8 @@ public final class ReportHandler {
 
     private void handleUnconfirmedRoute(Child child, int label, long nowNs) {
         Route route = routes.findRoute(label);
-        if (route == null || route.findDomainIndex(child.number) < 0) {
-            return;
-        }
-        for (Path path : List.copyOf(route.paths)) {
-            Update update = path.flow.getUpdate();
-            if (update != null && update.newPaths.contains(path)) {
-                if (!path.flow.hasEndpointIn(child.number)) {
-                    path.flow.getOrCreateStrikes().strikeDomain(child.number, nowNs);
-                }
-                updates.restart(update, nowNs);
-            }
+        if (route != null && route.findDomainIndex(child.number) >= 0) {
+            engine.onRouteUnconfirmed(route, child.number, nowNs);
         }
     }
 }

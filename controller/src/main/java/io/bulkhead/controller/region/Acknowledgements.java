@@ -1,9 +1,9 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
 import io.bulkhead.protocol.Commands;
@@ -18,8 +18,8 @@ import java.util.List;
  * routes of a child that is absent or late are reported as unconfirmed, so that it cannot stall the whole region.
  */
 final class Acknowledgements {
-    /** Leaves time for the report within the parent's {@link Timing#STEP_TIMEOUT_NS}. */
-    private static final long HOP_TIMEOUT_NS = Timing.STEP_TIMEOUT_NS * 3 / 5;
+    /** Leaves time for the report within the parent's {@link Settings#deadlineNs}. */
+    private static final long HOP_TIMEOUT_NS = Settings.DEFAULTS.deadlineNs() * 3 / 5;
 
     /** The routes whose hops one child has been sent. */
     private record Wait(Child child, Session session, List<Route> routes) {}

@@ -7,10 +7,9 @@ import io.bulkhead.controller.parent.state.InheritedFlow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
-import io.bulkhead.controller.parent.update.Committer;
+import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.openflow.DataPlane;
-import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressPath;
 import io.bulkhead.protocol.IngressStatus;
@@ -34,25 +33,21 @@ final class InheritedFlows implements RouteTable.Listener {
 
     private final RegionContext context;
     private final FlowTable flows;
-    private final Committer committer;
+    private final UpdateEngine engine;
     private final InheritedRoutes routes;
     private final RegionPlanner planner;
     private final UpwardReport report;
     private List<Flow> changedFlows = new ArrayList<>();
 
-    InheritedFlows(
-            RegionContext context,
-            Committer committer,
-            InheritedRoutes routes,
-            RegionPlanner planner,
-            UpwardReport report) {
+    InheritedFlows(RegionContext context, InheritedRoutes routes, RegionPlanner planner, UpwardReport report) {
+
         this.context = context;
-        this.committer = committer;
+        engine = context.engine();
         this.routes = routes;
         this.planner = planner;
         this.report = report;
         flows = context.flows();
-        flows.setChangeListener(this::markChanged);
+        flows.addChangeListener(this::markChanged);
         context.routes().addListener(this);
     }
 
@@ -90,7 +85,7 @@ final class InheritedFlows implements RouteTable.Listener {
             report.editAwaited().addRemovedFlows(flowKey);
         } else {
             getInherited(flow).pendingOffer = null;
-            flows.requestDelete(flow);
+            engine.requests.requestDelete(flow);
         }
     }
 
@@ -106,7 +101,7 @@ final class InheritedFlows implements RouteTable.Listener {
         } else if (ingress.getEpoch() > inherited.epoch) {
             inherited.pendingOffer = ingress;
         }
-        flows.invalidate(flow);
+        engine.invalidateFlow(flow);
     }
 
     private @Nullable Flow findOrCreateFlow(Ingress ingress) {
@@ -125,9 +120,7 @@ final class InheritedFlows implements RouteTable.Listener {
                 .setReverse(ingress.getReverse())
                 .setDestinationIp(ingress.getDestinationIp())
                 .build();
-        flow = InheritedFlow.createFlow(context.topology(), ingress.getFlowKey(), ingress.getSpec(), record);
-        flows.add(flow);
-        return flow;
+        return engine.requests.addInheritedFlow(ingress.getFlowKey(), ingress.getSpec(), record);
     }
 
     private void adoptRequest(Flow flow, Ingress ingress) {
@@ -135,14 +128,7 @@ final class InheritedFlows implements RouteTable.Listener {
         inherited.epoch = ingress.getEpoch();
         inherited.isDelegated = ingress.getDelegated()
                 && flow.destination.getDomain() != context.topology().getOutsideDomain();
-        if (flow.getRevision() != ingress.getRevision()) {
-            flow.setRevision(ingress.getRevision());
-            flow.setCause(ChangeCause.REQUEST);
-            flow.setFailedUpdateCount(0);
-            flows.publishState(flow, FlowState.PENDING, null);
-        }
-        flow.setSpec(ingress.getSpec());
-        flows.markDirty(flow);
+        engine.requests.setRequest(flow, ingress.getSpec(), ingress.getRevision());
     }
 
     /** Passes on the offers that can go now, and reports the changed flows. It runs after they have been reconciled. */
@@ -151,15 +137,15 @@ final class InheritedFlows implements RouteTable.Listener {
         changedFlows = new ArrayList<>();
         for (Flow flow : reviewed) {
             InheritedFlow inherited = getInherited(flow);
-            if (flow.isScheduled()) {
+            if (UpdateEngine.isScheduled(flow)) {
                 changedFlows.add(flow);
                 continue;
             }
             if (inherited.pendingOffer != null && !flow.isAwaitingIngress()) {
                 forwardOffer(flow, inherited.pendingOffer, nowNs);
             }
-            inherited.needsReview = flow.isScheduled();
-            if (flow.isScheduled()) {
+            inherited.needsReview = UpdateEngine.isScheduled(flow);
+            if (UpdateEngine.isScheduled(flow)) {
                 changedFlows.add(flow);
             } else if (flow.getState() == FlowState.DELETED) {
                 report.editAwaited().addRemovedFlows(flow.key);
@@ -173,13 +159,16 @@ final class InheritedFlows implements RouteTable.Listener {
     private void forwardOffer(Flow flow, Ingress offer, long nowNs) {
         getInherited(flow).pendingOffer = null;
         adoptRequest(flow, offer);
-        Path survivor = null;
+        List<Path> keptPaths = new ArrayList<>(MAX_PATH_COUNT);
         List<PathRecord> records = new ArrayList<>(MAX_PATH_COUNT);
         boolean isValid = offer.getPathsCount() <= MAX_PATH_COUNT
                 && context.children().getSource(flow).getSession() != null;
         for (IngressPath offered : offer.getPathsList()) {
             if (offered.getFirstLegId() == 0) {
-                survivor = Path.findVersion(flow.getPaths(), offered.getVersion());
+                Path survivor = Path.findVersion(flow.getPaths(), offered.getVersion());
+                if (survivor != null) {
+                    keptPaths.add(survivor);
+                }
                 // Without the kept version, the rest of the offer is an improvement only on having no path.
                 isValid &= survivor != null || flow.getPaths().isEmpty();
             } else {
@@ -188,18 +177,13 @@ final class InheritedFlows implements RouteTable.Listener {
                 records.add(record);
             }
         }
-        if (!isValid || (survivor == null && records.isEmpty())) {
+        if (!isValid || (keptPaths.isEmpty() && records.isEmpty())) {
             planner.releaseHold(flow.key);
-            flows.schedule(flow);
+            engine.scheduleFlow(flow);
             return;
         }
         planner.consumeHold(flow.key);
-        committer.offerPaths(
-                flow,
-                survivor,
-                records.stream()
-                        .map(record -> context.routes().restorePath(flow, record, nowNs))
-                        .toList());
+        engine.requests.commitInheritedPaths(flow, keptPaths, records, nowNs);
     }
 
     /** Returns null if the path's route does not start at the flow's ingress, or has failed. */
@@ -276,7 +260,7 @@ final class InheritedFlows implements RouteTable.Listener {
             for (Flow flow : child.ingressFlows) {
                 if (getInherited(flow).pendingOffer != null) {
                     getInherited(flow).pendingOffer = null;
-                    flows.schedule(flow);
+                    engine.scheduleFlow(flow);
                 }
             }
         }

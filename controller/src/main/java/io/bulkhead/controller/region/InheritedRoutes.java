@@ -43,6 +43,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                         stored.getRoute(),
                         RegionLeg.splitRoute(context.topology(), stored.getRoute()),
                         stored.getRateKbps(),
+                        false,
                         context.environment().getTimeNs()));
     }
 
@@ -109,7 +110,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         } else if (entry.legs().stream().noneMatch(leg -> leg.id() == first.getLegId())) {
             context.failures().failRoute(entry.route(), nowNs);
         } else if (!entry.route().isFailed()) {
-            context.routes().setInheritedRate(entry.route(), first.getRateKbps());
+            context.engine().requests.setInheritedRate(entry.route(), first.getRateKbps(), first.getIsOverbooked());
             return entry.route();
         }
         return null;
@@ -117,7 +118,9 @@ final class InheritedRoutes implements RouteTable.Listener {
 
     private @Nullable Route createRoute(List<Hop> hops, long nowNs) {
         int label = hops.get(0).getRouteLabel();
-        RouteRecord.Builder record = RouteRecord.newBuilder().setLabel(label);
+        RouteRecord.Builder record = RouteRecord.newBuilder()
+                .setLabel(label)
+                .setQueueClass(hops.get(0).getQueueClass());
         List<RegionLeg> routeLegs = new ArrayList<>(hops.size());
         for (Hop hop : hops) {
             RegionLeg leg = legs.findLeg(hop.getLegId());
@@ -129,7 +132,12 @@ final class InheritedRoutes implements RouteTable.Listener {
             // This appends the links and leg IDs, and takes the prefix of the one leg that can have it.
             record.mergeFrom(leg.route()).setEndpoint(hop.getEndpoint());
         }
-        return addRoute(record.build(), routeLegs, hops.get(0).getRateKbps(), nowNs);
+        return addRoute(
+                record.build(),
+                routeLegs,
+                hops.get(0).getRateKbps(),
+                hops.get(0).getIsOverbooked(),
+                nowNs);
     }
 
     private boolean isValid(Hop hop, RegionLeg leg) {
@@ -156,8 +164,9 @@ final class InheritedRoutes implements RouteTable.Listener {
                 || topology.getToDomain(leg.route().getLinks(linkCount - 1)) != topology.getOutsideDomain();
     }
 
-    private Route addRoute(RouteRecord record, List<RegionLeg> routeLegs, long rateKbps, long nowNs) {
-        Route route = context.routes().addInheritedRoute(record, rateKbps, nowNs);
+    private Route addRoute(
+            RouteRecord record, List<RegionLeg> routeLegs, long rateKbps, boolean isOverbooked, long nowNs) {
+        Route route = context.engine().requests.addInheritedRoute(record, rateKbps, isOverbooked, nowNs);
         entries.put(route.label, new Entry(route, routeLegs));
         legs.acquireLegs(routeLegs);
         return route;
@@ -168,7 +177,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         if (!route.paths.isEmpty()) {
             context.failures().failRoute(route, nowNs);
         }
-        context.routes().setInheritedRate(route, 0);
+        context.engine().requests.setInheritedRate(route, 0, false);
         entries.remove(route.label);
         legs.releaseLegs(entry.legs());
         context.batch().delete(LogBatch.INHERITED_ROUTE_TABLE, route.label);
@@ -182,6 +191,8 @@ final class InheritedRoutes implements RouteTable.Listener {
                         .setRouteLabel(route.label)
                         .setEntryPort(getEntryPort(leg))
                         .setLegId(leg.id())
+                        .setQueueClass(route.record.getQueueClass())
+                        .setIsOverbooked(route.isOverbooked())
                         .setRateKbps(route.getRateKbps());
                 if (endsAtEndpoint(leg)) {
                     hop.setEndpoint(route.record.getEndpoint());

@@ -12,7 +12,6 @@ import io.bulkhead.controller.parent.detection.RouteMonitor;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.controller.parent.update.Committer;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.protocol.ChildMessage;
@@ -56,7 +55,6 @@ public final class Region implements Uplink.Child {
     public Region(
             RegionContext context,
             StoreContents store,
-            Committer committer,
             RouteMonitor monitor,
             LossAttribution attribution,
             OverviewBuilder overviews,
@@ -68,7 +66,7 @@ public final class Region implements Uplink.Child {
         holds = new RegionHolds(context, legs);
         planner = new RegionPlanner(context, legs, holds, report);
         routes = new InheritedRoutes(context, store, legs, report);
-        flows = new InheritedFlows(context, committer, routes, planner, report);
+        flows = new InheritedFlows(context, routes, planner, report);
         losses = new InheritedLosses(context, routes, attribution);
         relay = new ObservationRelay(context, routes, monitor, report);
         advertiser = new RegionAdvertiser(context, overviews, report);

@@ -11,6 +11,7 @@ import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.routing.BoundaryTopology;
 
 /** The parts of a parent that its side toward the group above shares. */
@@ -26,4 +27,8 @@ public record RegionContext(
         AbstractNetwork network,
         TrustRegistry trust,
         Deadlines deadlines,
-        FailureHandler failures) {}
+        UpdateEngine engine) {
+    FailureHandler failures() {
+        return engine.failures;
+    }
+}

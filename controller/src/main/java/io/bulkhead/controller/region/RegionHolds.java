@@ -3,8 +3,9 @@ package io.bulkhead.controller.region;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.update.Update;
+import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.routing.RegionLeg;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.BitSet;
@@ -21,7 +22,7 @@ final class RegionHolds {
         int ingressDomain;
 
         int bandwidthKbps;
-        int[] links = Update.NO_LINKS;
+        int[] links = IntArrays.EMPTY_ARRAY;
         BitSet domains = new BitSet();
         List<RegionLeg> legs = List.of();
     }
@@ -126,7 +127,7 @@ final class RegionHolds {
 
     private void releaseOwnResources(Hold hold) {
         context.ledger().release(hold.links, hold.bandwidthKbps);
-        hold.links = Update.NO_LINKS;
+        hold.links = IntArrays.EMPTY_ARRAY;
         legs.releaseLegs(hold.legs);
         hold.legs = List.of();
     }
@@ -137,10 +138,10 @@ final class RegionHolds {
             return;
         }
         flow.getInherited().isHeld = isHeld;
-        if (isHeld && flow.getUpdate() != null) {
-            context.flows().invalidate(flow);
+        if (isHeld && UpdateEngine.hasUpdate(flow)) {
+            context.engine().invalidateFlow(flow);
         } else if (flow.getInherited().isDelegated) {
-            context.flows().schedule(flow);
+            context.engine().scheduleFlow(flow);
         }
     }
 }

@@ -1,12 +1,13 @@
 package io.bulkhead.controller.region;
 
 import com.google.common.collect.Lists;
+import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ReserveRounds;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.controller.parent.update.Update;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
@@ -15,6 +16,7 @@ import io.bulkhead.routing.RegionNegotiation;
 import io.bulkhead.routing.RegionRequest;
 import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -31,11 +33,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the Reserves of a region's parent, by negotiating with the region's own children. */
 final class RegionPlanner {
-    /** For a transit child. It leaves time to find other legs within the parent's {@link Timing#STEP_TIMEOUT_NS}. */
-    private static final long TRANSIT_TIMEOUT_NS = Timing.STEP_TIMEOUT_NS / 2;
+    /** For a transit child. It leaves time to find other legs within the parent's {@link Settings#deadlineNs}. */
+    private static final long TRANSIT_TIMEOUT_NS = Settings.DEFAULTS.deadlineNs() / 2;
 
     /** Likewise below the parent's, which would blame the whole region. */
-    private static final long ENDPOINT_TIMEOUT_NS = Timing.ENDPOINT_TIMEOUT_NS * 2 / 3;
+    private static final long ENDPOINT_TIMEOUT_NS = Settings.DEFAULTS.endpointTimeoutNs() * 2 / 3;
 
     private static final long CHECK_INTERVAL_NS = 25 * Timing.MS;
     private static final int SEARCHES_PER_TASK = 16;
@@ -174,7 +176,7 @@ final class RegionPlanner {
         boolean isBlocked = (flow != null && flow.isAwaitingIngress())
                 || isFailingOver(request.resolved.getSourceDomain(), nowNs)
                 || isFailingOver(request.resolved.getDestinationDomain(), nowNs);
-        return !isBlocked || nowNs - request.waitStartNs > Timing.FAILOVER_GRACE_NS;
+        return !isBlocked || nowNs - request.waitStartNs > Settings.DEFAULTS.failoverGraceNs();
     }
 
     private boolean isFailingOver(int domain, long nowNs) {
@@ -191,7 +193,7 @@ final class RegionPlanner {
             avoidedDomains = (BitSet) avoidedDomains.clone();
             avoidedDomains.or(context.trust().getLastResorts());
         }
-        holdLinks(request, Update.NO_LINKS);
+        holdLinks(request, IntArrays.EMPTY_ARRAY);
         request.negotiation = new RegionNegotiation(request.resolved, avoidedDomains);
         queueSearch(request);
     }
@@ -272,7 +274,7 @@ final class RegionPlanner {
         }
     }
 
-    /** Must be the last part of a step that sends to children, for the reason given at {@link Planner#advanceUpdates}. */
+    /** Must be the last part of a step that sends to children, for the reason given at {@link ReserveRounds#beginRound}. */
     void advanceRequests(long nowNs) {
         if (nowNs - checkedNs >= CHECK_INTERVAL_NS) {
             report.addUnblockedBandwidths(
@@ -327,7 +329,7 @@ final class RegionPlanner {
             negotiation.dropDomain(domain);
         }
         if (lateDomains.length > 0) {
-            holdLinks(request, Update.NO_LINKS);
+            holdLinks(request, IntArrays.EMPTY_ARRAY);
             queueSearch(request);
         }
     }
@@ -357,7 +359,7 @@ final class RegionPlanner {
         } else if (step instanceof Step.Invalid invalid) {
             context.trust().quarantine(invalid.domain(), invalid.kind(), invalid.detail());
             search.negotiation.dropDomain(invalid.domain());
-            holdLinks(request, Update.NO_LINKS);
+            holdLinks(request, IntArrays.EMPTY_ARRAY);
             queueSearch(request);
         } else if (step instanceof Step.Answered answered) {
             if (answered.answer().getCorrection().getCapacityLimited()) {
@@ -399,7 +401,7 @@ final class RegionPlanner {
 
     /** Returns false, and keeps the earlier links, if {@code links} no longer have room. */
     private boolean holdLinks(Request request, int[] links) {
-        int[] previous = setLinks(request, Update.NO_LINKS);
+        int[] previous = setLinks(request, IntArrays.EMPTY_ARRAY);
         boolean isAdmitted = Arrays.stream(links)
                 .allMatch(request.resolved.createCapacityTest(context.ledger().getResidualsKbps()));
         setLinks(request, isAdmitted ? links : previous);

@@ -1,18 +1,15 @@
 package io.bulkhead.controller.parent.api;
 
-import io.bulkhead.controller.parent.state.Counters;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
-import io.bulkhead.controller.parent.update.PlanningQueue;
+import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FieldErrors;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
-import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
-import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
@@ -28,22 +25,19 @@ public final class RequestHandler {
 
     private final BoundaryTopology topology;
     private final FlowTable flows;
-    private final Counters counters;
-    private final PlanningQueue queue;
+    private final UpdateEngine engine;
     private final LogBatch batch;
 
-    public RequestHandler(
-            BoundaryTopology topology, FlowTable flows, Counters counters, PlanningQueue queue, LogBatch batch) {
-        this.topology = topology;
-        this.flows = flows;
-        this.counters = counters;
-        this.queue = queue;
-        this.batch = batch;
+    public RequestHandler(ParentContext context, UpdateEngine engine) {
+        topology = context.topology();
+        flows = context.flows();
+        batch = context.batch();
+        this.engine = engine;
     }
 
     /** The reply must not be sent before this step is committed. */
     public SubmitReply handleSubmit(Submit submit) {
-        boolean isOverloaded = queue.getSize() + batch.getUncommittedWriteCount() > MAX_BACKLOG;
+        boolean isOverloaded = engine.getQueuedCount() + batch.getUncommittedWriteCount() > MAX_BACKLOG;
         SubmitReply.Builder reply = SubmitReply.newBuilder();
         for (FlowChange change : submit.getChangesList()) {
             reply.addOutcomes(
@@ -93,21 +87,12 @@ public final class RequestHandler {
         if (isDryRun) {
             return buildAcceptance(0);
         }
-        Flow flow = sameMatch;
-        if (flow == null
-                || !flow.source.equals(source)
-                || flow.getSpec().getBidirectional() != spec.getBidirectional()) {
-            if (stored != null) {
-                flows.supersede(stored);
-            }
-            flow = new Flow(counters.issueKey(), spec, source, destination);
-            if (spec.getBidirectional()) {
-                flow.setReverse(new Flow(counters.issueKey(), flow));
-            }
-            flows.add(flow);
-        }
-        flow.setSpec(spec);
-        return acceptRevision(flow);
+        return buildAcceptance(
+                sameMatch != null
+                                && sameMatch.source.equals(source)
+                                && sameMatch.getSpec().getBidirectional() == spec.getBidirectional()
+                        ? engine.requests.modifyFlow(sameMatch, spec)
+                        : engine.requests.createFlow(spec));
     }
 
     private Outcome handleDelete(FlowChange change, boolean isDryRun) {
@@ -124,22 +109,7 @@ public final class RequestHandler {
         if (isDryRun) {
             return buildAcceptance(0);
         }
-        flows.requestDelete(flow);
-        return acceptRevision(flow);
-    }
-
-    private Outcome acceptRevision(Flow flow) {
-        flow.setRevision(counters.issueRevision());
-        FlowRules.copyRequestToReverse(flow);
-        if (flows.groups.updateMembership(flow)) {
-            flow.setGroupRevision(flow.getRevision());
-        }
-        flow.setCause(ChangeCause.REQUEST);
-        flow.setFailedUpdateCount(0);
-        flows.publishState(flow, FlowState.PENDING, null);
-        flows.publish(flow);
-        flows.invalidate(flow);
-        return buildAcceptance(flow.getRevision());
+        return buildAcceptance(engine.requests.deleteFlow(flow));
     }
 
     private void checkNames(FlowSpec spec) {

@@ -1,7 +1,6 @@
 package io.bulkhead.controller.parent.child;
 
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.controller.parent.update.RetryQueue;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.PortStatus;
@@ -52,7 +51,7 @@ public final class AbstractNetwork {
     private final BoundaryTopology topology;
     private final Children children;
     private final TrustRegistry trust;
-    private final RetryQueue retries;
+    private final NetworkChanges changes;
     private final Claims[] claims;
     private final @Nullable DomainCosts[] costs;
 
@@ -67,11 +66,11 @@ public final class AbstractNetwork {
     private long viewCount;
 
     public AbstractNetwork(
-            BoundaryTopology topology, Children children, TrustRegistry trust, RetryQueue retries, long nowNs) {
+            BoundaryTopology topology, Children children, TrustRegistry trust, NetworkChanges changes, long nowNs) {
         this.topology = topology;
         this.children = children;
         this.trust = trust;
-        this.retries = retries;
+        this.changes = changes;
         claims = new Claims[topology.getDomainCount()];
         Arrays.setAll(claims, domain -> new Claims(nowNs));
         costs = new DomainCosts[claims.length];
@@ -115,7 +114,7 @@ public final class AbstractNetwork {
         drainedLinks = links;
         drainedDomains = domains;
         view = null;
-        retries.onTopologyChanged();
+        changes.onTopologyChanged();
     }
 
     /** Returns the union of {@code domains} and the drained ones, and changes neither. */
@@ -215,9 +214,9 @@ public final class AbstractNetwork {
         }
         view = null;
         if (trust.getBarred().get(child.number)) {
-            retries.onEndDomainChanged(child.number);
+            changes.onEndDomainChanged(child.number);
         } else {
-            retries.onTopologyChanged();
+            changes.onTopologyChanged();
         }
     }
 }

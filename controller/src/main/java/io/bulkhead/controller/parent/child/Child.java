@@ -1,12 +1,13 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.TrustState;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,9 @@ public final class Child {
     public final boolean isRegion;
 
     /** The flows that enter the network in this domain and are not deleted yet. */
-    public final Set<Flow> ingressFlows = new ObjectLinkedOpenHashSet<>();
+    public final Set<Flow> ingressFlows;
+
+    private final long failoverGraceNs;
 
     /** A Hello costs time in proportion to the child's flows, so a child cannot reconnect at will. */
     public final TokenBucket welcomeLimit;
@@ -35,7 +38,10 @@ public final class Child {
     /** What a region says of the domains in it, unchecked. */
     private List<MemberStatus> members = List.of();
 
-    Child(DomainEntry entry, long nowNs) {
+    Child(DomainEntry entry, FlowTable flows, Environment environment) {
+        long nowNs = environment.getTimeNs();
+        ingressFlows = flows.getIngressFlows(entry.getNumber());
+        failoverGraceNs = environment.getSettings().failoverGraceNs();
         number = entry.getNumber();
         id = entry.getId();
         isRegion = entry.getMemberDomainsCount() > 0;
@@ -53,7 +59,7 @@ public final class Child {
 
     /** Returns whether the child is absent, but not yet for longer than an election takes. */
     public boolean isFailingOver(long nowNs) {
-        return session == null && nowNs - sessionLostNs < Timing.FAILOVER_GRACE_NS;
+        return session == null && nowNs - sessionLostNs < failoverGraceNs;
     }
 
     public @Nullable Session getSession() {

@@ -1,6 +1,8 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
@@ -13,10 +15,10 @@ public final class Children {
     private final @Nullable Child[] childrenByNumber;
     private final List<Child> children = new ArrayList<>();
 
-    public Children(BoundaryTopology topology, long nowNs) {
+    Children(BoundaryTopology topology, FlowTable flows, Environment environment) {
         childrenByNumber = new Child[topology.getDomainCount()];
         for (DomainEntry entry : topology.getInventory().getDomainsList()) {
-            Child child = new Child(entry, nowNs);
+            Child child = new Child(entry, flows, environment);
             childrenByNumber[child.number] = child;
             children.add(child);
         }
@@ -24,7 +26,7 @@ public final class Children {
         if (outside != BoundaryTopology.NO_DOMAIN) {
             // Inherited routes visit it. It is not listed, and never has a session.
             childrenByNumber[outside] = new Child(
-                    DomainEntry.newBuilder().setNumber(outside).setId("outside").build(), nowNs);
+                    DomainEntry.newBuilder().setNumber(outside).setId("outside").build(), flows, environment);
         }
     }
 

@@ -6,7 +6,6 @@ import io.bulkhead.controller.parent.Quarantines;
 import io.bulkhead.controller.parent.detection.Explanations;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.controller.parent.update.RetryQueue;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.Evidence;
 import io.bulkhead.protocol.TrustRecord;
@@ -50,7 +49,7 @@ public final class TrustRegistry {
     private final Environment environment;
     private final LogBatch batch;
     private final Children children;
-    private final RetryQueue retries;
+    private final NetworkChanges changes;
     private final Standing[] standings;
 
     // Replaced, never changed: searches read them on worker threads.
@@ -62,12 +61,12 @@ public final class TrustRegistry {
             StoreContents store,
             LogBatch batch,
             Children children,
-            RetryQueue retries,
+            NetworkChanges changes,
             int domainCount) {
         this.environment = environment;
         this.batch = batch;
         this.children = children;
-        this.retries = retries;
+        this.changes = changes;
         standings = new Standing[domainCount];
         Arrays.setAll(
                 standings,
@@ -100,7 +99,7 @@ public final class TrustRegistry {
         return standings[domain].isQuarantined && !standings[domain].evidence.containsKey(Quarantines.EVIDENCE_KIND);
     }
 
-    boolean isQuarantined(int domain) {
+    public boolean isQuarantined(int domain) {
         return standings[domain].isQuarantined;
     }
 
@@ -199,7 +198,7 @@ public final class TrustRegistry {
         }
         newBarred.or(suspects);
         if (barred.stream().anyMatch(domain -> !newBarred.get(domain))) {
-            retries.onTopologyChanged();
+            changes.onTopologyChanged();
         }
         barred = newBarred;
         lastResorts = newLastResorts;

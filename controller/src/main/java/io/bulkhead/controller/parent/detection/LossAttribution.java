@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.FailureHandler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
@@ -16,7 +17,7 @@ import java.util.BitSet;
  * becomes suspect only when it is the one member that all its losses have in common. A single liar is in the set of
  * every loss that it causes or invents, so it can never make another domain suspect.
  */
-public final class LossAttribution {
+public final class LossAttribution implements FailureHandler.LossListener {
     private static final long WINDOW_NS = 5_000 * Timing.MS;
     private static final int MIN_LOSS_COUNT = 4;
 
@@ -76,5 +77,13 @@ public final class LossAttribution {
 
     public void reportToRegions(Route route, int fromIndex, int toIndex) {
         accusations.reportLoss(route, fromIndex, toIndex);
+    }
+
+    @Override
+    public void onProbesLost(Route route, int fromIndex, int toIndex, boolean hasWitness, long nowNs) {
+        if (hasWitness) {
+            recordLoss(route, fromIndex, toIndex, nowNs);
+        }
+        reportToRegions(route, fromIndex, toIndex);
     }
 }

@@ -241,6 +241,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             failures.failRoute(found.route(), nowNs);
         } else {
             attribution.recordLoss(found.route(), loss.fromIndex(), loss.toIndex(), nowNs);
+            attribution.reportToRegions(found.route(), loss.fromIndex(), loss.toIndex());
             failures.failLossyRoute(found.route(), loss.fromIndex(), loss.toIndex(), nowNs);
         }
     }

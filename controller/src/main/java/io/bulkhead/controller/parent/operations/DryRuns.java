@@ -9,7 +9,6 @@ import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
-import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
@@ -131,7 +130,8 @@ final class DryRuns {
 
     void expireRuns(long nowNs) {
         for (DryRun run : List.copyOf(runs.values())) {
-            if (!run.awaitedDomains.isEmpty() && nowNs - run.askedNs > Timing.ENDPOINT_TIMEOUT_NS) {
+            if (!run.awaitedDomains.isEmpty()
+                    && nowNs - run.askedNs > environment.getSettings().endpointTimeoutNs()) {
                 blameDomain(run, run.awaitedDomains.nextSetBit(0), "does not answer in time");
             }
         }
@@ -172,7 +172,7 @@ final class DryRuns {
     }
 
     private void sendRequests(DryRun run, Step.Ask ask) {
-        run.requestId++;
+        run.requestId--;
         run.askedNs = environment.getTimeNs();
         for (Step.DomainRequest request : ask.requests()) {
             run.awaitedDomains.set(request.domain());

@@ -84,8 +84,7 @@ final class Evacuator {
                     && flow.isAligned()
                     && !flow.getSpec().getPinned()
                     && drains.getSelection().isCrossedByAny(flow.getPaths())) {
-                mover.startMove(
-                        Move.createEvacuation(flow, drains.getSelection()), nowNs, move -> recordResult(move, nowNs));
+                mover.startMove(drains.getSelection().createEvacuation(flow), nowNs, move -> recordResult(move, nowNs));
             }
         }
     }

@@ -83,7 +83,8 @@ final class FlowProber {
 
     /** Ends the traces that are complete or timed out, and repeats the probes of the others. */
     void advanceTraces(long nowNs) {
-        Predicate<Trace> isExpired = trace -> nowNs - trace.startNs() > Timing.STEP_TIMEOUT_NS;
+        Predicate<Trace> isExpired =
+                trace -> nowNs - trace.startNs() > environment.getSettings().deadlineNs();
         probesByNonce.values().removeIf(probe -> isExpired.test(probe.trace()));
         traces.removeIf(trace -> {
             boolean isOver = isExpired.test(trace)

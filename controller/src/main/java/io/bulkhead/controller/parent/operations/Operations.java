@@ -5,15 +5,14 @@ import io.bulkhead.controller.parent.api.RequestHandler;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
-import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.RouteTable;
-import io.bulkhead.controller.parent.update.ActiveUpdates;
 import io.bulkhead.controller.parent.update.Mover;
-import io.bulkhead.controller.parent.update.PlanningQueue;
+import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
@@ -55,7 +54,7 @@ public final class Operations {
     private final TrustRegistry trust;
     private final FlowTable flows;
     private final RouteTable routes;
-    private final ActiveUpdates updates;
+    private final UpdateEngine engine;
     private final RequestHandler requests;
     private final DrainTable drains;
     private final Mover mover;
@@ -68,32 +67,19 @@ public final class Operations {
     private final PathExpander expander;
     private int assessmentCount;
 
-    public Operations(
-            Environment environment,
-            StoreContents store,
-            BoundaryTopology topology,
-            LogBatch batch,
-            Children children,
-            AbstractNetwork network,
-            BoundaryLedger ledger,
-            TrustRegistry trust,
-            FlowTable flows,
-            RouteTable routes,
-            PlanningQueue queue,
-            ActiveUpdates updates,
-            RequestHandler requests) {
-        this.environment = environment;
-        this.topology = topology;
-        this.children = children;
-        this.network = network;
-        this.ledger = ledger;
-        this.trust = trust;
-        this.flows = flows;
-        this.routes = routes;
-        this.updates = updates;
+    public Operations(ParentContext context, StoreContents store, UpdateEngine engine, RequestHandler requests) {
+        environment = context.environment();
+        topology = context.topology();
+        children = context.children();
+        network = context.network();
+        ledger = context.ledger();
+        trust = context.trust();
+        flows = context.flows();
+        routes = context.routes();
+        this.engine = engine;
         this.requests = requests;
-        drains = new DrainTable(topology, store, batch, children, network);
-        mover = new Mover(flows, queue, updates);
+        drains = new DrainTable(topology, store, context.batch(), children, network);
+        mover = engine.mover;
         evacuator = new Evacuator(topology, routes, children, drains, mover, environment.getTimeNs());
         reoptimizer = new Reoptimizer(flows, children, drains, mover);
         dryRuns = new DryRuns(environment, topology, network, ledger, children, this::getAvoidedDomains);
@@ -144,8 +130,7 @@ public final class Operations {
     }
 
     private void onDrainsChanged() {
-        // A negotiation keeps the avoided domains that it began with.
-        updates.findUpdates(update -> update.newPaths.isEmpty()).forEach(update -> flows.invalidate(update.flow));
+        engine.restartNegotiations();
         evacuator.onDrainsChanged(environment.getTimeNs());
     }
 

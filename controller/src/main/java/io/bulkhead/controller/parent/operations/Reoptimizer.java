@@ -79,7 +79,7 @@ final class Reoptimizer {
             return null;
         }
         if (isPinned && flow.isAligned() && drains.getSelection().isCrossedByAny(flow.getPaths())) {
-            return Move.createEvacuation(flow, drains.getSelection());
+            return drains.getSelection().createEvacuation(flow);
         }
         if (flow.isCompliant()) {
             return new Move(flow, Move.Goal.SHORTEN);

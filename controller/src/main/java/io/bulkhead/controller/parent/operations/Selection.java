@@ -4,8 +4,10 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.update.Move;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.EndpointEntry;
@@ -228,8 +230,11 @@ public final class Selection {
 
     private boolean usesIngress(Flow flow) {
         return (hasEndpointOf(flow) && !flow.getPaths().isEmpty())
-                || isCrossedByAny(flow.getPaths())
-                || isCrossedByAny(flow.getOfferedPaths())
-                || (flow.getUpdate() != null && isCrossedByAny(flow.getUpdate().newPaths));
+                || flow.copyHeldPaths().stream()
+                        .anyMatch(path -> path.getState() != PathState.DRAINING && isCrossedBy(path));
+    }
+
+    Move createEvacuation(Flow flow) {
+        return Move.createEvacuation(flow, listAvoidingPaths(flow), listTransitDomainIds(flow));
     }
 }

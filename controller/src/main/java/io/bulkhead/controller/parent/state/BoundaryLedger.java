@@ -4,10 +4,11 @@ import io.bulkhead.routing.BoundaryTopology;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The unreserved capacity of each directed boundary link. A flow's old and new paths both count, so a residual is
- * negative while a flow moves over a full link that it already uses.
+ * The unreserved capacity of each directed boundary link. A hold counts in full, so a residual is negative
+ * while a flow negotiates a move over a full link that it already uses.
  */
 public final class BoundaryLedger {
     private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
@@ -16,35 +17,43 @@ public final class BoundaryLedger {
     private final long[] residualsKbps;
 
     /** The residuals less what finished searches are about to ask for. Workers read and change it, for proposals only. */
-    private final long[] outlookKbps;
+    private final long[] projectedResidualsKbps;
 
     public BoundaryLedger(BoundaryTopology topology) {
         this.topology = topology;
         residualsKbps = new long[topology.getDirectedLinkCount()];
         Arrays.setAll(residualsKbps, topology::getCapacityKbps);
-        outlookKbps = residualsKbps.clone();
+        projectedResidualsKbps = residualsKbps.clone();
     }
 
     public void reserve(int[] directedLinks, long bandwidthKbps) {
         for (int link : directedLinks) {
-            residualsKbps[link] -= bandwidthKbps;
+            reserve(link, bandwidthKbps);
         }
-        announce(directedLinks, bandwidthKbps);
+    }
+
+    void reserve(int directedLink, long bandwidthKbps) {
+        residualsKbps[directedLink] -= bandwidthKbps;
+        announce(directedLink, bandwidthKbps);
     }
 
     /**
-     * Lowers the outlook, or raises it for a negative {@code bandwidthKbps}. Any thread may call it. Without it, the
+     * Lowers the projection, or raises it for a negative {@code bandwidthKbps}. Any thread may call it. Without it, the
      * thousands of searches that run between two steps would all choose a link that has room for one.
      */
     public void announce(int[] directedLinks, long bandwidthKbps) {
         for (int link : directedLinks) {
-            var unused = (long) ELEMENTS.getAndAdd(outlookKbps, link, -bandwidthKbps);
+            announce(link, bandwidthKbps);
         }
     }
 
-    /** Returns the live outlook, whose values may change while they are read. */
-    public long[] getOutlookKbps() {
-        return outlookKbps;
+    private void announce(int directedLink, long bandwidthKbps) {
+        var unused = (long) ELEMENTS.getAndAdd(projectedResidualsKbps, directedLink, -bandwidthKbps);
+    }
+
+    /** Returns the live projection, whose values may change while they are read. */
+    public long[] getProjectedResidualsKbps() {
+        return projectedResidualsKbps;
     }
 
     public void release(int[] directedLinks, long bandwidthKbps) {
@@ -52,10 +61,11 @@ public final class BoundaryLedger {
     }
 
     /** A flow sends on one version at a time, so it may use what its present paths reserve. */
-    public boolean canAdmit(Flow flow, int[] directedLinks, long bandwidthKbps) {
+    public boolean canAdmit(@Nullable Flow flow, int[] directedLinks, long bandwidthKbps) {
         for (int link : directedLinks) {
             if (residualsKbps[link] < bandwidthKbps
-                    && Math.max(0, residualsKbps[link]) + flow.getReservedKbps(link) < bandwidthKbps) {
+                    && (flow == null
+                            || Math.max(0, residualsKbps[link]) + flow.getReservedKbps(link) < bandwidthKbps)) {
                 return false;
             }
         }

@@ -39,8 +39,13 @@ public final class Counters {
         return label >= DataPlane.MIN_LABEL && label < minLabel;
     }
 
-    long issueVersion() {
+    public long issueVersion() {
         return versionBits | issueKey();
+    }
+
+    /** Returns a number that is at least every version so far, and below all later ones. */
+    public long getLastVersion() {
+        return versionBits | values.getKey();
     }
 
     public long issueKey() {

@@ -24,7 +24,7 @@ public final class DelayQueue<T> {
     }
 
     /** Hands back up to {@code maxCount} items, due or not. */
-    void drainOldest(int maxCount, Consumer<T> consumer) {
+    public void drainOldest(int maxCount, Consumer<T> consumer) {
         for (int count = 0; count < maxCount && !items.isEmpty(); count++) {
             dueTimesNs.dequeueLong();
             consumer.accept(items.remove());

@@ -8,8 +8,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Flows that are kept disjoint from each other. One member at a time has an update, which avoids every path that the
- * others have or were offered. So no member ever has to move for another.
+ * Flows that are kept disjoint from each other. A member's search avoids every path that the others
+ * have or are about to get. So no member ever has to move for another.
  */
 public final class DiversityGroup {
     /** Every request for a member names the legs of all others, and few sites have more disjoint exits than this. */
@@ -25,8 +25,13 @@ public final class DiversityGroup {
         this.name = name;
     }
 
-    public boolean hasActiveUpdate() {
-        return members.stream().anyMatch(member -> member.getUpdate() != null);
+    public List<Flow> getMembers() {
+        return List.copyOf(members);
+    }
+
+    /** Returns whether a member other than {@code flow} has a path that is newer than {@code minVersion}. */
+    public boolean hasNewPath(Flow flow, long minVersion) {
+        return collectPaths().stream().anyMatch(path -> path.flow != flow && path.version > minVersion);
     }
 
     /** Returns the paths of all members but {@code flow}, and watches them for {@link #detectReleasedPath}. */
@@ -41,7 +46,7 @@ public final class DiversityGroup {
     }
 
     /** Returns whether a path that a search had to avoid has left the group since the last call. */
-    boolean detectReleasedPath() {
+    public boolean detectReleasedPath() {
         return avoidedPaths.retainAll(collectPaths());
     }
 
@@ -50,11 +55,16 @@ public final class DiversityGroup {
         List<Path> paths = new ArrayList<>();
         for (Flow member : members) {
             for (Flow direction : member.getDirections()) {
-                if (direction.getPathsRevision() >= member.getGroupRevision()) {
-                    paths.addAll(direction.getPaths());
-                }
-                if (direction.getOfferedRevision() >= member.getGroupRevision()) {
-                    paths.addAll(direction.getOfferedPaths());
+                for (Path path : direction.heldPaths) {
+                    long revision = switch (path.getState()) {
+                        case PREPARING -> member.revision;
+                        case OFFERED -> direction.offeredRevision;
+                        case LIVE -> direction.pathsRevision;
+                        case BROKEN, DRAINING, RELEASED -> -1;
+                    };
+                    if (revision >= member.groupRevision) {
+                        paths.add(path);
+                    }
                 }
             }
         }

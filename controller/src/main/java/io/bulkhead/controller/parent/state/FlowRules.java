@@ -1,12 +1,11 @@
 package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.protocol.FlowRecord;
-import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.routing.RelatedPaths;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What the rules {@code bidirectional} and {@code diversity_group} add to the handling of a flow. */
@@ -31,16 +30,12 @@ public final class FlowRules {
     }
 
     /** Gives the reverse direction of {@code flow}, if it has one, the flow's request with the endpoints swapped. */
-    public static void copyRequestToReverse(Flow flow) {
+    static void copyRequestToReverse(Flow flow) {
         Flow reverse = flow.getReverse();
         if (reverse != null) {
-            FlowSpec spec = flow.getSpec();
-            reverse.setSpec(spec.toBuilder()
-                    .setSource(spec.getDestination())
-                    .setDestination(spec.getSource())
-                    .build());
-            reverse.setRevision(flow.getRevision());
-            reverse.setDeleteRequested(flow.isDeleteRequested());
+            reverse.setSpec(reverseSpec(flow.getSpec()));
+            reverse.revision = flow.revision;
+            reverse.isDeleteRequested = flow.isDeleteRequested;
         }
     }
 
@@ -66,28 +61,34 @@ public final class FlowRules {
         return direction.getPaths().stream().map(path -> path.version).toList();
     }
 
-    static FlowRecord toReverseRecord(Flow reverse) {
-        FlowRecord.Builder record = FlowRecord.newBuilder()
-                .setKey(reverse.key)
-                .setEpoch(reverse.getEpoch())
-                .setPathsRevision(reverse.getPathsRevision())
-                .setOfferedRevision(reverse.getOfferedRevision());
-        reverse.getPaths().forEach(path -> record.addPaths(path.record));
-        reverse.getOfferedPaths().forEach(path -> record.addOfferedPaths(path.record));
-        reverse.getBrokenPaths().forEach(path -> record.addBrokenPaths(path.record));
-        return record.build();
+    public static FlowSpec reverseSpec(FlowSpec spec) {
+        return spec.toBuilder()
+                .setSource(spec.getDestination())
+                .setDestination(spec.getSource())
+                .build();
     }
 
-    /** Gives {@code flow} the reverse direction that {@link #toReverseRecord} saved. */
-    public static void restoreReverse(
-            Flow flow, FlowRecord record, BiFunction<Flow, List<PathRecord>, List<Path>> restorePaths) {
-        Flow reverse = new Flow(record.getKey(), flow);
-        reverse.restoreFields(record);
-        reverse.setPaths(restorePaths.apply(reverse, record.getPathsList()));
-        reverse.setOfferedPaths(restorePaths.apply(reverse, record.getOfferedPathsList()));
-        reverse.setBrokenPaths(restorePaths.apply(reverse, record.getBrokenPathsList()));
-        reverse.setAwaitingIngress(reverse.getEpoch() > 0);
-        flow.setReverse(reverse);
-        copyRequestToReverse(flow);
+    /** Returns the live paths that are impaired in neither direction. */
+    public static List<Path> listUnimpairedPaths(Flow flow) {
+        List<Path> paths = flow.livePaths;
+        for (Flow direction : flow.getDirections()) {
+            for (Path path : direction.livePaths) {
+                if (path.findImpairment() != null) {
+                    paths = paths.stream()
+                            .filter(other -> other.version != path.version)
+                            .toList();
+                }
+            }
+        }
+        return paths;
+    }
+
+    /** A flow that still forwards on one path lacks only its diversity, whatever kept the second path from it. */
+    public static Refusal toDiversityRefusal(Refusal refusal) {
+        return switch (refusal.getReason()) {
+            case SEARCH_LIMIT, DOMAIN_UNAVAILABLE -> refusal;
+            default ->
+                refusal.toBuilder().setReason(RefusalReason.NO_DIVERSE_PATH).build();
+        };
     }
 }

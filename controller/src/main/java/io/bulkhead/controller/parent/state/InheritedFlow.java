@@ -38,7 +38,7 @@ public final class InheritedFlow {
     }
 
     /** The source of {@code spec} must be in the region. */
-    public static Flow createFlow(BoundaryTopology topology, long key, FlowSpec spec, Inheritance record) {
+    static Flow createFlow(BoundaryTopology topology, long key, FlowSpec spec, Inheritance record) {
         EndpointEntry destination = topology.findEndpoint(spec.getDestination());
         if (destination == null) {
             destination = EndpointEntry.newBuilder()
@@ -48,7 +48,7 @@ public final class InheritedFlow {
                     .build();
         }
         Flow flow = new Flow(key, spec, topology.getEndpoint(spec.getSource()), destination);
-        flow.setInherited(new InheritedFlow(topology.getInventory().getDepth(), record));
+        flow.inherited = new InheritedFlow(topology.getInventory().getDepth(), record);
         return flow;
     }
 

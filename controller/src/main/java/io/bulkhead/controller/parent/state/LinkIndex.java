@@ -3,7 +3,7 @@ package io.bulkhead.controller.parent.state;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The routes on each directed boundary link. A route that is out of use stays listed until such routes are the majority. */
+/** The routes on each directed boundary link. A removed route stays listed until such routes are the majority. */
 final class LinkIndex {
     private final List<List<Route>> routesByLink = new ArrayList<>();
     private final int[] removedCounts;
@@ -21,7 +21,6 @@ final class LinkIndex {
         }
     }
 
-    /** {@code route} must be out of use for good. */
     void onRemoved(Route route) {
         for (int link : route.links) {
             if (++removedCounts[link] > routesByLink.get(link).size() / 2) {
@@ -33,7 +32,7 @@ final class LinkIndex {
 
     List<Route> copyRoutes(int directedLink) {
         List<Route> routes = new ArrayList<>(routesByLink.get(directedLink));
-        routes.removeIf(route -> !route.isInUse());
+        routes.removeIf(Route::isRemoved);
         return routes;
     }
 }

@@ -75,4 +75,8 @@ public final class LogBatch {
         writes = new ArrayList<>();
         actions = new ArrayList<>();
     }
+
+    public boolean hasWrites() {
+        return !writes.isEmpty();
+    }
 }

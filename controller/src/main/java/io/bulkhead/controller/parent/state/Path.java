@@ -1,11 +1,11 @@
 package io.bulkhead.controller.parent.state;
 
+import com.google.common.base.Preconditions;
 import io.bulkhead.protocol.PathRecord;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a flow's path. It reserves its bandwidth on its route until {@link RouteTable} releases it. */
+/** One version of a flow's path. Only {@link PathEditor} changes it. */
 public final class Path {
     /** The bits of a version from here up have the depth of whoever placed the path; at least 16 for a domain. */
     private static final int DEPTH_SHIFT = 58;
@@ -19,21 +19,40 @@ public final class Path {
 
     // Copies from the record, which spare a cache miss.
     public final long version;
-    final int bandwidthKbps;
+    public final int bandwidthKbps;
 
     /** Null if the path stays inside its source domain. */
     public final @Nullable Route route;
 
-    /** The index in its route's paths, or -1 once it is released. */
-    int routeIndex = -1;
+    public final long createdNs;
 
-    public Path(Flow direction, PathRecord record, @Nullable Route route) {
+    /** The index in its route's paths. */
+    int routeIndex;
+
+    /** Evidence against its first leg. */
+    @Nullable
+    Impairment impairment;
+
+    private PathState state;
+
+    Path(Flow direction, PathRecord record, @Nullable Route route, PathState state, long createdNs) {
         this.direction = direction;
         flow = direction.owner;
         this.record = record;
         version = record.getVersion();
         bandwidthKbps = record.getBandwidthKbps();
         this.route = route;
+        this.state = state;
+        this.createdNs = createdNs;
+    }
+
+    public PathState getState() {
+        return state;
+    }
+
+    void enterState(PathState next) {
+        Preconditions.checkState(state.canPrecede(next), "a path cannot change from %s to %s", state, next);
+        state = next;
     }
 
     static long getVersionBits(int depth) {
@@ -53,8 +72,12 @@ public final class Path {
         return version >>> DEPTH_SHIFT == flow.getDepth();
     }
 
-    public boolean isBroken() {
+    public boolean isRouteFailed() {
         return route != null && route.isFailed();
+    }
+
+    public @Nullable Impairment findImpairment() {
+        return impairment != null || route == null ? impairment : route.impairment;
     }
 
     public static @Nullable Path findVersion(List<Path> paths, long version) {
@@ -66,14 +89,9 @@ public final class Path {
         return null;
     }
 
-    /** Returns {@code paths} without the broken ones. */
-    public static List<Path> filterIntact(List<Path> paths) {
-        List<Path> intact = new ArrayList<>(paths.size());
-        for (Path path : paths) {
-            if (!path.isBroken()) {
-                intact.add(path);
-            }
-        }
-        return List.copyOf(intact);
+    /** Returns whether {@code other} takes the same links as this path. */
+    public boolean hasSameLegs(PathRecord other) {
+        return record.getFirstLegId() == other.getFirstLegId()
+                && (route == null || route.hasSameLegs(other.getRoute()));
     }
 }

@@ -27,8 +27,10 @@ public final class Route {
         private final long[] legIds;
         private final int endpoint;
         private final long prefixId;
+        private final int queueClass;
 
-        Key(RouteRecord record) {
+        Key(RouteRecord record, int queueClass) {
+            this.queueClass = queueClass;
             links = new int[record.getLinksCount()];
             legIds = new long[links.length];
             for (int index = 0; index < links.length; index++) {
@@ -44,6 +46,7 @@ public final class Route {
             return other instanceof Key key
                     && endpoint == key.endpoint
                     && prefixId == key.prefixId
+                    && queueClass == key.queueClass
                     && Arrays.equals(legIds, key.legIds)
                     && Arrays.equals(links, key.links);
         }
@@ -71,14 +74,23 @@ public final class Route {
     /** In no particular order. {@link Path#routeIndex} is each one's index. */
     public final List<Path> paths = new ArrayList<>(2);
 
-    /** The sum of the bandwidths of {@link #paths}. */
-    private long rateKbps;
+    /** The sum of the bandwidths of its flows. */
+    long rateKbps;
+
+    /** See {@link Reservations}. */
+    boolean isOverbooked;
 
     /** The children have not been sent the present rate. */
-    private boolean isDirty;
+    boolean isDirty;
 
     /** Final: a route that works again is a new route. */
-    private boolean isFailed;
+    boolean isFailed;
+
+    /** It has left the {@link RouteTable}, for good. */
+    boolean isRemoved;
+
+    @Nullable
+    Impairment impairment;
 
     /** A probe has travelled along it. */
     private boolean isVerified;
@@ -114,7 +126,29 @@ public final class Route {
     }
 
     public boolean isInUse() {
-        return isInherited ? rateKbps > 0 && !isFailed : !paths.isEmpty();
+        return !isFailed && !isRemoved;
+    }
+
+    public boolean isRemoved() {
+        return isRemoved;
+    }
+
+    void addPath(Path path) {
+        path.routeIndex = paths.size();
+        paths.add(path);
+    }
+
+    void removePath(Path path) {
+        Path last = paths.remove(paths.size() - 1);
+        if (last != path) {
+            last.routeIndex = path.routeIndex;
+            paths.set(last.routeIndex, last);
+        }
+    }
+
+    /** Returns whether {@code other} has this route's links, legs and endpoint. */
+    public boolean hasSameLegs(RouteRecord other) {
+        return key.equals(new Key(other, key.queueClass));
     }
 
     public boolean hasPrefix() {
@@ -161,6 +195,8 @@ public final class Route {
                 .setRouteLabel(label)
                 .setEntryPort(index == PREFIX_INDEX ? NO_PORT : getPort(index))
                 .setLegId(index == PREFIX_INDEX ? key.prefixId : key.legIds[index])
+                .setQueueClass(key.queueClass)
+                .setIsOverbooked(isOverbooked)
                 .setRateKbps(rateKbps);
         if (index == links.length - 1) {
             hop.setEndpoint(key.endpoint);
@@ -189,40 +225,21 @@ public final class Route {
         return rateKbps;
     }
 
-    void setRateKbps(long rateKbps) {
-        this.rateKbps = rateKbps;
-    }
-
-    boolean isDirty() {
-        return isDirty;
-    }
-
-    void setDirty(boolean isDirty) {
-        this.isDirty = isDirty;
-    }
-
     public boolean isFailed() {
         return isFailed;
-    }
-
-    void setFailed(boolean isFailed) {
-        this.isFailed = isFailed;
     }
 
     public boolean isVerified() {
         return isVerified;
     }
 
-    public void setVerified(boolean isVerified) {
-        this.isVerified = isVerified;
-    }
-
     public long getVerifiedNs() {
         return verifiedNs;
     }
 
-    public void setVerifiedNs(long verifiedNs) {
-        this.verifiedNs = verifiedNs;
+    void markVerified(long nowNs) {
+        isVerified = true;
+        verifiedNs = nowNs;
     }
 
     public long getProbedNs() {
@@ -253,13 +270,11 @@ public final class Route {
         this.silentObserverIndex = silentObserverIndex;
     }
 
-    private @Nullable Impairment impairment;
-
     public @Nullable Impairment getImpairment() {
         return impairment;
     }
 
-    public void setImpairment(@Nullable Impairment impairment) {
-        this.impairment = impairment;
+    public boolean isOverbooked() {
+        return isOverbooked;
     }
 }

@@ -1,172 +1,215 @@
 package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.parent.child.Child;
-import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
-import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Takes broken routes out of service, and finds the flows that they affect. */
+/** Takes broken routes and paths out of service, has impaired ones replaced, and finds the flows that they affect. */
 public final class FailureHandler {
-    /** A route that fails this soon after its creation points at a domain that accepts what it will not carry. */
-    private static final long YOUNG_ROUTE_NS = 2_000 * Timing.MS;
+    /** Hears of a route that no probe got through. Packets entered {@code domains[fromIndex]} and not {@code domains[toIndex]}. */
+    public interface LossListener {
+        void onProbesLost(Route route, int fromIndex, int toIndex, boolean hasWitness, long nowNs);
+    }
 
-    private final FlowTable flows;
-    private final RouteTable routes;
-    private final Children children;
+    /** A path that fails this soon after its creation points at a domain that accepts what it will not carry. */
+    private static final long YOUNG_PATH_NS = 2_000 * Timing.MS;
 
-    private final LossAttribution attribution;
-    private final DelayQueue<Flow> damagedFlows = new DelayQueue<>(Timing.PENDING_DELAY_NS);
+    /** Publishing every damaged flow of a storm at once would double its writes and events. */
+    private static final int MAX_SLOW_REPAIRS_PER_CHECK = 256;
+
+    private static final int MAX_PENDING_DELAY_MULTIPLE = 5;
+
+    private final EngineContext context;
+    private final ActiveUpdates updates;
+    private final LossListener lossListener;
+    private final DelayQueue<Flow> damagedFlows;
+    private final DelayQueue<Flow> slowRepairs;
     private long coalesceUntilNs = Long.MIN_VALUE;
     private long failedRouteCount;
 
-    public FailureHandler(FlowTable flows, RouteTable routes, Children children, LossAttribution attribution) {
-        this.flows = flows;
-        this.routes = routes;
-        this.children = children;
-
-        this.attribution = attribution;
+    FailureHandler(EngineContext context, ActiveUpdates updates, LossListener lossListener) {
+        this.context = context;
+        this.updates = updates;
+        this.lossListener = lossListener;
+        damagedFlows = new DelayQueue<>(context.settings.pendingDelayNs());
+        slowRepairs = new DelayQueue<>((MAX_PENDING_DELAY_MULTIPLE - 1) * context.settings.pendingDelayNs());
     }
 
-    public long getFailedRouteCount() {
+    long getFailedRouteCount() {
         return failedRouteCount;
     }
 
     /** Returns whether a failure is so recent that more reports of it are likely on their way. */
-    public boolean isCoalescing(long nowNs) {
+    boolean isCoalescing(long nowNs) {
         return nowNs < coalesceUntilNs;
     }
 
+    /** Either end can cause the loss of signal that the other reports, so both are charged. */
     public void failLink(int link, long nowNs) {
-        List<Route> broken = routes.copyRoutesOnLink(2 * link);
-        broken.addAll(routes.copyRoutesOnLink(2 * link + 1));
-        broken.forEach(route -> failRoute(route, nowNs));
+        for (int directedLink = 2 * link; directedLink < 2 * link + 2; directedLink++) {
+            for (Route route : context.parent.routes().copyRoutesOnLink(directedLink)) {
+                int index = route.findLinkIndex(directedLink);
+                chargeDomains(route, index, index + 1, nowNs);
+                failRoute(route, nowNs);
+            }
+        }
     }
 
     /** {@code route} must cross {@code child}, whose word counts for no other. */
     public void failReportedRoute(Child child, Route route, long nowNs) {
-        int index = route.findDomainIndex(child.number);
-        if (nowNs - route.createdNs < YOUNG_ROUTE_NS) {
-            for (Path path : route.paths) {
-                if (path.flow.incrementFailedUpdateCount() > 1) {
-                    // The child may only be passing on what its downstream neighbour said.
-                    strikeDomains(path.flow, route, index, Math.min(index + 1, route.links.length), nowNs);
+        // The child may only be passing on what a domain downstream said.
+        chargeDomains(route, route.findDomainIndex(child.number), route.links.length, nowNs);
+        failRoute(route, nowNs);
+    }
+
+    private void chargeDomains(Route route, int fromIndex, int toIndex, long nowNs) {
+        for (Path path : route.isInUse() ? route.paths : List.<Path>of()) {
+            if (nowNs - path.createdNs < YOUNG_PATH_NS || path.getState() == PathState.PREPARING) {
+                FlowTask task = FlowTask.of(path.flow);
+                task.failedUpdateCount++;
+                int penalty = path.getState() == PathState.PREPARING && task.update != null
+                        ? updates.computePenalty(nowNs - task.update.startNs)
+                        : 0;
+                for (int index = fromIndex; index <= toIndex; index++) {
+                    FailureHistory.recordInterruption(path.flow, route.domains[index], penalty, nowNs);
                 }
             }
         }
-        failRoute(route, nowNs);
     }
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
     public void failLossyRoute(Route route, int fromIndex, int toIndex, long nowNs) {
-        attribution.reportToRegions(route, fromIndex, toIndex);
         for (Path path : route.paths) {
-            strikeDomains(path.flow, route, fromIndex, toIndex, nowNs);
+            FailureHistory.blameDomains(path.flow, route, fromIndex, toIndex, nowNs);
             if (toIndex > 0) {
-                path.flow.getOrCreateStrikes().strikeLink(route.getPort(toIndex - 1), nowNs);
+                FailureHistory.blameLink(path.flow, route.getPort(toIndex - 1), nowNs);
             }
         }
         failRoute(route, nowNs);
     }
 
     /** Fails a route that no probe got through. The counters show where they stopped, if they can. */
-    void failUnverifiedRoute(Route route, boolean isStorm, long nowNs) {
-        int toIndex = route.getSilentObserverIndex();
-        if (toIndex > 0) {
-            // The source counts nothing before the commit, so only a later domain can witness that probes were sent.
-            // In a storm the counters may be older than the probes.
-            if (toIndex > 1 && !isStorm) {
-                attribution.recordLoss(route, toIndex - 1, toIndex, nowNs);
-            }
-            failLossyRoute(route, toIndex - 1, toIndex, nowNs);
-        } else {
-            failLossyRoute(route, 0, route.links.length, nowNs);
-        }
-    }
-
-    static void strikeDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
-        for (int index = fromIndex; index <= toIndex; index++) {
-            if (!flow.hasEndpointIn(route.domains[index])) {
-                flow.getOrCreateStrikes().strikeDomain(route.domains[index], nowNs);
-            }
-        }
+    void failUnverifiedRoute(Route route, long nowNs) {
+        int silentIndex = route.getSilentObserverIndex();
+        int fromIndex = silentIndex > 0 ? silentIndex - 1 : 0;
+        int toIndex = silentIndex > 0 ? silentIndex : route.links.length;
+        // The source counts nothing before the commit, so only a later domain can witness that probes were sent.
+        lossListener.onProbesLost(route, fromIndex, toIndex, silentIndex > 1, nowNs);
+        failLossyRoute(route, fromIndex, toIndex, nowNs);
     }
 
     /**
-     * Removes a route everywhere at once. Nothing is logged first: a new leader that still knows the route learns of
-     * its failure from the children that lack it.
+     * Shuts a route before its flows have replacements. Nothing is logged first: a new leader that still knows the route
+     * learns of its failure from the children.
      */
     public void failRoute(Route route, long nowNs) {
         if (!route.isInUse()) {
             return;
         }
-        routes.markFailed(route);
         failedRouteCount++;
-        Session source = children.findSession(route.getSourceDomain());
+        Session source = context.children.findSession(route.getSourceDomain());
         if (source != null) {
             source.getOutbox().addFailedRoutes(route.label);
         }
-        for (Path path : List.copyOf(route.paths)) {
-            routes.releasePath(path);
-            Flow flow = path.flow;
-            Flow direction = path.direction;
-            if (direction.getPaths().contains(path)
-                    || direction.getOfferedPaths().contains(path)) {
-                direction.setPaths(Path.filterIntact(direction.getPaths()));
-                direction.setOfferedPaths(Path.filterIntact(direction.getOfferedPaths()));
-                onPathLost(flow, nowNs);
-            } else if (flow.getUpdate() != null && flow.getUpdate().newPaths.contains(path)) {
-                flows.invalidate(flow);
+        for (Path path : route.paths) {
+            if (path.getState() == PathState.LIVE || path.getState() == PathState.OFFERED) {
+                onPathLost(path.flow, nowNs);
+            } else if (path.getState() == PathState.PREPARING) {
+                context.schedule.invalidateFlow(path.flow);
             }
         }
-    }
-
-    void onPathLost(Flow flow, long nowNs) {
-        flows.timeline.recordFailure(flow, nowNs);
-        // At most one pause in each interval, so that a stream of failures cannot stop the planner.
-        if (nowNs > coalesceUntilNs + 20 * Timing.COALESCE_NS) {
-            coalesceUntilNs = nowNs + Timing.COALESCE_NS;
-        }
-        if (flow.getState() != FlowState.PENDING) {
-            flow.setCause(ChangeCause.PATH_FAILURE);
-        }
-        if (flow.getState() == FlowState.INSTALLED) {
-            damagedFlows.add(flow, nowNs);
-            if (flow.getCompliantSinceNs() < nowNs - YOUNG_ROUTE_NS) {
-                flow.setFailedUpdateCount(0);
-                flow.setCompliantSinceNs(nowNs);
-            }
-        } else {
-            flows.publish(flow);
-        }
-        flows.invalidate(flow);
-    }
-
-    public void publishSlowRepairs(boolean isStorm, long nowNs) {
-        damagedFlows.drainDue(
-                isStorm ? nowNs - Timing.STORM_PENDING_DELAY_NS + Timing.PENDING_DELAY_NS : nowNs, flow -> {
-                    if (flow.getState() == FlowState.INSTALLED && !flow.isCompliant()) {
-                        flows.publishState(flow, FlowState.PENDING, null);
-                    }
-                });
+        context.paths.failRoute(route);
     }
 
     /** Has the route's flows moved, make-before-break, if they have better paths. */
     public void impairRoute(Route route, Impairment impairment) {
-        route.setImpairment(impairment);
+        setImpairment(route, impairment);
     }
 
     public void clearImpairment(Route route) {
-        route.setImpairment(null);
+        setImpairment(route, null);
+    }
+
+    /** As {@link #impairRoute}, for a path's first leg. Null clears the impairment. */
+    public void impairPath(Path path, @Nullable Impairment impairment) {
+        Impairment previous = path.findImpairment();
+        context.paths.setImpairment(path, impairment);
+        if (path.getState() == PathState.LIVE && !Objects.equals(previous, path.findImpairment())) {
+            context.schedule.invalidateFlow(path.flow);
+        }
+    }
+
+    private void setImpairment(Route route, @Nullable Impairment impairment) {
+        if (!route.isInUse() || Objects.equals(impairment, route.getImpairment())) {
+            return;
+        }
+        context.paths.setImpairment(route, impairment);
+        for (Path path : route.paths) {
+            if (path.getState() == PathState.LIVE) {
+                context.schedule.invalidateFlow(path.flow);
+            }
+        }
+    }
+
+    /** Starts the repair of a path whose first leg has failed. Its reservation stays until a status omits it. */
+    void failPath(Flow direction, long version, long nowNs) {
+        Path path = Path.findVersion(direction.getPaths(), version);
+        if (path != null && !direction.isDeleteRequested() && !direction.isAwaitingIngress()) {
+            context.paths.markBroken(path);
+            onPathLost(direction.owner, nowNs);
+        }
+    }
+
+    void onPathLost(Flow flow, long nowNs) {
+        context.timeline.recordFailure(flow, nowNs);
+        // At most one pause in each interval, so that a stream of failures cannot stop the planner.
+        if (nowNs > coalesceUntilNs + 20 * context.settings.coalesceNs()) {
+            coalesceUntilNs = nowNs + context.settings.coalesceNs();
+        }
+        if (flow.getState() != FlowState.PENDING) {
+            context.log.setCause(flow, ChangeCause.PATH_FAILURE);
+        }
+        FlowTask task = FlowTask.of(flow);
+        if (flow.getState() != FlowState.INSTALLED) {
+            context.log.publishFlow(flow);
+        } else {
+            damagedFlows.add(flow, nowNs);
+            if (task.compliantSinceNs < nowNs - YOUNG_PATH_NS) {
+                task.failedUpdateCount = 0;
+                task.compliantSinceNs = nowNs;
+            }
+        }
+        context.schedule.invalidateFlow(flow);
+    }
+
+    void publishSlowRepairs(long nowNs) {
+        damagedFlows.drainDue(nowNs, flow -> {
+            if (isUnrepaired(flow)) {
+                slowRepairs.add(flow, nowNs);
+            }
+        });
+        slowRepairs.drainDue(nowNs, this::publishSlowRepair);
+        slowRepairs.drainOldest(MAX_SLOW_REPAIRS_PER_CHECK, this::publishSlowRepair);
+    }
+
+    private void publishSlowRepair(Flow flow) {
+        if (isUnrepaired(flow)) {
+            context.log.publishState(flow, FlowState.PENDING, null);
+        }
+    }
+
+    private static boolean isUnrepaired(Flow flow) {
+        return flow.getState() == FlowState.INSTALLED && !flow.isCompliant();
     }
 }

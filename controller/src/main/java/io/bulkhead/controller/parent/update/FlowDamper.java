@@ -10,63 +10,68 @@ import java.util.List;
  * Limits how often domains can make the parent plan or log one flow. An endpoint's domain cannot be avoided, so without
  * a limit it could fail and restore its own flows until they took all of the parent's time and log.
  */
-public final class FlowDamper {
+final class FlowDamper {
     /** Far above the updates and statuses of one flow in a fiber cut. */
     private static final int BURST_COUNT = 24;
 
     /** Below the interval at which a refused flow is retried. */
     private static final long INTERVAL_NS = 500 * Timing.MS;
 
-    private final Committer committer;
+    private final Retirer retirer;
+    private final FailureHandler failures;
     private final DelayQueue<Flow> deferredFlows = new DelayQueue<>(INTERVAL_NS);
 
-    public FlowDamper(Committer committer) {
-        this.committer = committer;
+    FlowDamper(Retirer retirer, FailureHandler failures) {
+        this.retirer = retirer;
+        this.failures = failures;
     }
 
     /** Counts one event against the flow. Each new revision starts with a full burst. */
     static void chargeFlow(Flow flow, long nowNs) {
-        long baseNs = flow.getDampedRevision() == flow.getRevision() ? flow.getDampedUntilNs() : Long.MIN_VALUE;
-        flow.setDampedRevision(flow.getRevision());
-        flow.setDampedUntilNs(Math.min(nowNs, Math.max(baseNs, nowNs - BURST_COUNT * INTERVAL_NS)) + INTERVAL_NS);
+        long baseNs = FlowTask.of(flow).dampedRevision == flow.getRevision()
+                ? FlowTask.of(flow).dampedUntilNs
+                : Long.MIN_VALUE;
+        FlowTask.of(flow).dampedRevision = flow.getRevision();
+        FlowTask.of(flow).dampedUntilNs =
+                Math.min(nowNs, Math.max(baseNs, nowNs - BURST_COUNT * INTERVAL_NS)) + INTERVAL_NS;
     }
 
     static boolean isDamped(Flow flow, long nowNs) {
-        return flow.getDampedRevision() == flow.getRevision() && nowNs < flow.getDampedUntilNs();
+        return FlowTask.of(flow).dampedRevision == flow.getRevision() && nowNs < FlowTask.of(flow).dampedUntilNs;
     }
 
     /** A status is complete in itself, so of those that exceed the limit only the latest is applied, later. */
-    public void handleStatus(Flow direction, IngressStatus status, long nowNs) {
+    void handleStatus(Flow direction, IngressStatus status, long nowNs) {
         boolean isRequested = direction.isAwaitingIngress() && status.getEpoch() >= direction.getEpoch();
         if (!isRequested && isDamped(direction.owner, nowNs)) {
-            if (direction.getDeferredStatus() == null) {
+            if (FlowTask.of(direction).deferredStatus == null) {
                 deferredFlows.add(direction, nowNs);
             }
-            direction.setDeferredStatus(truncateStatus(status));
+            FlowTask.of(direction).deferredStatus = truncateStatus(status);
             return;
         }
         if (!isRequested) {
             chargeFlow(direction.owner, nowNs);
         }
-        direction.setDeferredStatus(null);
-        committer.onStatus(direction, status, nowNs);
+        FlowTask.of(direction).deferredStatus = null;
+        retirer.onStatus(direction, status, nowNs);
     }
 
     /** A status follows, so over the limit the report can be ignored. */
-    public void handleBrokenPath(Flow direction, long version, long nowNs) {
+    void handleBrokenPath(Flow direction, long version, long nowNs) {
         if (!isDamped(direction.owner, nowNs)) {
             chargeFlow(direction.owner, nowNs);
-            committer.onPathBroken(direction, version, nowNs);
+            failures.failPath(direction, version, nowNs);
         }
     }
 
-    public void applyDeferredStatuses(long nowNs) {
+    void applyDeferredStatuses(long nowNs) {
         deferredFlows.drainDue(nowNs, direction -> {
-            IngressStatus status = direction.getDeferredStatus();
+            IngressStatus status = FlowTask.of(direction).deferredStatus;
             if (status != null) {
-                direction.setDeferredStatus(null);
+                FlowTask.of(direction).deferredStatus = null;
                 chargeFlow(direction.owner, nowNs);
-                committer.onStatus(direction, status, nowNs);
+                retirer.onStatus(direction, status, nowNs);
             }
         });
     }

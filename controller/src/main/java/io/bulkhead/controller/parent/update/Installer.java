@@ -1,117 +1,104 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
-import io.bulkhead.controller.parent.child.Children;
-import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.RoundBatch;
 import io.bulkhead.controller.parent.child.Session;
-import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Step;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
-/** Steps 2 and 3 of an update: has every domain install its hops, and proves each new route with a probe. */
-public final class Installer {
-    /** A switch may still drop the first probe after its barrier reply, so the first repeats come soon. */
-    private static final long FIRST_PROBE_INTERVAL_NS = 50 * Timing.MS;
-
-    /** A flow that joins a route has it probed again, unless the parent is busy: a domain may have turned since. */
+/** Steps 2 and 3 of an update: has every domain install its hops, and proves each route with a probe. */
+final class Installer implements RouteVerifier.Listener<Update> {
+    /** A flow that joins a route has it probed again: a domain may have been compromised since. */
     private static final long MAX_PROOF_AGE_NS = 50 * Timing.MS;
 
-    private static final class Verification {
-        final Route route;
-        final long startNs;
-        final List<Update> waiters = new ArrayList<>(2);
-        long nextProbeNs;
-        int probeCount;
+    final RouteVerifier<Update> verifier;
 
-        Verification(Route route, long startNs) {
-            this.route = route;
-            this.startNs = startNs;
-        }
-    }
-
-    private final Environment environment;
-    private final BoundaryLedger ledger;
-    private final RouteTable routes;
-    private final Children children;
+    private final EngineContext context;
     private final ActiveUpdates updates;
     private final Committer committer;
     private final FailureHandler failures;
-    private final Long2ObjectLinkedOpenHashMap<Verification> verificationsByNonce =
-            new Long2ObjectLinkedOpenHashMap<>();
-    private final Map<Route, Verification> verificationsByRoute = new HashMap<>();
+    private final Refusals refusals;
     private final List<Update> verifiedUpdates = new ArrayList<>();
     private final Int2ObjectMap<IntArrayList> openRoundsByDomain = new Int2ObjectOpenHashMap<>();
     private RoundBatch openRounds = new RoundBatch();
 
-    public Installer(
-            Environment environment,
-            BoundaryLedger ledger,
-            RouteTable routes,
-            Children children,
+    Installer(
+            EngineContext context,
             ActiveUpdates updates,
             Committer committer,
-            FailureHandler failures) {
-        this.environment = environment;
-        this.ledger = ledger;
-        this.routes = routes;
-        this.children = children;
+            FailureHandler failures,
+            Refusals refusals) {
+        this.context = context;
         this.updates = updates;
         this.committer = committer;
         this.failures = failures;
+        this.refusals = refusals;
+        verifier = new RouteVerifier<>(context.parent, this);
     }
 
-    void prepare(Update update, Step.Agreed agreed, long nowNs) {
-        if (routes.isFull()) {
-            updates.restart(update, nowNs);
+    void prepareUpdate(Update update, Step.Agreed agreed, long nowNs) {
+        if (context.parent.routes().isFull()) {
+            updates.restartUpdate(update, nowNs);
             return;
         }
-        ledger.release(update.heldLinks, update.bandwidthKbps);
-        update.heldLinks = Update.NO_LINKS;
-        if (!agreed.keepsSurvivor()) {
-            update.survivor = null;
-        }
-        update.newPaths = new ArrayList<>(2);
+        update.releaseLinks(context.parent.ledger());
+        update.survivor = agreed.keepsSurvivor() ? update.survivor : null;
         update.negotiation = null;
-        IntArrayList hopDomains = new IntArrayList();
-        for (PathRecord record : agreed.newPaths()) {
-            update.newPaths.add(routes.createPath(update.flow, record, nowNs));
-        }
-        Flow reverse = update.flow.getReverse();
-        for (int index = 0; reverse != null && index < agreed.reversePaths().size(); index++) {
-            long version = update.newPaths.get(index).version;
-            update.newPaths.add(routes.createPath(reverse, agreed.reversePaths().get(index), version, nowNs));
-        }
-        for (Path path : update.newPaths) {
-            int firstIndex = path.route != null && path.route.hasPrefix() ? 0 : 1;
-            for (int index = firstIndex; path.route != null && index < path.route.domains.length; index++) {
-                if (!hopDomains.contains(path.route.domains[index])) {
-                    hopDomains.add(path.route.domains[index]);
-                }
-            }
-        }
-        update.enterPhase(Update.Phase.PREPARING, nowNs);
+        update.newPaths = createPaths(update, agreed, nowNs);
+        update.enterPhase(Update.Phase.PREPARING);
+        update.minProofNs = nowNs - MAX_PROOF_AGE_NS;
+        IntList hopDomains = listHopDomains(update.newPaths);
         if (hopDomains.isEmpty()) {
-            verify(update, nowNs);
+            verifyUpdate(update, nowNs);
             return;
         }
         hopDomains.forEach((int domain) -> awaitHops(update, domain));
-        update.awaited = openRounds.closeRound(update);
+        update.roundStartNs = nowNs;
+        update.round = openRounds.closeRound((round, lastDomain) -> onHopsApplied(update, lastDomain));
+    }
+
+    /** A path has the same version in both directions. */
+    private List<Path> createPaths(Update update, Step.Agreed agreed, long nowNs) {
+        int queueClass = QueueClasses.fromPriority(update.spec.getPriority());
+        List<Path> paths = new ArrayList<>(2);
+        for (PathRecord record : agreed.newPaths()) {
+            paths.add(context.paths.createPath(
+                    update.flow, record, context.parent.counters().issueVersion(), queueClass, nowNs));
+        }
+        Flow reverse = update.flow.getReverse();
+        for (int index = 0; reverse != null && index < agreed.reversePaths().size(); index++) {
+            paths.add(context.paths.createPath(
+                    reverse, agreed.reversePaths().get(index), paths.get(index).version, queueClass, nowNs));
+        }
+        return paths;
+    }
+
+    private static IntList listHopDomains(List<Path> paths) {
+        IntList domains = new IntArrayList();
+        for (Path path : paths) {
+            Route route = path.route;
+            for (int index = route == null ? 0 : route.getFirstHopIndex() + 1;
+                    route != null && index < route.domains.length;
+                    index++) {
+                if (!domains.contains(route.domains[index])) {
+                    domains.add(route.domains[index]);
+                }
+            }
+        }
+        return domains;
     }
 
     /** Ends the step's batch, before any of its hops is sent. */
@@ -124,101 +111,92 @@ public final class Installer {
 
     /** The hops travel in the same Commands as the release, so the domain never sees the capacity as free. */
     private void awaitHops(Update update, int domain) {
-        updates.releaseHopHolds(update, domain);
+        Child child = context.children.getChild(domain);
+        // The end of a session ends the updates that hold anything in it.
+        Session session = Objects.requireNonNull(child.getSession());
+        for (Flow direction : update.flow.getDirections()) {
+            // The domain of a direction's ingress keeps the first legs until the commit.
+            if (domain != direction.source.getDomain()) {
+                session.getOutbox().addReleasedHolds(direction.key);
+            } else if (child.isRegion) {
+                session.getOutbox().addPreparedHolds(direction.key);
+            }
+        }
         openRounds.addDomain(domain);
         IntArrayList domainRounds = openRoundsByDomain.get(domain);
-        (domainRounds == null ? addWaiter(domain) : domainRounds).add(openRounds.getRoundCount());
+        (domainRounds == null ? addWaiter(session, domain) : domainRounds).add(openRounds.getRoundCount());
     }
 
     /** Returns the list for the rounds of this step that await {@code domain}. */
-    private IntArrayList addWaiter(int domain) {
+    private IntArrayList addWaiter(Session session, int domain) {
         RoundBatch batch = openRounds;
         IntArrayList domainRounds = new IntArrayList();
         openRoundsByDomain.put(domain, domainRounds);
-        // The end of a session ends the updates that hold anything in it.
-        Objects.requireNonNull(children.findSession(domain))
-                .runWhenApplied(() -> onHopsApplied(batch, domainRounds, domain));
+        session.runWhenApplied(() ->
+                domainRounds.forEach((int round) -> batch.addAnswer(round, domain, LegAnswer.getDefaultInstance())));
         return domainRounds;
     }
 
-    private void onHopsApplied(RoundBatch batch, IntArrayList domainRounds, int domain) {
-        List<Update> prepared = new ArrayList<>();
-        domainRounds.forEach((int round) -> {
-            if (batch.addAnswer(round, domain, LegAnswer.getDefaultInstance())) {
-                prepared.add(batch.getUpdate(round));
-            }
-        });
-        long nowNs = environment.getTimeNs();
-        prepared.forEach(update -> {
-            if (update.phase == Update.Phase.PREPARING) {
-                verify(update, nowNs);
-            }
-        });
+    private void onHopsApplied(Update update, int lastDomain) {
+        if (update.getPhase() == Update.Phase.PREPARING) {
+            refusals.chargeRound(update, lastDomain);
+            verifyUpdate(update, context.parent.getTimeNs());
+        }
     }
 
-    private void verify(Update update, long nowNs) {
-        update.enterPhase(Update.Phase.VERIFYING, nowNs);
-        update.awaited = null;
-        update.minProofNs = updates.isBusy() ? Long.MIN_VALUE : nowNs - MAX_PROOF_AGE_NS;
-        updates.recordPhase(update, RerouteTimeline.Phase.PREPARED, nowNs);
+    private void verifyUpdate(Update update, long nowNs) {
+        update.enterPhase(Update.Phase.VERIFYING);
+        update.round = null;
+        update.roundStartNs = nowNs;
+        context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.PREPARED, nowNs);
         for (Path path : update.newPaths) {
-            Route route = path.route;
-            if (route != null && !route.isFailed() && !isProven(route, update)) {
-                verificationsByRoute
-                        .computeIfAbsent(route, unverified -> beginVerification(unverified, nowNs))
-                        .waiters
-                        .add(update);
+            if (path.route != null && !isProven(path.route, update)) {
+                verifier.verifyRoute(path.route, update, nowNs);
             }
         }
         commitIfVerified(update);
     }
 
     private static boolean isProven(Route route, Update update) {
-        return route.isVerified() && route.getVerifiedNs() >= update.minProofNs;
+        return route.getVerifiedNs() >= update.minProofNs;
     }
 
-    private Verification beginVerification(Route route, long nowNs) {
-        Verification verification = new Verification(route, nowNs);
-        long nonce = route.createNonce(environment.getRandom());
-        verificationsByNonce.put(nonce, verification);
-        sendProbe(nonce, verification, nowNs);
-        return verification;
+    @Override
+    public boolean isWaiting(Update update) {
+        return update.getPhase() == Update.Phase.VERIFYING;
     }
 
-    private void sendProbe(long nonce, Verification verification, long nowNs) {
-        Session session = children.findSession(verification.route.getSourceDomain());
-        if (session != null) {
-            session.getOutbox().addProbes(verification.route.issueProbe(nonce, nowNs));
+    @Override
+    public void onProbeArrived(Route route, List<Update> waiters) {
+        context.paths.markVerified(route, context.parent.getTimeNs());
+        verifiedUpdates.addAll(waiters);
+    }
+
+    @Override
+    public void onTimeout(Route route, List<Update> waiters, long nowNs) {
+        if (route.isReached() && !route.hasLoss()) {
+            // After their last counter, probes share a meter that any other route's source can fill.
+            onProbeArrived(route, waiters);
+        } else if (!route.isVerified()) {
+            failures.failUnverifiedRoute(route, nowNs);
+        } else {
+            // Whether the route's installed flows must move is for the detectors to decide.
+            for (Update update : waiters) {
+                FailureHistory.blameDomains(update.flow, route, 0, route.links.length, nowNs);
+                updates.restartUpdate(update, nowNs);
+            }
         }
-        verification.nextProbeNs = nowNs + (FIRST_PROBE_INTERVAL_NS << Math.min(verification.probeCount++, 2));
-    }
-
-    public void onProbeReceived(Child child, long nonce) {
-        Verification verification = verificationsByNonce.get(nonce);
-        // A transit domain sees the nonce too, but cannot vouch for the rest of the route.
-        if (verification == null || verification.route.domains[verification.route.links.length] != child.number) {
-            return;
-        }
-        verificationsByNonce.remove(nonce);
-        verificationsByRoute.remove(verification.route);
-        acceptRoute(verification);
-    }
-
-    private void acceptRoute(Verification verification) {
-        verification.route.setVerified(true);
-        verification.route.setVerifiedNs(environment.getTimeNs());
-        verifiedUpdates.addAll(verification.waiters);
     }
 
     /** Commits the updates for which a probe has arrived since the last call, if they await no other. */
-    public void commitVerifiedUpdates() {
+    void commitVerifiedUpdates() {
         verifiedUpdates.forEach(this::commitIfVerified);
         verifiedUpdates.clear();
     }
 
     private void commitIfVerified(Update update) {
         // An update of an older generation is cancelled when its flow is reconciled.
-        if (update.phase != Update.Phase.VERIFYING || update.generation != update.flow.getGeneration()) {
+        if (!isWaiting(update) || update.generation != FlowTask.of(update.flow).generation) {
             return;
         }
         for (Path path : update.newPaths) {
@@ -226,50 +204,7 @@ public final class Installer {
                 return;
             }
         }
-        updates.complete(update);
-        committer.offerPaths(update);
-    }
-
-    private void handleTimeout(Verification verification, long nowNs) {
-        Route route = verification.route;
-        if (route.isReached() && !route.hasLoss()) {
-            // After their last counter, probes share a meter that any other route's source can fill.
-            acceptRoute(verification);
-        } else if (route.isVerified()) {
-            verification.waiters.forEach(update -> avoidRoute(update, route, nowNs));
-        } else {
-            failures.failUnverifiedRoute(route, updates.isBusy(), nowNs);
-        }
-    }
-
-    /** Whether the route's installed flows must move is for {@link RouteMonitor} to decide. */
-    private void avoidRoute(Update update, Route route, long nowNs) {
-        if (update.phase == Update.Phase.VERIFYING) {
-            FailureHandler.strikeDomains(update.flow, route, 0, route.links.length, nowNs);
-            updates.restart(update, nowNs);
-        }
-    }
-
-    /** Repeats lost probes, and fails the routes that none has got through. */
-    public void repeatProbes(Deadlines deadlines, long nowNs) {
-        long timeoutNs = Timing.STEP_TIMEOUT_NS + deadlines.getCongestionNs();
-        for (long nonce : verificationsByNonce.keySet().toLongArray()) {
-            Verification verification = verificationsByNonce.get(nonce);
-            Route route = verification.route;
-            if (nowNs < verification.nextProbeNs) {
-                continue;
-            }
-            boolean isAwaited =
-                    verification.waiters.stream().anyMatch(update -> update.phase == Update.Phase.VERIFYING);
-            if (!isAwaited || nowNs - verification.startNs > timeoutNs) {
-                verificationsByNonce.remove(nonce);
-                verificationsByRoute.remove(route);
-                if (isAwaited && route.isInUse()) {
-                    handleTimeout(verification, nowNs);
-                }
-            } else if (nowNs >= verification.nextProbeNs + deadlines.getMedianLagNs()) {
-                sendProbe(nonce, verification, nowNs);
-            }
-        }
+        updates.commitUpdate(update);
+        committer.commitUpdate(update);
     }
 }

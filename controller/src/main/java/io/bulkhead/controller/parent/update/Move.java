@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.controller.parent.operations.Selection;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.model.FlowSpec;
@@ -50,17 +49,16 @@ public final class Move {
         this.goal = goal;
         this.spec = spec;
         this.survivor = survivor;
-        generation = flow.getGeneration();
+        generation = FlowTask.of(flow).generation;
         oldPaths = List.copyOf(flow.getPaths());
     }
 
-    /** Keeps the path that avoids {@code drained}, unless another tier placed it: its shared SRLGs are unknown here. */
-    public static Move createEvacuation(Flow flow, Selection drained) {
-        List<Path> avoiding = drained.listAvoidingPaths(flow);
+    /** Keeps the path that avoids the drained elements, unless another tier placed it: its shared SRLGs are unknown here. */
+    public static Move createEvacuation(Flow flow, List<Path> avoiding, List<String> drainedDomainIds) {
         boolean hasSurvivor = avoiding.size() == 1 && avoiding.get(0).isPlacedHere();
         // With the drained domains excluded, a refusal explains the other paths instead of naming such a domain.
         FlowSpec spec = flow.getSpec().toBuilder()
-                .addAllExcludeDomains(drained.listTransitDomainIds(flow))
+                .addAllExcludeDomains(drainedDomainIds)
                 .build();
         return new Move(flow, Goal.EVACUATE, spec, hasSurvivor ? avoiding.get(0) : null);
     }

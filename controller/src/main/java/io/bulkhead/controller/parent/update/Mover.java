@@ -1,8 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowTable;
-import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.ChangeCause;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,20 +18,21 @@ public final class Mover {
     private static final int BUSY_UPDATE_COUNT = 2 * MAX_ACTIVE_MOVE_COUNT;
 
     /** Frees the slot of a move whose ingress does not answer. It retires nothing. */
-    private static final long MOVE_TIMEOUT_NS = 2 * Timing.ENDPOINT_TIMEOUT_NS;
+    private final long moveTimeoutNs;
 
     private record ActiveMove(
             Move move, ChangeCause previousCause, int failedUpdateCount, long startNs, Consumer<Move> onEnded) {}
 
-    private final FlowTable flows;
-    private final PlanningQueue queue;
+    private final EngineContext context;
+    private final Committer committer;
     private final ActiveUpdates updates;
     private final List<ActiveMove> activeMoves = new ArrayList<>();
     private int startCount;
 
-    public Mover(FlowTable flows, PlanningQueue queue, ActiveUpdates updates) {
-        this.flows = flows;
-        this.queue = queue;
+    Mover(EngineContext context, ActiveUpdates updates, Committer committer) {
+        this.context = context;
+        this.committer = committer;
+        moveTimeoutNs = 2 * context.settings.endpointTimeoutNs();
         this.updates = updates;
     }
 
@@ -40,40 +40,47 @@ public final class Mover {
     public static boolean isMovable(Flow flow) {
         return flow.wasPlaced()
                 && flow.isRoutedHere()
-                && flow.getMove() == null
+                && FlowTask.of(flow).move == null
                 && !flow.isDeleteRequested()
-                && !flow.isScheduled()
+                && !FlowTask.of(flow).isScheduled
                 && !isUpdating(flow);
     }
 
     private static boolean isUpdating(Flow flow) {
-        return flow.getUpdate() != null
-                || flow.getQueueIndex() != PlanningQueue.NOT_QUEUED
+        return FlowTask.of(flow).update != null
+                || FlowTask.of(flow).queueIndex != PlanningQueue.NOT_QUEUED
                 || flow.findAwaitedDirection() != null;
     }
 
     public boolean canStartMove() {
         return startCount < MAX_STARTS_PER_TICK
                 && activeMoves.size() < MAX_ACTIVE_MOVE_COUNT
-                && queue.getSize() + updates.getCount() <= BUSY_UPDATE_COUNT;
+                && context.queue.getSize() + updates.getCount() <= BUSY_UPDATE_COUNT;
     }
 
     /** The flow must be movable. */
     public void startMove(Move move, long nowNs, Consumer<Move> onEnded) {
         Flow flow = move.flow;
         startCount++;
-        activeMoves.add(new ActiveMove(move, flow.getCause(), flow.getFailedUpdateCount(), nowNs, onEnded));
-        flow.setMove(move);
-        flow.setRetry(null);
-        flow.setCause(move.goal == Move.Goal.EVACUATE ? ChangeCause.MAINTENANCE : ChangeCause.REOPTIMIZATION);
-        queue.add(flow);
+        activeMoves.add(new ActiveMove(move, flow.getCause(), FlowTask.of(flow).failedUpdateCount, nowNs, onEnded));
+        FlowTask.of(flow).move = move;
+        FlowTask.of(flow).retry = null;
+        context.log.setCause(
+                flow, move.goal == Move.Goal.EVACUATE ? ChangeCause.MAINTENANCE : ChangeCause.REOPTIMIZATION);
+        context.queue.add(flow, nowNs);
+    }
+
+    /** Exchanges the roles of the two paths of a movable, aligned flow. */
+    public void activateStandby(Flow flow) {
+        context.log.setCause(flow, ChangeCause.MAINTENANCE);
+        committer.selectPaths(flow, Lists.reverse(flow.getPaths()));
     }
 
     /** Ends the moves that are over. The reconciler must run before the planner does again. */
     public void beginTick(long nowNs) {
         startCount = 0;
         activeMoves.removeIf(active -> {
-            boolean isOver = !isUpdating(active.move().flow) || nowNs - active.startNs() > MOVE_TIMEOUT_NS;
+            boolean isOver = !isUpdating(active.move().flow) || nowNs - active.startNs() > moveTimeoutNs;
             if (isOver) {
                 endMove(active);
             }
@@ -83,11 +90,11 @@ public final class Mover {
 
     private void endMove(ActiveMove active) {
         Flow flow = active.move().flow;
-        flow.setMove(null);
-        if (flow.getGeneration() == active.move().generation && flow.findAwaitedDirection() == null) {
-            flow.setCause(active.previousCause());
-            flow.setFailedUpdateCount(active.failedUpdateCount());
-            flows.invalidate(flow);
+        FlowTask.of(flow).move = null;
+        if (FlowTask.of(flow).generation == active.move().generation && flow.findAwaitedDirection() == null) {
+            context.log.setCause(flow, active.previousCause());
+            FlowTask.of(flow).failedUpdateCount = active.failedUpdateCount();
+            context.schedule.invalidateFlow(flow);
         }
         active.onEnded().accept(active.move());
     }

@@ -3,11 +3,10 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowTable;
-import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.DomainCosts;
@@ -16,32 +15,31 @@ import io.bulkhead.routing.DomainCosts;
  * Gives clients an answer for flows that a faulty region keeps pending. Every flow with an endpoint in a region depends
  * on it, and it can make each update fail or wait without end. The updates go on, and may still install the flow.
  */
-public final class PendingFlows {
-    private static final long CHECK_INTERVAL_NS = Timing.STEP_TIMEOUT_NS;
-
-    private final FlowTable flows;
+final class PendingFlows {
+    private final long checkIntervalNs;
     private final Children children;
     private final AbstractNetwork network;
     private final TrustRegistry trust;
     private final Refusals refusals;
-    private final DelayQueue<Flow> watchedFlows = new DelayQueue<>(CHECK_INTERVAL_NS);
+    private final DelayQueue<Flow> watchedFlows;
 
     /** Flows that lost a path and have an endpoint in a proven liar, which can fail each repair again. */
     private final DelayQueue<Flow> damagedFlows = new DelayQueue<>(0);
 
     /** Requests with an endpoint in a proven liar. Its answer proves nothing, so it gets less time for it. */
-    private final DelayQueue<Flow> liarRequests = new DelayQueue<>(CHECK_INTERVAL_NS / 4);
+    private final DelayQueue<Flow> liarRequests;
 
-    public PendingFlows(
-            FlowTable flows, Children children, AbstractNetwork network, TrustRegistry trust, Refusals refusals) {
-        this.flows = flows;
-        this.children = children;
-        this.network = network;
-        this.trust = trust;
+    PendingFlows(ParentContext parent, Refusals refusals) {
+        children = parent.children();
+        network = parent.network();
+        trust = parent.trust();
+        checkIntervalNs = parent.getSettings().deadlineNs();
+        watchedFlows = new DelayQueue<>(checkIntervalNs);
+        liarRequests = new DelayQueue<>(checkIntervalNs / 4);
         this.refusals = refusals;
     }
 
-    public void watchFlow(Flow flow, long nowNs) {
+    void watchFlow(Flow flow, long nowNs) {
         if (!isPending(flow)) {
             return;
         }
@@ -49,17 +47,17 @@ public final class PendingFlows {
             (flow.getCause() == ChangeCause.PATH_FAILURE && !flow.isDeleteRequested() ? damagedFlows : liarRequests)
                     .add(flow, nowNs);
         }
-        if (!flow.isWatched()) {
-            flow.setWatched(true);
+        if (!FlowTask.of(flow).isWatched) {
+            FlowTask.of(flow).isWatched = true;
             watchedFlows.add(flow, nowNs);
         }
     }
 
-    public void checkFlows(long congestionNs, long nowNs) {
+    void checkFlows(long congestionNs, long nowNs) {
         damagedFlows.drainDue(nowNs, flow -> checkFlow(flow, nowNs));
         liarRequests.drainDue(nowNs, flow -> checkFlow(flow, nowNs));
         watchedFlows.drainDue(nowNs - congestionNs, flow -> {
-            flow.setWatched(false);
+            FlowTask.of(flow).isWatched = false;
             if (isPending(flow)) {
                 markUnresponsiveRegion(flow, congestionNs, nowNs);
                 checkFlow(flow, nowNs);
@@ -74,21 +72,13 @@ public final class PendingFlows {
         if (source.isRegion
                 && (flow.isDelegated() || flow.isDeleteRequested())
                 && !source.hasUnreachableDomain()
-                && nowNs - source.getLastFlowStatusNs() > CHECK_INTERVAL_NS + congestionNs) {
+                && nowNs - source.getLastFlowStatusNs() > checkIntervalNs + congestionNs) {
             trust.markSlow(source.number, nowNs);
         }
     }
 
     private void checkFlow(Flow flow, long nowNs) {
-        if (!isPending(flow)) {
-            return;
-        }
-        if (flow.isDeleteRequested()) {
-            if (flow.getDirections().stream()
-                    .allMatch(direction ->
-                            direction.isRemoved() || ignoresRemovals(children.getSource(direction), nowNs))) {
-                flows.publishUnconfirmedDelete(flow);
-            }
+        if (!isPending(flow) || flow.isDeleteRequested()) {
             return;
         }
         for (Child child : children.getAll()) {
@@ -108,22 +98,10 @@ public final class PendingFlows {
         if (flow.hasEndpointIn(region.number)) {
             return isSlowOrDistrusted(region, nowNs) || omitsDomains(region);
         }
-        boolean isCrossed =
-                (flow.getUpdate() != null && flow.getUpdate().domains.get(region.number))
-                        || (flow.getStrikes() != null && flow.getStrikes().hasStrike(region.number));
+        Update update = FlowTask.of(flow).update;
+        boolean isCrossed = (update != null && update.hasDomain(region.number))
+                || FailureHistory.getPenalty(flow, region.number) > 0;
         return isCrossed && isSlowOrDistrusted(region, nowNs);
-    }
-
-    /** A region that is absent, or says that one of its domains is, may be honest. Its deletes stay pending. */
-    private boolean ignoresRemovals(Child child, long nowNs) {
-        if (isProvenLiar(child)) {
-            return true;
-        }
-        return child.isRegion
-                && child.getSession() != null
-                && child.getSession().getLagNs(nowNs) < Timing.STEP_TIMEOUT_NS / 4
-                && isSlowOrDistrusted(child, nowNs)
-                && !child.hasUnreachableDomain();
     }
 
     private boolean isSlowOrDistrusted(Child child, long nowNs) {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.protocol.ChangeCause;
@@ -9,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The flows that wait for an update, in the order in which they get capacity: by urgency, then by priority. */
-public final class PlanningQueue {
-    public static final int NOT_QUEUED = -1;
+final class PlanningQueue {
+    static final int NOT_QUEUED = -1;
     private static final int PRIORITY_COUNT = FlowSpecs.MAX_PRIORITY + 1;
 
     private enum Urgency {
@@ -26,35 +27,40 @@ public final class PlanningQueue {
     /** Queued flows that {@link #poll} passed over, because another member of their diversity group had an update. */
     private final List<Flow> deferredFlows = new ArrayList<>();
 
-    public PlanningQueue() {
+    /** Members of a diversity group take turns, but one that a domain stalls must not block the others. */
+    private final long maxTurnWaitNs;
+
+    PlanningQueue(Settings settings) {
+        maxTurnWaitNs = settings.deadlineNs() / 4;
         for (int index = 0; index < Urgency.values().length * PRIORITY_COUNT; index++) {
             queues.add(new ArrayDeque<>());
         }
     }
 
-    public int getSize() {
+    int getSize() {
         return size;
     }
 
-    public boolean hasRetries() {
+    boolean hasRetries() {
         return queues.subList(Urgency.RETRIED.ordinal() * PRIORITY_COUNT, queues.size()).stream()
                 .anyMatch(queue -> !queue.isEmpty());
     }
 
     /** Moves a flow that is queued already. Its old entry stays behind, and {@link #poll} skips it. */
-    void add(Flow flow) {
+    void add(Flow flow, long nowNs) {
         int index = getUrgency(flow).ordinal() * PRIORITY_COUNT + FlowSpecs.MAX_PRIORITY - flow.getPriority();
-        if (index != flow.getQueueIndex()) {
+        if (index != FlowTask.of(flow).queueIndex) {
             remove(flow);
-            flow.setQueueIndex(index);
+            FlowTask.of(flow).queueIndex = index;
+            FlowTask.of(flow).queuedNs = nowNs;
             queues.get(index).add(flow);
             size++;
         }
     }
 
     void remove(Flow flow) {
-        if (flow.getQueueIndex() != NOT_QUEUED) {
-            flow.setQueueIndex(NOT_QUEUED);
+        if (FlowTask.of(flow).queueIndex != NOT_QUEUED) {
+            FlowTask.of(flow).queueIndex = NOT_QUEUED;
             size--;
         }
     }
@@ -63,30 +69,38 @@ public final class PlanningQueue {
     void restoreDeferredFlows() {
         for (int index = deferredFlows.size() - 1; index >= 0; index--) {
             Flow flow = deferredFlows.get(index);
-            if (flow.getQueueIndex() != NOT_QUEUED) {
-                queues.get(flow.getQueueIndex()).addFirst(flow);
+            if (FlowTask.of(flow).queueIndex != NOT_QUEUED) {
+                queues.get(FlowTask.of(flow).queueIndex).addFirst(flow);
             }
         }
         deferredFlows.clear();
     }
 
     @Nullable
-    Flow poll(boolean includesRetries) {
+    Flow poll(boolean includesRetries, long nowNs) {
         int queueCount = includesRetries ? queues.size() : Urgency.RETRIED.ordinal() * PRIORITY_COUNT;
         for (int index = 0; index < queueCount; index++) {
             ArrayDeque<Flow> queue = queues.get(index);
             for (Flow flow = queue.poll(); flow != null; flow = queue.poll()) {
-                if (flow.getQueueIndex() == index
-                        && flow.getGroup() != null
-                        && flow.getGroup().hasActiveUpdate()) {
+                if (FlowTask.of(flow).queueIndex == index && awaitsTurn(flow, nowNs)) {
                     deferredFlows.add(flow);
-                } else if (flow.getQueueIndex() == index) {
+                } else if (FlowTask.of(flow).queueIndex == index) {
                     remove(flow);
                     return flow;
                 }
             }
         }
         return null;
+    }
+
+    private boolean awaitsTurn(Flow flow, long nowNs) {
+        return flow.getGroup() != null
+                && nowNs - FlowTask.of(flow).queuedNs < maxTurnWaitNs
+                && flow.getGroup().getMembers().stream().anyMatch(UpdateEngine::hasUpdate);
+    }
+
+    static boolean isRetry(Flow flow) {
+        return getUrgency(flow) == Urgency.RETRIED;
     }
 
     private static Urgency getUrgency(Flow flow) {

@@ -1,115 +1,189 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.controller.parent.child.Children;
+import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowTable;
-import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /** Compares a flow with its request, and starts whatever comes next for it. */
-public final class Reconciler {
-    private final FlowTable flows;
-    private final Children children;
-    private final PlanningQueue queue;
-    private final ActiveUpdates updates;
-    private final Committer committer;
-    private final Refusals refusals;
-    private final RetryQueue retries;
-    private final DelayQueue<Wait> waits = new DelayQueue<>(Timing.ENDPOINT_TIMEOUT_NS);
-
+final class Reconciler {
     /** A flow that depended on its source domain's answer, in one generation. */
     private record Wait(Flow flow, int generation, long epoch) {}
 
-    public Reconciler(
-            FlowTable flows,
-            Children children,
-            PlanningQueue queue,
+    private final EngineContext context;
+    private final ActiveUpdates updates;
+    private final Committer committer;
+    private final Refusals refusals;
+    private final HealthTracker health;
+    private final DelayQueue<Wait> waits;
+
+    /** Deletes that their ingress has not confirmed in time. */
+    private final Set<Flow> overdueDeletes = new ObjectLinkedOpenHashSet<>();
+
+    Reconciler(
+            EngineContext context,
             ActiveUpdates updates,
             Committer committer,
             Refusals refusals,
-            RetryQueue retries) {
-        this.flows = flows;
-        this.children = children;
-        this.queue = queue;
+            HealthTracker health) {
+        this.context = context;
         this.updates = updates;
         this.committer = committer;
         this.refusals = refusals;
-        this.retries = retries;
+        this.health = health;
+        waits = new DelayQueue<>(context.settings.endpointTimeoutNs());
     }
 
-    public void reconcileFlows(long nowNs) {
-        flows.drainScheduled(flow -> reconcile(flow, nowNs));
+    void reconcileFlows(long nowNs) {
+        context.schedule.drainFlows(flow -> reconcileFlow(flow, nowNs));
         waits.drainDue(nowNs, this::expireWait);
     }
 
-    private void reconcile(Flow flow, long nowNs) {
-        if (flow.getGroup() != null) {
-            flows.groups.checkPaths(flow.getGroup());
+    private void reconcileFlow(Flow flow, long nowNs) {
+        FlowTask task = FlowTask.of(flow);
+        health.refreshHealth(flow);
+        if (task.update != null && task.update.generation != task.generation) {
+            updates.cancelUpdate(task.update);
         }
-        if (flow.getUpdate() != null) {
-            if (flow.getUpdate().generation == flow.getGeneration()) {
-                return;
+        if (flow.getGroup() != null && flow.getGroup().detectReleasedPath()) {
+            context.schedule.retryMembers(flow.getGroup());
+        }
+        if (task.update != null) {
+            return;
+        }
+        // The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
+        if (task.needsBackoff && flow.findAwaitedDirection() == null) {
+            task.needsBackoff = false;
+            if (task.failedUpdateCount++ > 0) {
+                context.retries.backOff(flow, nowNs);
             }
-            updates.cancel(flow.getUpdate());
         }
-        Flow reverse = flow.getReverse();
-        if (reverse != null && !flow.isDeleteRequested() && flow.findAwaitedDirection() == null) {
-            committer.alignPaths(flow, reverse);
-            committer.alignPaths(reverse, flow);
-            if (flow.needsBackoff() && flow.findAwaitedDirection() == null) {
-                flow.setNeedsBackoff(false);
-                committer.backOff(flow, nowNs);
-            }
+        if (advanceFlow(flow, task, nowNs) && task.retry == null) {
+            queueFlow(flow, task, nowNs);
+        } else {
+            context.queue.remove(flow);
         }
+    }
+
+    /** Returns whether the flow needs an update. */
+    private boolean advanceFlow(Flow flow, FlowTask task, long nowNs) {
         if (flow.isDeleteRequested()) {
-            queue.remove(flow);
             if (flow.getState() != FlowState.DELETED) {
-                flow.getDirections().forEach(committer::remove);
+                flow.getDirections().forEach(committer::sendRemoval);
+                waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
             }
-        } else if (flow.isCompliant()) {
-            queue.remove(flow);
-            flow.setCompliantSinceNs(nowNs);
-            flows.timeline.recordPhase(flow, RerouteTimeline.Phase.COMMITTED, nowNs);
-            flows.publishState(flow, FlowState.INSTALLED, null);
-        } else if (!flow.isRoutedHere()) {
-            queue.remove(flow);
-        } else if (flow.findAwaitedDirection() != null || (flow.isDelegated() && !isRefusedByDomain(flow))) {
-            queue.remove(flow);
-            awaitSource(flow, nowNs);
-        } else if (flow.getSpec().getPinned() && flow.wasPlaced() && flow.findMove() == null) {
-            queue.remove(flow);
+            return false;
+        }
+        if (!flow.isAligned() && flow.findAwaitedDirection() == null && task.retry == null) {
+            alignDirections(flow, task);
+        }
+        if (flow.isCompliant()) {
+            task.compliantSinceNs = nowNs;
+            task.hasLostUpdateToRequest = false;
+            context.timeline.recordPhase(flow, RerouteTimeline.Phase.COMMITTED, nowNs);
+            context.log.publishState(flow, FlowState.INSTALLED, null);
+            return leaveImpairedPaths(flow, task);
+        }
+        if (!flow.isRoutedHere()) {
+            return false;
+        }
+        if (isAwaitingSource(flow)) {
+            awaitSource(flow, task, nowNs);
+            return false;
+        }
+        if (flow.getSpec().getPinned() && flow.wasPlaced() && task.findMove() == null) {
             refusals.publishPinned(flow);
-        } else if (flow.getRetry() == null && FlowDamper.isDamped(flow, nowNs)) {
-            queue.remove(flow);
-            retries.postpone(flow, flow.getDampedUntilNs());
-        } else if (flow.getRetry() == null) {
-            queue.add(flow);
+            return false;
+        }
+        return true;
+    }
+
+    private void queueFlow(Flow flow, FlowTask task, long nowNs) {
+        if (FlowDamper.isDamped(flow, nowNs)) {
+            context.queue.remove(flow);
+            context.retries.postpone(flow, task.dampedUntilNs);
+        } else {
+            context.queue.add(flow, nowNs);
         }
     }
 
-    private static boolean isRefusedByDomain(Flow flow) {
-        return flow.getOfferedRevision() == flow.getRevision() && flow.getDomainRefusal() != null;
+    /**
+     * Takes from each direction a path that the other has lost. If an ingress disobeys, this alternates with updates that
+     * replace all paths.
+     */
+    private void alignDirections(Flow flow, FlowTask task) {
+        List<Path> commonPaths = FlowRules.findCommonPaths(flow, Objects.requireNonNull(flow.getReverse()));
+        task.isAligning = !task.isAligning && !commonPaths.isEmpty();
+        if (task.isAligning) {
+            committer.selectPaths(flow, commonPaths);
+        }
     }
 
-    private void awaitSource(Flow flow, long nowNs) {
+    /** Makes a healthy standby active, and returns whether the flow should search for better paths. */
+    private boolean leaveImpairedPaths(Flow flow, FlowTask task) {
+        task.isAligning = false;
+        List<Path> paths = flow.getPaths();
+        List<Path> unimpairedPaths = FlowRules.listUnimpairedPaths(flow);
+        if (unimpairedPaths.size() == paths.size()
+                || !flow.isRoutedHere()
+                || flow.findAwaitedDirection() != null
+                || task.retry != null) {
+            return false;
+        }
+        context.log.setCause(flow, task.failedUpdateCount > 1 ? ChangeCause.RETRY : ChangeCause.PATH_FAILURE);
+        if (!unimpairedPaths.isEmpty() && unimpairedPaths.get(0) != paths.get(0)) {
+            committer.selectPaths(flow, Lists.reverse(paths));
+            return false;
+        }
+        return !flow.getSpec().getPinned();
+    }
+
+    private static boolean isAwaitingSource(Flow flow) {
+        boolean isRefusedByDomain = flow.getOfferedRevision() == flow.getRevision() && flow.isRefusedByDomain();
+        return flow.findAwaitedDirection() != null || (flow.isDelegated() && !isRefusedByDomain);
+    }
+
+    private void awaitSource(Flow flow, FlowTask task, long nowNs) {
         boolean needsDelegation =
                 flow.isDelegated() && !flow.isAwaitingIngress() && flow.getOfferedRevision() != flow.getRevision();
-        if (needsDelegation && children.getSource(flow).getSession() != null) {
-            committer.delegate(flow);
+        if (needsDelegation && context.children.getSource(flow).getSession() != null) {
+            committer.delegateFlow(flow);
         }
-        waits.add(new Wait(flow, flow.getGeneration(), flow.getEpoch()), nowNs);
+        waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
     }
 
     /** The flow's paths stay as they are: a timeout says nothing about what its ingress does. */
     private void expireWait(Wait wait) {
         Flow flow = wait.flow();
-        boolean isUnchanged = flow.getGeneration() == wait.generation() && flow.getEpoch() == wait.epoch();
-        Flow awaited = flow.findAwaitedDirection();
-        if (isUnchanged
-                && !flow.isCompliant()
-                && (awaited != null || (flow.isDelegated() && !isRefusedByDomain(flow)))) {
-            refusals.publishUnavailable(flow, children.getSource(awaited == null ? flow : awaited), "has not answered");
+        if (flow.isDeleteRequested()) {
+            overdueDeletes.add(flow);
+            health.setFinding(flow, flow.source.getDomain(), HealthTracker.REMOVAL_UNCONFIRMED);
+            return;
+        }
+        boolean isUnchanged = FlowTask.of(flow).generation == wait.generation() && flow.getEpoch() == wait.epoch();
+        if (isUnchanged && !flow.isCompliant() && isAwaitingSource(flow)) {
+            Flow awaited = flow.findAwaitedDirection();
+            refusals.publishUnavailable(
+                    flow, context.children.getSource(awaited == null ? flow : awaited), "has not answered");
+        }
+    }
+
+    /** A quarantined source cannot keep a deleted flow's capacity: the next domains lower their meters. The delete stays pending. */
+    void enforceDeletes() {
+        overdueDeletes.removeIf(flow -> flow.getState() == FlowState.DELETED);
+        for (Flow flow : overdueDeletes) {
+            for (Flow direction : flow.getDirections()) {
+                if (context.parent.trust().isQuarantined(direction.source.getDomain())) {
+                    context.paths.drainAllPaths(direction);
+                }
+            }
         }
     }
 }

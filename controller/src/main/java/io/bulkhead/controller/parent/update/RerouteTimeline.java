@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.function.ObjDoubleConsumer;
 
 /** Measures when the flows of the latest failure first passed each phase, counted from its first report. */
-public final class RerouteTimeline {
+final class RerouteTimeline {
     /** A failure after this much quiet begins a new timeline. */
     private static final long QUIET_NS = 3_000 * Timing.MS;
 
@@ -34,7 +34,7 @@ public final class RerouteTimeline {
     private long startWallTimeMs;
     private long lastFailureNs;
 
-    public RerouteTimeline(Environment environment) {
+    RerouteTimeline(Environment environment) {
         this.environment = environment;
     }
 
@@ -47,23 +47,23 @@ public final class RerouteTimeline {
             Arrays.fill(totalCounts, 0);
         }
         lastFailureNs = nowNs;
-        if (flow.getTimelineNumber() != number) {
-            flow.setTimelineNumber(number);
-            flow.setPassedPhases(0);
+        if (FlowTask.of(flow).timelineNumber != number) {
+            FlowTask.of(flow).timelineNumber = number;
+            FlowTask.of(flow).passedPhases = 0;
         }
         recordPhase(flow, Phase.REPORTED, nowNs);
     }
 
     void recordPhase(Flow flow, Phase phase, long nowNs) {
         int bit = 1 << phase.ordinal();
-        if (number > 0 && flow.getTimelineNumber() == number && (flow.getPassedPhases() & bit) == 0) {
-            flow.setPassedPhases(flow.getPassedPhases() | bit);
+        if (number > 0 && FlowTask.of(flow).timelineNumber == number && (FlowTask.of(flow).passedPhases & bit) == 0) {
+            FlowTask.of(flow).passedPhases = FlowTask.of(flow).passedPhases | bit;
             countsByMs[phase.ordinal()][(int) Math.max(0, Math.min(MAX_MS, (nowNs - startNs) / Timing.MS))]++;
             totalCounts[phase.ordinal()]++;
         }
     }
 
-    public void collectMetrics(ObjDoubleConsumer<String> collector) {
+    void collectMetrics(ObjDoubleConsumer<String> collector) {
         collector.accept("bulkhead_reroute_start_timestamp_seconds", startWallTimeMs / 1e3);
         for (Phase phase : Phase.values()) {
             String label = "phase=\"" + phase.name().toLowerCase(Locale.ROOT) + "\"";

@@ -1,17 +1,18 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.routing.Shortage;
 import org.jspecify.annotations.Nullable;
 
 /** The next attempt for a flow whose update failed. */
-public final class Retry {
+final class Retry {
     final Flow flow;
 
     /** Null if the attempt waits only for its time. Otherwise it also waits for capacity here, or another topology. */
-    public final @Nullable Shortage shortage;
+    final @Nullable Shortage shortage;
 
-    /** The value of {@link RetryQueue#getVersion} when the failed update began. */
+    /** The value of {@link NetworkChanges#getVersion} when the failed update began. */
     final long seenVersion;
 
     /** From this time on the attempt is made even if nothing has changed. */

@@ -1,9 +1,11 @@
 package io.bulkhead.controller.parent.update;
 
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.parent.child.NetworkChanges;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.FlowLog;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Retries flows whose update failed, once something has changed that could make it succeed. A saturated network has
  * thousands of refused flows, and testing one's {@link Shortage} costs a thousandth of another search.
  */
-public final class RetryQueue {
+final class RetryQueue {
     private static final long MIN_DELAY_NS = 25 * Timing.MS;
 
     /** With the jitter, freed capacity is offered to each flow that lacked it within a second. */
@@ -36,56 +38,30 @@ public final class RetryQueue {
     private static final Comparator<Retry> BY_DUE_TIME = Comparator.comparingLong(retry -> retry.dueNs);
 
     private final Environment environment;
-    private final FlowTable flows;
     private final BoundaryLedger ledger;
+    private final NetworkChanges changes;
+    private final FlowSchedule schedule;
+    private final FlowLog log;
     private final PriorityQueue<Retry> backoffs = new PriorityQueue<>(BY_DUE_TIME);
     private final PriorityQueue<Retry> refusals = new PriorityQueue<>(BY_DUE_TIME);
 
     private long retryCount;
 
-    /** Counts the changes. The fields below have its value at the latest change of their kind. */
-    private long version;
-
-    private long topologyVersion;
-    private final long[] endDomainVersions;
-
-    /** By domain and {@link Shortage#getBandwidthClass}. */
-    private final long[][] capacityVersions;
-
-    public RetryQueue(Environment environment, FlowTable flows, BoundaryLedger ledger, int domainCount) {
-        this.environment = environment;
-        this.flows = flows;
-        this.ledger = ledger;
-        endDomainVersions = new long[domainCount];
-        capacityVersions = new long[domainCount][Integer.SIZE];
+    RetryQueue(ParentContext parent, FlowSchedule schedule, FlowLog log) {
+        environment = parent.environment();
+        ledger = parent.ledger();
+        changes = parent.changes();
+        this.schedule = schedule;
+        this.log = log;
     }
 
-    public long getRetryCount() {
+    long getRetryCount() {
         return retryCount;
-    }
-
-    long getVersion() {
-        return version;
-    }
-
-    public void onTopologyChanged() {
-        topologyVersion = ++version;
-    }
-
-    /** For a change in a domain that gets no new transit, which can help only the flows that begin or end in it. */
-    public void onEndDomainChanged(int domain) {
-        endDomainVersions[domain] = ++version;
-    }
-
-    public void onBandwidthsUnblocked(int domain, int bandwidthClasses) {
-        for (int classes = bandwidthClasses; classes != 0; classes &= classes - 1) {
-            capacityVersions[domain][Integer.numberOfTrailingZeros(classes)] = ++version;
-        }
     }
 
     /** Counts a failure, and has the flow reconciled again after a delay that grows with the failures. */
     void backOff(Flow flow, long nowNs) {
-        enqueue(flow, null, version, countFailure(flow), nowNs);
+        enqueue(flow, null, changes.getVersion(), countFailure(flow), nowNs);
     }
 
     /** Like {@link #backOff}, but also waits until {@code shortage} or the topology differs from {@code seenVersion}. */
@@ -97,11 +73,11 @@ public final class RetryQueue {
     /** Has the flow reconciled again at {@code dueNs}, without counting a failure. */
     void postpone(Flow flow, long dueNs) {
         long nowNs = environment.getTimeNs();
-        enqueue(flow, null, version, Math.max(0, dueNs - nowNs), nowNs);
+        enqueue(flow, null, changes.getVersion(), Math.max(0, dueNs - nowNs), nowNs);
     }
 
     /** With {@code hasBacklog}, earlier retries still wait. No flow is tried again before them, whatever its priority. */
-    public void scheduleDue(boolean hasBacklog, long nowNs) {
+    void scheduleDue(boolean hasBacklog, long nowNs) {
         scheduleDue(backoffs, Integer.MAX_VALUE, nowNs);
         if (!hasBacklog) {
             scheduleDue(refusals, MAX_REFUSALS_PER_STEP, nowNs);
@@ -113,18 +89,18 @@ public final class RetryQueue {
         while (retryCount < endCount && !retries.isEmpty() && retries.element().dueNs <= nowNs) {
             Retry retry = retries.remove();
             Flow flow = retry.flow;
-            if (!retry.equals(flow.getRetry())) {
+            if (!retry.equals(FlowTask.of(flow).retry)) {
                 continue;
             }
-            boolean isObsolete = nowNs >= retry.expiryNs || hasTopologyChanged(retry);
+            boolean isObsolete = nowNs >= retry.expiryNs || changes.hasTopologyChanged(flow, retry.seenVersion);
             if (isObsolete || retry.shortage == null || isRelieved(retry, retry.shortage)) {
-                flow.setRetry(null);
-                flow.setShortage(isObsolete || retry.shortage == null ? Shortage.NONE : retry.shortage);
+                FlowTask.of(flow).retry = null;
+                FlowTask.of(flow).shortage = isObsolete || retry.shortage == null ? Shortage.NONE : retry.shortage;
                 retryCount++;
-                if (flow.getState() == FlowState.REFUSED && flow.getFailedUpdateCount() > 1) {
-                    flow.setCause(ChangeCause.RETRY);
+                if (flow.getState() == FlowState.REFUSED && FlowTask.of(flow).failedUpdateCount > 1) {
+                    log.setCause(flow, ChangeCause.RETRY);
                 }
-                flows.schedule(flow);
+                schedule.scheduleFlow(flow);
             } else {
                 retry.dueNs = nowNs + MAX_DELAY_NS;
                 retries.add(retry);
@@ -132,28 +108,22 @@ public final class RetryQueue {
         }
     }
 
-    private boolean hasTopologyChanged(Retry retry) {
-        return topologyVersion > retry.seenVersion
-                || endDomainVersions[retry.flow.source.getDomain()] > retry.seenVersion
-                || endDomainVersions[retry.flow.destination.getDomain()] > retry.seenVersion;
-    }
-
     private boolean isRelieved(Retry retry, Shortage shortage) {
         int bandwidthClass = Shortage.getBandwidthClass(
                 Integer.toUnsignedLong(retry.flow.getSpec().getBandwidthKbps()));
         return shortage.isRelieved(
-                ledger.getResidualsKbps(), domain -> capacityVersions[domain][bandwidthClass] > retry.seenVersion);
+                ledger.getResidualsKbps(), domain -> changes.isUnblocked(domain, bandwidthClass, retry.seenVersion));
     }
 
     /** Returns the delay before the next attempt. */
     private static long countFailure(Flow flow) {
-        return Math.min(MAX_DELAY_NS, MIN_DELAY_NS << Math.min(2 * flow.incrementFailedUpdateCount(), 8));
+        return Math.min(MAX_DELAY_NS, MIN_DELAY_NS << Math.min(2 * FlowTask.of(flow).failedUpdateCount++, 8));
     }
 
     private void enqueue(Flow flow, @Nullable Shortage shortage, long seenVersion, long delayNs, long nowNs) {
         Retry retry = new Retry(flow, shortage, seenVersion, nowNs + addJitter(MIN_REFUSAL_LIFETIME_NS));
         retry.dueNs = nowNs + addJitter(delayNs);
-        flow.setRetry(retry);
+        FlowTask.of(flow).retry = retry;
         (flow.getState() == FlowState.REFUSED ? refusals : backoffs).add(retry);
     }
 

@@ -11,47 +11,47 @@ import java.util.function.Consumer;
 
 /**
  * The searches that one worker task runs. Their results depend only on the arguments and on the proposal, which has for
- * each update a count and that many directed links, or {@link #NO_LINKS}.
+ * each attempt a count and that many directed links, or {@link #NO_LINKS}.
  *
- * <p>Replicas wait for the searches of a proposal. A full search can take milliseconds, so the updates
+ * <p>Replicas wait for the searches of a proposal. A full search can take milliseconds, so the attempts
  * without links follow in a task of their own.
  */
-final class SearchTask {
+final class SearchTask<T extends Attempt> {
     private static final int NO_LINKS = -1;
 
     /** Bounds what a false proposal adds to the time of a search. */
     private static final int MAX_PROPOSED_LINK_COUNT = 256;
 
-    private final List<Update> updates;
+    private final List<T> attempts;
     private final TopologyView view;
     private final long[] residualsKbps;
     private final BoundaryLedger ledger;
-    private final List<Update> proposedUpdates = new ArrayList<>();
-    private final List<Update> otherUpdates = new ArrayList<>();
+    private final List<T> proposedAttempts = new ArrayList<>();
+    private final List<T> otherAttempts = new ArrayList<>();
 
-    SearchTask(List<Update> updates, TopologyView view, long[] residualsKbps, BoundaryLedger ledger) {
-        this.updates = updates;
+    SearchTask(List<T> attempts, TopologyView view, long[] residualsKbps, BoundaryLedger ledger) {
+        this.attempts = attempts;
         this.view = view;
         this.residualsKbps = residualsKbps;
         this.ledger = ledger;
     }
 
-    /** {@code onSearched} receives each update once, on the controller's thread. */
-    void start(Environment environment, Consumer<List<Update>> onSearched) {
+    /** {@code onSearched} receives each attempt once, on the controller's thread. */
+    void start(Environment environment, Consumer<List<T>> onSearched) {
         environment.runOnWorker(this::proposeLinks, this::searchProposedLinks, () -> {
-            onSearched.accept(proposedUpdates);
-            if (!otherUpdates.isEmpty()) {
+            onSearched.accept(proposedAttempts);
+            if (!otherAttempts.isEmpty()) {
                 environment.runUrgently(
-                        () -> otherUpdates.forEach(update -> update.search(view, residualsKbps, null)),
-                        () -> onSearched.accept(otherUpdates));
+                        () -> otherAttempts.forEach(attempt -> attempt.search(view, residualsKbps, null)),
+                        () -> onSearched.accept(otherAttempts));
             }
         });
     }
 
     private int[] proposeLinks() {
         IntArrayList proposal = new IntArrayList();
-        for (Update update : updates) {
-            int[] links = update.proposeLinks(view, residualsKbps, ledger);
+        for (T attempt : attempts) {
+            int[] links = attempt.proposeLinks(view, residualsKbps, ledger);
             proposal.add(links == null ? NO_LINKS : links.length);
             if (links != null) {
                 proposal.addElements(proposal.size(), links);
@@ -62,13 +62,13 @@ final class SearchTask {
 
     private void searchProposedLinks(int[] proposal) {
         int offset = 0;
-        for (Update update : updates) {
+        for (T attempt : attempts) {
             int count = offset < proposal.length ? proposal[offset++] : NO_LINKS;
             if (count < 0 || count > Math.min(MAX_PROPOSED_LINK_COUNT, proposal.length - offset)) {
-                otherUpdates.add(update);
+                otherAttempts.add(attempt);
             } else {
-                update.search(view, residualsKbps, Arrays.copyOfRange(proposal, offset, offset + count));
-                proposedUpdates.add(update);
+                attempt.search(view, residualsKbps, Arrays.copyOfRange(proposal, offset, offset + count));
+                proposedAttempts.add(attempt);
                 offset += count;
             }
         }

@@ -1,11 +1,11 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowTable;
-import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.model.FlowState;
@@ -20,34 +20,25 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares a child's Hello with the parent's state, and sends the difference. */
-public final class Synchronizer {
+final class Synchronizer {
     private static final int EXCESS_ENTRIES_PER_WELCOME = 5_000;
 
-    private final BoundaryTopology topology;
-    private final LogBatch batch;
-    private final FlowTable flows;
+    private final EngineContext context;
     private final RouteTable routes;
-    private final Committer committer;
+    private final Retirer retirer;
     private final FailureHandler failures;
 
-    public Synchronizer(
-            BoundaryTopology topology,
-            LogBatch batch,
-            FlowTable flows,
-            RouteTable routes,
-            Committer committer,
-            FailureHandler failures) {
-        this.topology = topology;
-        this.batch = batch;
-        this.flows = flows;
-        this.routes = routes;
-        this.committer = committer;
+    Synchronizer(EngineContext context, Retirer retirer, FailureHandler failures) {
+        this.context = context;
+        this.retirer = retirer;
         this.failures = failures;
+        routes = context.parent.routes();
     }
 
-    public void synchronize(Child child, Session session, Hello hello, long nowNs) {
+    void synchronize(Child child, Session session, Hello hello, long nowNs) {
         int hopCount = synchronizeHops(child, session, hello, nowNs);
         synchronizeFlows(child, session, hello, nowNs);
         // Otherwise a child could keep the parent busy removing what it never had.
@@ -58,26 +49,24 @@ public final class Synchronizer {
 
     /** Returns the number of hops that the child should have. */
     private int synchronizeHops(Child child, Session session, Hello hello, long nowNs) {
+        BoundaryTopology topology = context.parent.topology();
         Long2ObjectLinkedOpenHashMap<Hop> actualHops = new Long2ObjectLinkedOpenHashMap<>(hello.getHopsCount());
         hello.getHopsList().forEach(hop -> actualHops.put(getHopKey(hop), hop));
         int hopCount = 0;
         for (int link = 0; link < topology.getLinkCount(); link++) {
             int exit = topology.findExit(child.number, link);
-            if (exit < 0) {
-                continue;
-            }
-            for (Route route : routes.copyRoutesOnLink(exit ^ 1)) {
+            for (Route route : exit < 0 ? List.<Route>of() : routes.copyRoutesOnLink(exit ^ 1)) {
                 hopCount++;
                 synchronizeHop(route, route.findLinkIndex(exit ^ 1), actualHops, session, nowNs);
             }
         }
         for (Route route : child.isRegion ? List.copyOf(routes.getRoutes()) : List.<Route>of()) {
-            if (route.getSourceDomain() == child.number && route.hasPrefix() && route.isInUse()) {
+            if (route.getSourceDomain() == child.number && route.hasPrefix()) {
                 hopCount++;
                 synchronizeHop(route, Route.PREFIX_INDEX, actualHops, session, nowNs);
             }
         }
-        actualHops.values().forEach(hop -> routes.removeUnknownHop(child, session, hop, nowNs));
+        actualHops.values().forEach(hop -> context.hops.removeUnknownHop(child.number, session, hop, nowNs));
         return hopCount;
     }
 
@@ -87,7 +76,7 @@ public final class Synchronizer {
         if (actual == null || actual.getLegId() != expected.getLegId()) {
             // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
             failures.failRoute(route, nowNs);
-        } else if (actual.getRateKbps() != expected.getRateKbps()) {
+        } else if (!actual.equals(expected)) {
             session.getOutbox().addHops(expected);
         }
     }
@@ -102,65 +91,57 @@ public final class Synchronizer {
                 new Long2ObjectOpenHashMap<>(hello.getReport().getIngressesCount());
         for (IngressStatus status : hello.getReport().getIngressesList()) {
             statuses.put(status.getFlowKey(), status);
-            Flow flow = flows.findByKey(status.getFlowKey());
-            if (flow == null || flow.getState() == FlowState.DELETED) {
-                batch.runAfterCommit(() -> session.getOutbox().addRemovedFlows(status.getFlowKey()));
+            Flow flow = context.parent.flows().findByKey(status.getFlowKey());
+            if (flow == null || flow.getState() == FlowState.DELETED || flow.isRemoved()) {
+                context.parent.batch().runAfterCommit(() -> session.getOutbox().addRemovedFlows(status.getFlowKey()));
             }
         }
         // Deletions first: a newer flow may have the match of a deleted one.
         child.ingressFlows.stream()
-                .filter(flow -> flow.isDeleteRequested())
-                .forEach(flow -> flows.schedule(flow.owner));
-        for (Flow flow : child.ingressFlows) {
-            IngressStatus status = statuses.getOrDefault(flow.key, IngressStatus.getDefaultInstance());
-            if (flow.isDeleteRequested()) {
-                continue;
+                .filter(Flow::isDeleteRequested)
+                .forEach(flow -> context.schedule.scheduleFlow(flow.owner));
+        for (Flow direction : child.ingressFlows) {
+            if (!direction.isDeleteRequested()) {
+                synchronizeFlow(direction, statuses.get(direction.key), session, nowNs);
             }
-            flow.setDeferredStatus(null);
-            if (status.getEpoch() < flow.getEpoch()) {
-                committer.withdrawOffer(flow);
-            }
-            // After a restore from a backup, the child is ahead.
-            flow.setEpoch(Math.max(flow.getEpoch(), Math.min(status.getEpoch(), Long.MAX_VALUE / 2)));
-            if (!statuses.containsKey(flow.key)) {
-                committer.onStatus(flow, status, nowNs);
-            }
-            if (!flow.getBrokenPaths().isEmpty()) {
-                reinstateBrokenPaths(flow, status);
-            }
-            reportFailedRoutes(flow, status, session);
-            flows.invalidate(flow.owner);
         }
     }
 
-    /**
-     * Takes back the paths that an earlier leader of the ingress reported broken but did not log. They are still reserved,
-     * other flows use their routes, and this leader reports them again if they are still broken.
-     */
-    private static void reinstateBrokenPaths(Flow flow, IngressStatus status) {
-        for (Path path : flow.getBrokenPaths()) {
-            if (!path.isBroken()
-                    && flow.getPaths().size() < 2
-                    && status.getPathsList().stream().limit(2).anyMatch(live -> live.getVersion() == path.version)) {
-                flow.setPaths(
-                        Stream.concat(flow.getPaths().stream(), Stream.of(path)).toList());
-            }
+    private void synchronizeFlow(Flow direction, @Nullable IngressStatus reported, Session session, long nowNs) {
+        IngressStatus status = reported == null ? IngressStatus.getDefaultInstance() : reported;
+        FlowTask.of(direction).deferredStatus = null;
+        if (status.getEpoch() < direction.getEpoch()) {
+            context.paths.withdrawCommit(direction);
+            context.log.markDirty(direction.owner);
         }
-        flow.setBrokenPaths(flow.getBrokenPaths().stream()
-                .filter(path -> !flow.getPaths().contains(path))
-                .toList());
+        // After a restore from a backup, the child is ahead.
+        context.paths.raiseEpoch(direction, Math.min(status.getEpoch(), Long.MAX_VALUE / 2));
+        if (reported == null) {
+            retirer.onStatus(direction, status, nowNs);
+        }
+        for (LivePath live : Iterables.limit(status.getPathsList(), 2)) {
+            synchronizePath(direction, live, status.getUnconfirmed(), session);
+        }
+        context.schedule.invalidateFlow(direction.owner);
     }
 
-    /** The ingress may have missed the failure of a route; an update replaces the paths that it keeps on one. */
-    private void reportFailedRoutes(Flow flow, IngressStatus status, Session session) {
-        for (LivePath live : status.getPathsList()) {
-            boolean isKnown = Path.findVersion(flow.getPaths(), live.getVersion()) != null
-                    || Path.findVersion(flow.getOfferedPaths(), live.getVersion()) != null;
-            // An unconfirmed status may be older than what the ingress has, so it says nothing against a live route.
-            Route route = status.getUnconfirmed() ? routes.findRoute(live.getRouteLabel()) : null;
-            if (!isKnown && live.getRouteLabel() != DataPlane.NO_LABEL && (route == null || !route.isInUse())) {
+    private void synchronizePath(Flow direction, LivePath live, boolean isUnconfirmed, Session session) {
+        Path path = direction.findHeldPath(live.getVersion());
+        if (path == null || path.isRouteFailed()) {
+            // The ingress has missed the failure of a route. An unconfirmed status may be older than what the ingress
+            // has, so it says nothing against a live route.
+            Route route = isUnconfirmed ? routes.findRoute(live.getRouteLabel()) : null;
+            if (live.getRouteLabel() != DataPlane.NO_LABEL && (route == null || !route.isInUse())) {
                 session.getOutbox().addFailedRoutes(live.getRouteLabel());
             }
+        } else if (path.getState() == PathState.BROKEN && direction.getPaths().size() < 2) {
+            // An earlier leader of the ingress reported it broken, and did not log that. This one reports it again if
+            // it still is.
+            context.paths.setLivePaths(
+                    direction,
+                    Stream.concat(direction.getPaths().stream(), Stream.of(path))
+                            .toList(),
+                    direction.getPathsRevision());
         }
     }
 }

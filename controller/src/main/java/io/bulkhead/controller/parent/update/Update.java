@@ -1,158 +1,134 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.base.Preconditions;
+import io.bulkhead.controller.parent.child.NetworkChanges;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
+import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
-import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.Shortage;
-import io.bulkhead.routing.Step;
-import io.bulkhead.routing.TopologyView;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt to give a flow new paths, from the first search until they are offered to the ingress. */
-public final class Update {
-    public static final int[] NO_LINKS = new int[0];
-
+/** One attempt to give a flow new paths. From its commit on, the {@link PathState}s of those paths take over. */
+final class Update extends Attempt {
     enum Phase {
-        /** Waits for a worker, or runs on one. */
-        SEARCHING,
-        /** Waits for domains to hold legs. */
+        /** Searches, or waits for domains to hold legs. */
         RESERVING,
         /** Waits for domains to install hops. */
         PREPARING,
         /** Waits for probes. */
         VERIFYING,
-        ENDED
+        COMMITTED,
+        CANCELLED;
+
+        boolean isFinal() {
+            return this == COMMITTED || this == CANCELLED;
+        }
+
+        boolean canPrecede(Phase next) {
+            return !isFinal() && (next == CANCELLED || next.ordinal() == ordinal() + 1);
+        }
     }
 
-    public final Flow flow;
+    final Flow flow;
     final int generation;
-    final int bandwidthKbps;
 
-    /** What {@link RetryQueue} had seen when the update began. */
+    // The request that it serves, which a later one may have replaced.
+    final FlowSpec spec;
+    final long revision;
+
+    final long startNs;
+
+    /** The {@link NetworkChanges#getVersion} when the update began. */
     final long seenVersion;
 
     final Shortage earlierShortage;
+    final Avoidance avoidance;
 
-    Phase phase = Phase.SEARCHING;
-    long phaseStartNs;
-
-    /** A probe must have crossed each new route since this time. */
-    long minProofNs;
+    /** It was queued behind all first attempts. */
+    final boolean isRetry;
 
     /** Seeks one path for a disconnected flow that has no diverse pair. */
     boolean isSinglePath;
 
-    /**
-     * Holds nothing, and only finds out whether a real attempt is worthwhile. Most retries fail, and their holds would
-     * keep the last capacity from the few flows that can use it.
-     */
-    boolean isTrial;
-
-    /** Admits the domains that are a last resort. */
-    boolean usesLastResorts;
-
-    /** The search leaves out a domain or link on evidence that will expire. */
-    boolean isRestricted;
-
-    @Nullable
-    Negotiation negotiation;
-
     @Nullable
     Path survivor;
 
-    /** Written by a worker, and read after its completion has been handed back. */
-    @Nullable
-    Step step;
+    /** The {@link Counters#getLastVersion} when the negotiation began. */
+    long lastPathVersion;
 
-    long requestId;
+    /** A probe must have crossed each new route since this time. */
+    long minProofNs;
 
-    private int slowRoundCount;
-    private long slowRequestId;
+    List<Path> newPaths = List.of();
+    private Phase phase = Phase.RESERVING;
 
-    int[] heldLinks = NO_LINKS;
+    /** By domain: what its finished rounds have cost, in the unit of {@link FailureHistory}. */
+    private final Int2IntMap penalties = new Int2IntArrayMap();
 
-    /** What this replica's proposal took from its outlook. Replicas differ in it, so nothing else may read it. */
-    private int[] announcedLinks = NO_LINKS;
-
-    /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
-    public BitSet domains = new BitSet();
-
-    /** Null while no round is open, or its answers have been passed on. */
-    @Nullable
-    AwaitedDomains awaited;
-
-    public List<Path> newPaths = List.of();
-
-    Update(Flow flow, long seenVersion) {
+    Update(ParentContext parent, Flow flow, long nowNs) {
+        super(
+                flow.key,
+                flow.getReverse() == null ? 0 : flow.getReverse().key,
+                flow.getSpec().getBandwidthKbps());
+        FlowTask task = FlowTask.of(flow);
         this.flow = flow;
-        this.seenVersion = seenVersion;
-        generation = flow.getGeneration();
-        earlierShortage = flow.getShortage();
-        flow.setShortage(Shortage.NONE);
-        isTrial = flow.getCause() == ChangeCause.RETRY
+        generation = task.generation;
+        spec = flow.getSpec();
+        revision = flow.getRevision();
+        startNs = nowNs;
+        seenVersion = parent.changes().getVersion();
+        earlierShortage = task.shortage;
+        task.shortage = Shortage.NONE;
+        avoidance = new Avoidance(parent, flow, nowNs);
+        isRetry = PlanningQueue.isRetry(flow);
+        // Most retries fail, and their holds would keep the last capacity from the few flows that can use it.
+        setTrial(flow.getCause() == ChangeCause.RETRY
                 && flow.getState() == FlowState.REFUSED
-                && flow.getFailedUpdateCount() > 0;
-        usesLastResorts = isTrial;
+                && task.failedUpdateCount > 0);
+    }
+
+    /** A trial holds nothing, and only finds out whether a real attempt is worthwhile. */
+    void setTrial(boolean isTrial) {
+        isDryRun = isTrial;
         isSinglePath = isTrial && flow.isDisconnected();
-        bandwidthKbps = flow.getSpec().getBandwidthKbps();
+        avoidance.setAdmitsLastResorts(isTrial);
     }
 
-    /** Runs on a worker. Returns null if the search will be a full one, as a trial's is. */
-    int @Nullable [] proposeLinks(TopologyView view, long[] residualsKbps, BoundaryLedger ledger) {
-        withdrawProposal(ledger);
-        int[] links = isTrial ? null : passAnswers().proposeLinks(view, residualsKbps, ledger.getOutlookKbps());
-        if (links != null) {
-            announcedLinks = links;
-            ledger.announce(links, bandwidthKbps);
+    void addPenalty(int domain, int penalty) {
+        if (penalty > 0) {
+            penalties.put(domain, getPenalty(domain) + penalty);
         }
-        return links;
     }
 
-    void withdrawProposal(BoundaryLedger ledger) {
-        ledger.announce(announcedLinks, -bandwidthKbps);
-        announcedLinks = NO_LINKS;
+    int getPenalty(int domain) {
+        return penalties.get(domain);
     }
 
-    /** Runs on a worker. */
-    void search(TopologyView view, long[] residualsKbps, int @Nullable [] proposedLinks) {
-        Negotiation running = passAnswers();
-        step = isTrial || proposedLinks == null
-                ? running.advance(view, residualsKbps)
-                : running.advance(view, residualsKbps, proposedLinks);
+    Phase getPhase() {
+        return phase;
     }
 
-    private Negotiation passAnswers() {
-        Negotiation running = Objects.requireNonNull(negotiation);
-        if (awaited != null) {
-            awaited.passAnswers(running);
-            awaited = null;
-        }
-        return running;
+    void enterPhase(Phase next) {
+        Preconditions.checkState(phase.canPrecede(next), "an update cannot change from %s to %s", phase, next);
+        phase = next;
     }
 
-    /** Returns a domain that has not answered in the present round and satisfies {@code predicate}, or -1. */
-    int findOutstandingDomain(IntPredicate predicate) {
-        return awaited == null ? -1 : awaited.findOutstanding(predicate);
+    @Override
+    protected boolean isNegotiating() {
+        return phase == Phase.RESERVING;
     }
 
-    /** Counts the present round as slow, once, and returns the number of slow rounds. */
-    int recordSlowRound() {
-        if (slowRequestId != requestId) {
-            slowRequestId = requestId;
-            slowRoundCount++;
-        }
-        return slowRoundCount;
-    }
-
-    void enterPhase(Phase newPhase, long nowNs) {
-        phase = newPhase;
-        phaseStartNs = nowNs;
+    @Override
+    protected boolean canAdmit(BoundaryLedger ledger, int[] links, boolean isReverse) {
+        return ledger.canAdmit(isReverse ? flow.getReverse() : flow, links, bandwidthKbps);
     }
 }

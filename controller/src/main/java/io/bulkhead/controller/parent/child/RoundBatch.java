@@ -1,20 +1,20 @@
-package io.bulkhead.controller.parent.update;
+package io.bulkhead.controller.parent.child;
 
 import io.bulkhead.protocol.LegAnswer;
-import io.bulkhead.routing.Negotiation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rounds that one step began. A round is an update's wait for one answer from each of several domains. A storm has
- * several answers for each flow, so they are counted in flat arrays, and the update is touched only by the last.
+ * The {@link Round}s that one step began. A storm has several answers for each flow, so they are counted in flat arrays,
+ * and only the last one reaches the listener.
  */
-final class RoundBatch {
-    private final List<Update> updates = new ArrayList<>();
+public final class RoundBatch {
+    private final List<Round.Listener> listeners = new ArrayList<>();
     private final IntArrayList outstandingCounts = new IntArrayList();
 
     /** By round, and one more: where its slots start. A slot is an index of {@link #domains} and {@link #answers}. */
@@ -25,44 +25,40 @@ final class RoundBatch {
     private int openCount;
 
     /** Adds a domain to the round that {@link #closeRound} ends next. */
-    void addDomain(int domain) {
+    public void addDomain(int domain) {
         domains.add(domain);
         answers.add(null);
     }
 
     /** Makes a round of the domains that were added since the last one. */
-    AwaitedDomains closeRound(Update update) {
-        outstandingCounts.add(domains.size() - firstSlots.getInt(updates.size()));
+    public Round closeRound(Round.Listener listener) {
+        outstandingCounts.add(domains.size() - firstSlots.getInt(listeners.size()));
         firstSlots.add(domains.size());
-        updates.add(update);
+        listeners.add(listener);
         openCount++;
-        return new AwaitedDomains(this, updates.size() - 1);
+        return new Round(this, listeners.size() - 1);
     }
 
-    int getRoundCount() {
-        return updates.size();
+    public int getRoundCount() {
+        return listeners.size();
     }
 
     boolean isAnswered() {
         return openCount == 0;
     }
 
-    Update getUpdate(int round) {
-        return updates.get(round);
-    }
-
-    /** Returns whether this was the round's last outstanding answer. One from a domain that is not awaited is ignored. */
-    boolean addAnswer(int round, int domain, LegAnswer answer) {
+    /** Ignores an answer from a domain that is not awaited. */
+    public void addAnswer(int round, int domain, LegAnswer answer) {
         for (int slot = firstSlots.getInt(round); slot < firstSlots.getInt(round + 1); slot++) {
             if (domains.getInt(slot) == domain && answers.get(slot) == null) {
                 answers.set(slot, answer);
-                int outstandingCount = outstandingCounts.getInt(round) - 1;
-                outstandingCounts.set(round, outstandingCount);
-                openCount -= outstandingCount == 0 ? 1 : 0;
-                return outstandingCount == 0;
+                if (outstandingCounts.set(round, outstandingCounts.getInt(round) - 1) == 1) {
+                    openCount--;
+                    listeners.get(round).onAnswered(new Round(this, round), domain);
+                }
+                return;
             }
         }
-        return false;
     }
 
     int findOutstanding(int round, IntPredicate predicate) {
@@ -74,10 +70,9 @@ final class RoundBatch {
         return -1;
     }
 
-    /** A worker may call this for a round that is answered, since nothing changes its slots any more. */
-    void passAnswers(int round, Negotiation negotiation) {
+    void passAnswers(int round, ObjIntConsumer<LegAnswer> consumer) {
         for (int slot = firstSlots.getInt(round); slot < firstSlots.getInt(round + 1); slot++) {
-            negotiation.addAnswer(domains.getInt(slot), Objects.requireNonNull(answers.get(slot)));
+            consumer.accept(Objects.requireNonNull(answers.get(slot)), domains.getInt(slot));
         }
     }
 }

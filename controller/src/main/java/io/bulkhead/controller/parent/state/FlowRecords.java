@@ -1,0 +1,102 @@
+package io.bulkhead.controller.parent.state;
+
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.Comparator;
+import java.util.List;
+
+/** Converts flows to their logged records, and back. */
+public final class FlowRecords {
+    private FlowRecords() {}
+
+    static FlowRecord toRecord(Flow flow) {
+        FlowRecord.Builder record = toDirectionRecord(flow)
+                .setSpec(flow.getSpec())
+                .setRevision(flow.revision)
+                .setState(flow.state)
+                .setSequence(flow.sequence)
+                .setChangedAtMs(flow.changedAtMs)
+                .setCause(flow.cause)
+                .setDeleteRequested(flow.isDeleteRequested)
+                .setSuperseded(flow.isSuperseded)
+                .setGroupRevision(flow.groupRevision);
+        if (flow.reverse != null) {
+            record.setReverse(toDirectionRecord(flow.reverse));
+        }
+        if (flow.refusal != null) {
+            record.setRefusal(flow.refusal);
+        }
+        if (flow.health != null) {
+            record.setHealth(flow.health);
+        }
+        if (flow.inherited != null) {
+            record.setInheritance(flow.inherited.toRecord(flow.destination));
+        }
+        return record.build();
+    }
+
+    private static FlowRecord.Builder toDirectionRecord(Flow direction) {
+        FlowRecord.Builder record = FlowRecord.newBuilder()
+                .setKey(direction.key)
+                .setEpoch(direction.epoch)
+                .setPathsRevision(direction.pathsRevision)
+                .setOfferedRevision(direction.offeredRevision);
+        direction.livePaths.forEach(path -> record.addPaths(path.record));
+        for (Path path : direction.heldPaths) {
+            if (path.getState() == PathState.OFFERED) {
+                record.addOfferedPaths(path.record);
+            } else if (path.getState() == PathState.BROKEN) {
+                record.addBrokenPaths(path.record);
+            }
+        }
+        return record;
+    }
+
+    /** Returns the stored records, in the order of the change feed. */
+    public static List<FlowRecord> readRecords(StoreContents store) {
+        return store.getTable(LogBatch.FLOW_TABLE).values().stream()
+                .map(value -> LogBatch.parseValue(FlowRecord.parser(), value))
+                .sorted(Comparator.comparingLong(FlowRecord::getSequence).thenComparingLong(FlowRecord::getKey))
+                .toList();
+    }
+
+    static Flow restoreFlow(FlowRecord record, BoundaryTopology topology, PathEditor paths, long nowNs) {
+        FlowSpec spec = record.getSpec();
+        Flow flow = record.hasInheritance()
+                ? InheritedFlow.createFlow(topology, record.getKey(), spec, record.getInheritance())
+                : new Flow(
+                        record.getKey(),
+                        spec,
+                        getEndpoint(topology, record, spec.getSource()),
+                        getEndpoint(topology, record, spec.getDestination()));
+        flow.revision = record.getRevision();
+        flow.state = record.getState();
+        flow.refusal = record.hasRefusal() ? record.getRefusal() : null;
+        flow.health = record.hasHealth() ? record.getHealth() : null;
+        flow.sequence = record.getSequence();
+        flow.changedAtMs = record.getChangedAtMs();
+        flow.cause = record.getCause();
+        flow.isDeleteRequested = record.getDeleteRequested();
+        flow.isSuperseded = record.getSuperseded();
+        flow.groupRevision = record.getGroupRevision();
+        paths.restorePaths(flow, record, nowNs);
+        if (record.hasReverse()) {
+            Flow reverse = new Flow(record.getReverse().getKey(), flow);
+            paths.restorePaths(reverse, record.getReverse(), nowNs);
+            flow.reverse = reverse;
+            FlowRules.copyRequestToReverse(flow);
+        }
+        return flow;
+    }
+
+    /** The endpoints of a deleted flow are never used, and may have left the inventory. */
+    private static EndpointEntry getEndpoint(BoundaryTopology topology, FlowRecord record, String id) {
+        return record.getState() == FlowState.DELETED && topology.findEndpoint(id) == null
+                ? EndpointEntry.getDefaultInstance()
+                : topology.getEndpoint(id);
+    }
+}

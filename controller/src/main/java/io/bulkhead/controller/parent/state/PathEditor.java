@@ -1,0 +1,241 @@
+package io.bulkhead.controller.parent.state;
+
+import com.google.common.base.Preconditions;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The transitions of paths, routes and commits. Only the update engine has one. */
+public final class PathEditor {
+    private final RouteTable routes;
+    private final Counters counters;
+    private final LongSupplier clock;
+    private final Reservations reservations;
+    private final DelayQueue<Path> drainingPaths;
+
+    /** Failed routes that an unanswered commit names. */
+    private final List<Route> namedFailedRoutes = new ArrayList<>();
+
+    public PathEditor(RouteTable routes, BoundaryLedger ledger, Counters counters, long drainNs, LongSupplier clock) {
+        this.clock = clock;
+        this.routes = routes;
+        this.counters = counters;
+        reservations = new Reservations(routes, ledger);
+        drainingPaths = new DelayQueue<>(drainNs);
+    }
+
+    void restorePaths(Flow direction, FlowRecord record, long nowNs) {
+        direction.epoch = record.getEpoch();
+        direction.pathsRevision = record.getPathsRevision();
+        direction.offeredRevision = record.getOfferedRevision();
+        direction.livePaths = restorePaths(direction, record.getPathsList(), PathState.LIVE, nowNs);
+        restorePaths(direction, record.getOfferedPathsList(), PathState.OFFERED, nowNs);
+        restorePaths(direction, record.getBrokenPathsList(), PathState.BROKEN, nowNs);
+        if (direction.epoch > 0) {
+            // Until the source's Hello shows whether it has the last commit.
+            enterState(direction, IngressState.COMMITTING);
+        }
+    }
+
+    private List<Path> restorePaths(Flow direction, List<PathRecord> records, PathState state, long nowNs) {
+        List<Path> restored = new ArrayList<>(records.size());
+        for (PathRecord record : records) {
+            // The removal of an inherited route is logged before the records of the flows that lose it.
+            int label = record.getRoute().getLabel();
+            if (!counters.isLabelOfAncestor(label) || routes.findRoute(label) != null) {
+                restored.add(addKnownPath(direction, record, state, nowNs));
+            }
+        }
+        return List.copyOf(restored);
+    }
+
+    /** Reserves a path that a negotiation agreed, on an equal route if there is one. */
+    public Path createPath(Flow direction, PathRecord agreed, long version, int queueClass, long nowNs) {
+        PathRecord.Builder record = agreed.toBuilder().setVersion(version);
+        Route route = null;
+        if (agreed.hasRoute()) {
+            route = routes.findOrAddRoute(agreed.getRoute(), queueClass, nowNs);
+            record.setRoute(route.record);
+            routes.markDirty(route);
+        }
+        return holdPath(new Path(direction, record.build(), route, PathState.PREPARING, nowNs));
+    }
+
+    /** Reserves a path that has its version and its route label already. */
+    public Path addKnownPath(Flow direction, PathRecord record, PathState state, long nowNs) {
+        Route route = record.hasRoute() ? routes.restoreRoute(record.getRoute(), nowNs) : null;
+        return holdPath(new Path(direction, record, route, state, nowNs));
+    }
+
+    private Path holdPath(Path path) {
+        reservations.reservePath(path);
+        path.direction.heldPaths.add(path);
+        return path;
+    }
+
+    /** Begins the next epoch, whose commit has {@code revision} and {@code newPaths}. */
+    public void beginCommit(Flow direction, long revision, List<Path> newPaths) {
+        enterState(direction, IngressState.COMMITTING);
+        direction.epoch++;
+        direction.offeredRevision = revision;
+        newPaths.forEach(path -> path.enterState(PathState.OFFERED));
+    }
+
+    /** The ingress has answered the commit. */
+    public void endCommit(Flow direction) {
+        enterState(direction, IngressState.SETTLED);
+    }
+
+    /** Takes back the latest commit, which a fenced child has never received or has lost. */
+    public void withdrawCommit(Flow direction) {
+        for (Path path : direction.copyHeldPaths()) {
+            if (path.getState() == PathState.OFFERED) {
+                releasePath(path);
+            }
+        }
+        direction.offeredRevision = 0;
+        if (direction.isAwaitingIngress()) {
+            endCommit(direction);
+        }
+    }
+
+    public void raiseEpoch(Flow direction, long minEpoch) {
+        direction.epoch = Math.max(direction.epoch, minEpoch);
+    }
+
+    /** {@code paths} must include every path of {@code direction} that is live already. */
+    public void setLivePaths(Flow direction, List<Path> paths, long revision) {
+        Preconditions.checkArgument(paths.containsAll(direction.livePaths), "paths omits a live path");
+        for (Path path : paths) {
+            if (path.getState() != PathState.LIVE) {
+                path.enterState(PathState.LIVE);
+            }
+        }
+        direction.livePaths = List.copyOf(paths);
+        direction.pathsRevision = revision;
+    }
+
+    public void setRefusedByDomain(Flow flow, boolean isRefused) {
+        flow.isRefusedByDomain = isRefused;
+    }
+
+    /** The ingress has confirmed that its switch no longer forwards {@code direction}. */
+    public void confirmRemoval(Flow direction) {
+        enterState(direction, IngressState.REMOVED);
+        drainAllPaths(direction);
+    }
+
+    /** Drains every path that the ingress may know of. */
+    public void drainAllPaths(Flow direction) {
+        for (Path path : direction.copyHeldPaths()) {
+            if (path.getState() != PathState.PREPARING && path.getState() != PathState.DRAINING) {
+                drainPath(path);
+            }
+        }
+    }
+
+    public void markBroken(Path path) {
+        leaveState(path, PathState.BROKEN);
+    }
+
+    /** Has the path released once the packets that are on it have arrived. */
+    public void drainPath(Path path) {
+        if (path.route == null) {
+            releasePath(path);
+        } else {
+            leaveState(path, PathState.DRAINING);
+            drainingPaths.add(path, clock.getAsLong());
+        }
+    }
+
+    /** The only transition that frees a path's capacity. It does nothing for a path that is released already. */
+    public void releasePath(Path path) {
+        if (path.getState() != PathState.RELEASED) {
+            leaveState(path, PathState.RELEASED);
+            path.direction.heldPaths.remove(path);
+            reservations.releasePath(path);
+        }
+    }
+
+    /**
+     * Takes a route out of use, and releases its paths. Its entries stay while a commit names it, because the ingress may
+     * select it before it hears of the failure.
+     */
+    public void failRoute(Route route) {
+        routes.markFailed(route);
+        if (!releaseUnnamedRoute(route)) {
+            namedFailedRoutes.add(route);
+            route.paths.stream()
+                    .filter(path -> path.getState() == PathState.LIVE)
+                    .forEach(this::markBroken);
+        }
+    }
+
+    private boolean releaseUnnamedRoute(Route route) {
+        for (Path path : route.paths) {
+            // The group above keeps the entries of an inherited route.
+            if (path.getState() == PathState.OFFERED && !route.isInherited) {
+                return false;
+            }
+        }
+        while (!route.paths.isEmpty()) {
+            releasePath(route.paths.get(route.paths.size() - 1));
+        }
+        return true;
+    }
+
+    public void setImpairment(Route route, @Nullable Impairment impairment) {
+        routes.setImpairment(route, impairment);
+    }
+
+    public void setImpairment(Path path, @Nullable Impairment impairment) {
+        path.impairment = impairment;
+    }
+
+    public void markVerified(Route route, long nowNs) {
+        route.markVerified(nowNs);
+    }
+
+    /** Adds a route of this region's parent, which verifies it. It needs a rate next. */
+    public Route addInheritedRoute(RouteRecord record, long nowNs) {
+        return routes.addVerifiedRoute(record, true, nowNs);
+    }
+
+    /** A rate of 0 removes the route, which must have no paths. */
+    public void setInheritedRate(Route route, long rateKbps, boolean isOverbooked) {
+        reservations.setInheritedRate(route, rateKbps, isOverbooked);
+    }
+
+    public void releaseDuePaths(long nowNs) {
+        drainingPaths.drainDue(nowNs, this::releasePath);
+        namedFailedRoutes.removeIf(this::releaseUnnamedRoute);
+    }
+
+    /** Returns, once, the routes whose hops have changed. */
+    public List<Route> takeChangedRoutes() {
+        reservations.markOverbookedRoutes();
+        return routes.takeDirtyRoutes();
+    }
+
+    private static void leaveState(Path path, PathState next) {
+        if (path.getState() == PathState.LIVE) {
+            List<Path> livePaths = path.direction.livePaths;
+            path.direction.livePaths =
+                    livePaths.size() == 1 ? List.of() : List.of(livePaths.get(1 - livePaths.indexOf(path)));
+        }
+        path.enterState(next);
+    }
+
+    private static void enterState(Flow direction, IngressState next) {
+        Preconditions.checkState(
+                direction.ingressState.canPrecede(next),
+                "an ingress cannot change from %s to %s",
+                direction.ingressState,
+                next);
+        direction.ingressState = next;
+    }
+}

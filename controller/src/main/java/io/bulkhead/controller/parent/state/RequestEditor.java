@@ -1,0 +1,118 @@
+package io.bulkhead.controller.parent.state;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.Inheritance;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Changes what is requested of flows. Only the update engine has one. */
+public final class RequestEditor {
+    /** A tombstone lets a client repeat a delete, and lets a subscriber that was away learn of it. */
+    private static final long TOMBSTONE_LIFETIME_MS = 600_000;
+
+    private static final int MAX_TOMBSTONE_COUNT = 100_000;
+
+    private final BoundaryTopology topology;
+    private final FlowTable flows;
+    private final Counters counters;
+    private final FlowLog log;
+    private final Set<Flow> tombstones = new ObjectLinkedOpenHashSet<>();
+
+    public RequestEditor(BoundaryTopology topology, FlowTable flows, Counters counters, FlowLog log) {
+        this.topology = topology;
+        this.flows = flows;
+        this.counters = counters;
+        this.log = log;
+    }
+
+    public Flow restoreFlow(FlowRecord record, PathEditor paths, long nowNs) {
+        Flow flow = FlowRecords.restoreFlow(record, topology, paths, nowNs);
+        flows.addFlow(flow);
+        flows.groups.updateMembership(flow);
+        if (flow.state == FlowState.DELETED) {
+            tombstones.add(flow);
+        }
+        return flow;
+    }
+
+    public Flow addFlow(FlowSpec spec) {
+        Flow flow = new Flow(
+                counters.issueKey(),
+                spec,
+                topology.getEndpoint(spec.getSource()),
+                topology.getEndpoint(spec.getDestination()));
+        if (spec.getBidirectional()) {
+            flow.reverse = new Flow(counters.issueKey(), flow);
+        }
+        flows.addFlow(flow);
+        return flow;
+    }
+
+    public Flow addInheritedFlow(long key, FlowSpec spec, Inheritance inheritance) {
+        Flow flow = InheritedFlow.createFlow(topology, key, spec, inheritance);
+        flows.addFlow(flow);
+        return flow;
+    }
+
+    /** {@code spec} must have the flow's match. */
+    public void setRequest(Flow flow, FlowSpec spec, long revision) {
+        flow.setSpec(spec);
+        flow.revision = revision;
+        FlowRules.copyRequestToReverse(flow);
+        if (flows.groups.updateMembership(flow)) {
+            flow.groupRevision = revision;
+        }
+        log.markDirty(flow);
+    }
+
+    /** Frees the flow's match for other flows. */
+    public void requestDelete(Flow flow) {
+        flow.getDirections().forEach(direction -> direction.isDeleteRequested = true);
+        flows.releaseMatches(flow);
+        flows.groups.updateMembership(flow);
+        log.markDirty(flow);
+    }
+
+    /** Frees the ID of a flow whose delete is requested. */
+    public void supersedeFlow(Flow flow) {
+        flows.releaseId(flow);
+        if (flow.state == FlowState.DELETED) {
+            purgeFlow(flow);
+        }
+    }
+
+    public void completeDelete(Flow flow) {
+        flows.removeDirections(flow);
+        log.publishHealth(flow, null);
+        log.publishState(flow, FlowState.DELETED, null);
+        if (flow.isVisible()) {
+            tombstones.add(flow);
+        } else {
+            purgeFlow(flow);
+        }
+    }
+
+    public void purgeTombstones(long nowMs, Consumer<FlowRecord> onPurged) {
+        while (!tombstones.isEmpty()) {
+            Flow oldest = tombstones.iterator().next();
+            boolean isExpired =
+                    tombstones.size() > MAX_TOMBSTONE_COUNT || nowMs - oldest.changedAtMs > TOMBSTONE_LIFETIME_MS;
+            if (oldest.isUnpublished || !isExpired) {
+                return;
+            }
+            counters.raisePurgedSequence(oldest.sequence);
+            onPurged.accept(FlowRecords.toRecord(oldest));
+            purgeFlow(oldest);
+        }
+    }
+
+    private void purgeFlow(Flow flow) {
+        tombstones.remove(flow);
+        flows.removeFlow(flow);
+        log.markDirty(flow);
+    }
+}

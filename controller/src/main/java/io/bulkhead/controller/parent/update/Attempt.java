@@ -1,0 +1,118 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.child.Round;
+import io.bulkhead.controller.parent.state.BoundaryLedger;
+import io.bulkhead.routing.Negotiation;
+import io.bulkhead.routing.Step;
+import io.bulkhead.routing.TopologyView;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** One search for a flow's paths, and the capacity that is held for it. A {@link Negotiator} runs it. */
+public abstract class Attempt {
+    private static final int[] NO_LINKS = IntArrays.EMPTY_ARRAY;
+
+    final long flowKey;
+
+    /** 0 unless the flow is bidirectional. */
+    final long reverseKey;
+
+    final int bandwidthKbps;
+
+    /** The domains answer, and nothing is held. */
+    protected boolean isDryRun;
+
+    @Nullable
+    Negotiation negotiation;
+
+    /** Written by a worker, and read after its completion has been handed back. */
+    @Nullable
+    Step step;
+
+    /** The round whose answers are awaited, or null. */
+    @Nullable
+    Round round;
+
+    long roundStartNs;
+
+    /** A complete round whose answers the next search reads. */
+    @Nullable
+    Round answeredRound;
+
+    int[] heldLinks = NO_LINKS;
+
+    /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
+    BitSet domains = new BitSet(0);
+
+    /** What this replica's proposal took from its projection. Replicas differ in it, so nothing else may read it. */
+    private int[] announcedLinks = NO_LINKS;
+
+    protected Attempt(long flowKey, long reverseKey, int bandwidthKbps) {
+        this.flowKey = flowKey;
+        this.reverseKey = reverseKey;
+        this.bandwidthKbps = bandwidthKbps;
+    }
+
+    /** Returns false once the results of its searches and rounds no longer matter. */
+    protected abstract boolean isNegotiating();
+
+    /** Returns whether one direction's {@code links} have room. */
+    protected boolean canAdmit(BoundaryLedger ledger, int[] links, boolean isReverse) {
+        return ledger.canAdmit(null, links, bandwidthKbps);
+    }
+
+    /** Returns a domain that has not answered in the present round and satisfies {@code predicate}, or -1. */
+    public int findOutstandingDomain(IntPredicate predicate) {
+        return round == null ? -1 : round.findOutstanding(predicate);
+    }
+
+    public long getRoundStartNs() {
+        return roundStartNs;
+    }
+
+    public boolean hasDomain(int domain) {
+        return domains.get(domain);
+    }
+
+    void releaseLinks(BoundaryLedger ledger) {
+        ledger.release(heldLinks, bandwidthKbps);
+        heldLinks = NO_LINKS;
+    }
+
+    /** Runs on a worker. Returns null if the search will be a full one, as a dry run's is. */
+    int @Nullable [] proposeLinks(TopologyView view, long[] residualsKbps, BoundaryLedger ledger) {
+        withdrawProposal(ledger);
+        int[] links =
+                isDryRun ? null : passAnswers().proposeLinks(view, residualsKbps, ledger.getProjectedResidualsKbps());
+        if (links != null) {
+            announcedLinks = links;
+            ledger.announce(links, bandwidthKbps);
+        }
+        return links;
+    }
+
+    void withdrawProposal(BoundaryLedger ledger) {
+        ledger.announce(announcedLinks, -bandwidthKbps);
+        announcedLinks = NO_LINKS;
+    }
+
+    /** Runs on a worker. */
+    void search(TopologyView view, long[] residualsKbps, int @Nullable [] proposedLinks) {
+        Negotiation running = passAnswers();
+        step = isDryRun || proposedLinks == null
+                ? running.advance(view, residualsKbps)
+                : running.advance(view, residualsKbps, proposedLinks);
+    }
+
+    private Negotiation passAnswers() {
+        Negotiation running = Objects.requireNonNull(negotiation);
+        if (answeredRound != null) {
+            answeredRound.passAnswers((answer, domain) -> running.addAnswer(domain, answer));
+            answeredRound = null;
+        }
+        return running;
+    }
+}

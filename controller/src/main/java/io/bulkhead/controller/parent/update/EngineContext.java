@@ -1,0 +1,38 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.Settings;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.state.FlowLog;
+import io.bulkhead.controller.parent.state.PathEditor;
+import io.bulkhead.controller.parent.state.RequestEditor;
+
+/** The components that the steps of an update share. */
+final class EngineContext {
+    final ParentContext parent;
+    final Settings settings;
+    final Children children;
+    final PathEditor paths;
+    final RequestEditor requests;
+    final FlowLog log;
+    final FlowSchedule schedule;
+    final PlanningQueue queue;
+    final RetryQueue retries;
+    final RerouteTimeline timeline;
+    final HopSender hops;
+
+    EngineContext(ParentContext parent) {
+        this.parent = parent;
+        settings = parent.getSettings();
+        children = parent.children();
+        paths = new PathEditor(
+                parent.routes(), parent.ledger(), parent.counters(), settings.drainNs(), parent::getTimeNs);
+        log = new FlowLog(parent.flows(), parent.counters());
+        requests = new RequestEditor(parent.topology(), parent.flows(), parent.counters(), log);
+        schedule = new FlowSchedule(log);
+        queue = new PlanningQueue(settings);
+        retries = new RetryQueue(parent, schedule, log);
+        timeline = new RerouteTimeline(parent.environment());
+        hops = new HopSender(children, parent.routes());
+    }
+}

@@ -1,0 +1,110 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+
+/**
+ * What each transit domain has cost one flow, over all its attempts and whatever ended them. It steers that flow alone, so
+ * a false accusation can harm only flows that cross the accuser.
+ */
+final class FailureHistory {
+    private static final long DOMAIN_LIFETIME_NS = 5_000 * Timing.MS;
+    private static final long LINK_LIFETIME_NS = 3_000 * Timing.MS;
+
+    // Penalties are in thousandths of a deadline.
+    static final int DEADLINE_PENALTY = 1_000;
+    static final int LAST_RESORT_PENALTY = DEADLINE_PENALTY / 4;
+    private static final int EXCLUDING_PENALTY = 2 * DEADLINE_PENALTY;
+
+    /** A fiber cut can end two attempts through an honest domain, so only the third makes it a last resort. */
+    private static final int MIN_INTERRUPTION_PENALTY = LAST_RESORT_PENALTY / 3 + 1;
+
+    private record Penalty(int value, long atNs) {}
+
+    private final Int2ObjectMap<Penalty> penalties = new Int2ObjectArrayMap<>(2);
+    private final Int2LongMap linkFailureTimesNs = new Int2LongArrayMap();
+
+    /** Charges a whole deadline: the domain missed one, or may have lost packets. */
+    static void blameDomain(Flow flow, int domain, long nowNs) {
+        addPenalty(flow, domain, DEADLINE_PENALTY, nowNs);
+    }
+
+    static void blameDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
+        for (int index = fromIndex; index <= toIndex; index++) {
+            blameDomain(flow, route.domains[index], nowNs);
+        }
+    }
+
+    /** Charges an attempt that the domain's word has ended, and that had cost {@code penalty}. */
+    static void recordInterruption(Flow flow, int domain, int penalty, long nowNs) {
+        addPenalty(flow, domain, Math.max(penalty, MIN_INTERRUPTION_PENALTY), nowNs);
+    }
+
+    private static void addPenalty(Flow flow, int domain, int penalty, long nowNs) {
+        if (penalty > 0 && !flow.hasEndpointIn(domain)) {
+            FailureHistory history = FlowTask.of(flow).getOrCreateHistory();
+            // The cap keeps the sum from overflowing while a domain fails without end.
+            history.penalties.put(
+                    domain, new Penalty(Math.min(history.getPenalty(domain) + penalty, 4 * EXCLUDING_PENALTY), nowNs));
+        }
+    }
+
+    static void blameLink(Flow flow, int link, long nowNs) {
+        FlowTask.of(flow).getOrCreateHistory().linkFailureTimesNs.put(link, nowNs);
+    }
+
+    static int getPenalty(Flow flow, int domain) {
+        FailureHistory history = FlowTask.of(flow).history;
+        return history == null ? 0 : history.getPenalty(domain);
+    }
+
+    private int getPenalty(int domain) {
+        Penalty penalty = penalties.get(domain);
+        return penalty == null ? 0 : penalty.value();
+    }
+
+    void removeExpired(long nowNs) {
+        linkFailureTimesNs.values().removeIf((long atNs) -> nowNs - atNs > LINK_LIFETIME_NS);
+        penalties.values().removeIf(penalty -> nowNs - penalty.atNs() > DOMAIN_LIFETIME_NS);
+    }
+
+    /** A loss blames the domains on both sides of it, and their link. If one is a suspect, the others are excused once. */
+    void removeExplained(IntPredicate isSuspect) {
+        if (penalties.keySet().intStream().anyMatch(isSuspect)) {
+            linkFailureTimesNs.clear();
+            penalties
+                    .int2ObjectEntrySet()
+                    .removeIf(entry -> !isSuspect.test(entry.getIntKey())
+                            && entry.getValue().value() < EXCLUDING_PENALTY);
+        }
+    }
+
+    boolean isEmpty() {
+        return penalties.isEmpty() && linkFailureTimesNs.isEmpty();
+    }
+
+    /** Returns whether it has excluded anything. */
+    boolean addAvoided(IntPredicate isRegion, BitSet excludedDomains, BitSet lastResorts, BitSet excludedLinks) {
+        boolean hasExcluded = !linkFailureTimesNs.isEmpty();
+        for (Int2ObjectMap.Entry<Penalty> entry : penalties.int2ObjectEntrySet()) {
+            int domain = entry.getIntKey();
+            int penalty = entry.getValue().value();
+            // A region needs the first failures to find out which of its domains to avoid.
+            if (penalty >= (isRegion.test(domain) ? 2 : 1) * EXCLUDING_PENALTY) {
+                excludedDomains.set(domain);
+                hasExcluded = true;
+            } else if (penalty >= LAST_RESORT_PENALTY) {
+                lastResorts.set(domain);
+            }
+        }
+        linkFailureTimesNs.keySet().forEach((int link) -> excludedLinks.set(link));
+        return hasExcluded;
+    }
+}

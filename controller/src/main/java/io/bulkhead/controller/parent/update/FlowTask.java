@@ -1,0 +1,91 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.routing.Shortage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The engine's unlogged state of one flow, or of one direction. */
+final class FlowTask implements Flow.Attachment {
+    /** Increases whenever the premises of an update change. */
+    int generation;
+
+    @Nullable
+    Update update;
+
+    /** Set from a failed update until its retry, or until the generation changes. */
+    @Nullable
+    Retry retry;
+
+    /** What its last refusal lacked, from the end of {@link #retry} until the next update begins. */
+    Shortage shortage = Shortage.NONE;
+
+    /** The number of updates that failed since the flow was last changed, or compliant for some time. */
+    int failedUpdateCount;
+
+    long compliantSinceNs = Long.MIN_VALUE;
+
+    /** A request has cancelled an update since the flow was last compliant. */
+    boolean hasLostUpdateToRequest;
+
+    @Nullable
+    FailureHistory history;
+
+    /** Set by {@link Mover}; read through {@link #findMove}. */
+    @Nullable
+    Move move;
+
+    /** Of a direction: the live paths that its outstanding commit keeps; null if a former leader sent it. */
+    @Nullable
+    List<Path> keptPaths;
+
+    /** A direction rejected its commit. The backoff starts when both have answered, since an answer cancels it. */
+    boolean needsBackoff;
+
+    /** The latest attempt to align the directions was a commit, and not an update. */
+    boolean isAligning;
+
+    // Of a direction, for HealthTracker: what the domains of its endpoints have found.
+    @Nullable
+    FlowHealth sourceHealth;
+
+    @Nullable
+    FlowHealth destinationHealth;
+
+    // For FlowDamper.
+    long dampedRevision = -1;
+    long dampedUntilNs;
+
+    @Nullable
+    IngressStatus deferredStatus;
+
+    // For RerouteTimeline.
+    int timelineNumber;
+    int passedPhases;
+
+    // Membership of work lists.
+    boolean isWatched;
+    boolean isScheduled;
+    int queueIndex = PlanningQueue.NOT_QUEUED;
+    long queuedNs;
+
+    static FlowTask of(Flow flow) {
+        return (FlowTask) flow.getOrCreateAttachment(unused -> new FlowTask());
+    }
+
+    /** Returns the move that the flow's update is for, unless a failure or a request has overridden it. */
+    @Nullable
+    Move findMove() {
+        return move != null && move.generation == generation ? move : null;
+    }
+
+    FailureHistory getOrCreateHistory() {
+        if (history == null) {
+            history = new FailureHistory();
+        }
+        return history;
+    }
+}

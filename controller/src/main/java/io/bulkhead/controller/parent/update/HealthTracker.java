@@ -1,0 +1,109 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Impairment;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.FlowHealth;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes the evidence that contradicts a flow's state and paths, and says so where nothing is known. */
+final class HealthTracker {
+    private static final FlowHealth SOURCE_UNREACHABLE =
+            createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.SOURCE_DOMAIN_UNREACHABLE);
+    static final FlowHealth REMOVAL_UNCONFIRMED =
+            createHealth(FlowHealth.Level.UNKNOWN, FlowHealth.Cause.REMOVAL_UNCONFIRMED);
+
+    /** The least severe first. Proof of an outage outweighs a lack of knowledge. */
+    private static final List<FlowHealth.Level> LEVELS =
+            List.of(FlowHealth.Level.DEGRADED, FlowHealth.Level.UNKNOWN, FlowHealth.Level.DOWN);
+
+    private final EngineContext context;
+
+    /** The children that have confirmed nothing for longer than an election takes. */
+    private final BitSet silentChildren = new BitSet();
+
+    HealthTracker(EngineContext context) {
+        this.context = context;
+    }
+
+    private static FlowHealth createHealth(FlowHealth.Level level, FlowHealth.Cause cause) {
+        return FlowHealth.newBuilder().setLevel(level).setCause(cause).build();
+    }
+
+    void checkChildren(long nowNs) {
+        long maxLagNs =
+                context.settings.failoverGraceNs() + context.parent.deadlines().getCongestionNs();
+        for (Child child : context.children.getAll()) {
+            Session session = child.getSession();
+            boolean isSilent = session == null
+                    ? silentChildren.get(child.number) || !child.isFailingOver(nowNs)
+                    : session.getLagNs(nowNs) > maxLagNs;
+            if (isSilent != silentChildren.get(child.number)) {
+                silentChildren.set(child.number, isSilent);
+                child.ingressFlows.forEach(direction -> refreshHealth(direction.owner));
+            }
+        }
+    }
+
+    /** Replaces what {@code domain}, which has an endpoint of {@code direction}, has found. */
+    void setFinding(Flow direction, int domain, @Nullable FlowHealth health) {
+        if (domain == direction.source.getDomain()) {
+            FlowTask.of(direction).sourceHealth = health;
+        } else if (domain == direction.destination.getDomain()) {
+            FlowTask.of(direction).destinationHealth = health;
+        }
+        refreshHealth(direction.owner);
+    }
+
+    void refreshHealth(Flow flow) {
+        if (flow.getState() == FlowState.DELETED) {
+            return;
+        }
+        FlowHealth health = computeHealth(flow);
+        if (flow.getReverse() != null) {
+            health = selectWorse(health, computeHealth(flow.getReverse()));
+        }
+        if (flow.getPaths().isEmpty() && context.parent.flows().hasPredecessor(flow)) {
+            health = selectWorse(health, REMOVAL_UNCONFIRMED);
+        }
+        context.log.publishHealth(flow, health);
+    }
+
+    private @Nullable FlowHealth computeHealth(Flow direction) {
+        FlowTask task = FlowTask.of(direction);
+        FlowHealth health = task.destinationHealth;
+        int source = direction.source.getDomain();
+        // Only the source switches a damaged flow to its standby.
+        boolean isUnknown = silentChildren.get(source)
+                || (context.children.findSession(source) == null
+                        && direction.owner.getCause() == ChangeCause.PATH_FAILURE
+                        && !direction.owner.isCompliant());
+        health = selectWorse(health, isUnknown && direction.getEpoch() > 0 ? SOURCE_UNREACHABLE : task.sourceHealth);
+        List<Path> paths = direction.getPaths();
+        for (int index = 0; index < paths.size(); index++) {
+            Impairment impairment = paths.get(index).findImpairment();
+            if (impairment != null) {
+                health = selectWorse(
+                        health,
+                        index == 0
+                                ? impairment.health()
+                                : createHealth(FlowHealth.Level.DEGRADED, FlowHealth.Cause.STANDBY_FAILED));
+            }
+        }
+        return health;
+    }
+
+    private static @Nullable FlowHealth selectWorse(@Nullable FlowHealth first, @Nullable FlowHealth second) {
+        return getSeverity(second) > getSeverity(first) ? second : first;
+    }
+
+    private static int getSeverity(@Nullable FlowHealth health) {
+        return health == null ? -1 : LEVELS.indexOf(health.getLevel());
+    }
+}

@@ -1,0 +1,77 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.DelayQueue;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Hop;
+import java.util.List;
+
+/**
+ * Keeps each child's hops equal to the routes.
+ *
+ * <p>Capacity counts as free as soon as the lower rate is queued. That is safe because the next user of a link waits for
+ * the domains at both its ends to acknowledge a later command, and they acknowledge in order.
+ *
+ * <p>A hop that no flow uses any more <em>lingers</em> at the least rate, for packets that a stalled switch has delayed
+ * beyond the drain time.
+ */
+final class HopSender {
+    private static final long LINGER_NS = 1_000 * Timing.MS;
+
+    /** Keeps a child that claims to have every label from using up the label space. */
+    private static final int MAX_LINGERING_COUNT = 200_000;
+
+    private record Removal(int domain, Hop hop) {}
+
+    private final Children children;
+    private final RouteTable routes;
+    private final DelayQueue<Removal> removals = new DelayQueue<>(LINGER_NS);
+
+    HopSender(Children children, RouteTable routes) {
+        this.children = children;
+        this.routes = routes;
+    }
+
+    /** A child without a session catches up at its Hello. */
+    void sendHops(List<Route> changedRoutes, long nowNs) {
+        removals.drainDue(nowNs, this::sendRemoval);
+        for (Route route : changedRoutes) {
+            boolean lingers = route.isRemoved() && route.isVerified() && !route.isFailed() && !route.isInherited;
+            for (int index = route.getFirstHopIndex(); index < route.links.length; index++) {
+                Session session = children.findSession(route.domains[index + 1]);
+                if (session != null && lingers) {
+                    addLingeringHop(route.domains[index + 1], session, route.buildHop(index), nowNs);
+                } else if (session != null) {
+                    session.getOutbox().addHops(route.buildHop(index));
+                }
+            }
+        }
+    }
+
+    /** Removes a hop that a child has and this leader does not know. An earlier leader may have been draining it. */
+    void removeUnknownHop(int domain, Session session, Hop hop, long nowNs) {
+        // A label that has been issued again was never logged, so it never carried traffic.
+        if (routes.findRoute(hop.getRouteLabel()) != null || removals.getSize() >= MAX_LINGERING_COUNT) {
+            session.getOutbox().addHops(hop.toBuilder().setRateKbps(0));
+        } else {
+            addLingeringHop(domain, session, hop, nowNs);
+        }
+    }
+
+    private void addLingeringHop(int domain, Session session, Hop hop, long nowNs) {
+        session.getOutbox().addHops(hop.toBuilder().setRateKbps(1));
+        removals.add(new Removal(domain, hop), nowNs);
+        routes.getLingeringLabels().add(hop.getRouteLabel());
+    }
+
+    private void sendRemoval(Removal removal) {
+        Session session = children.findSession(removal.domain());
+        if (session != null) {
+            session.getOutbox().addHops(removal.hop().toBuilder().setRateKbps(0));
+        }
+        routes.getLingeringLabels().remove(removal.hop().getRouteLabel());
+    }
+}

@@ -1,0 +1,114 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.state.DiversityGroup;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.Inheritance;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
+import java.util.List;
+
+/** The events by which operators, or the group above a region, change what is requested. */
+public final class Requests {
+    private final EngineContext context;
+    private final Committer committer;
+
+    Requests(EngineContext context, Committer committer) {
+        this.context = context;
+        this.committer = committer;
+    }
+
+    /** Adds a flow with a new match, in place of any that has its ID. Returns its revision. */
+    public long createFlow(FlowSpec spec) {
+        Flow predecessor = context.parent.flows().findById(spec.getId());
+        if (predecessor != null) {
+            requestDelete(predecessor);
+            context.requests.supersedeFlow(predecessor);
+        }
+        return modifyFlow(context.requests.addFlow(spec), spec);
+    }
+
+    /** Returns the new revision. {@code spec} must have the flow's match. */
+    public long modifyFlow(Flow flow, FlowSpec spec) {
+        FlowTask task = FlowTask.of(flow);
+        DiversityGroup previousGroup = flow.getGroup();
+        setRequest(flow, spec, context.parent.counters().issueRevision());
+        context.log.publishFlow(flow);
+        if (previousGroup != null && previousGroup != flow.getGroup()) {
+            context.schedule.retryMembers(previousGroup);
+        }
+        // A flow that changes faster than it installs would never get a path if each change cancelled its update.
+        boolean keepsUpdate = task.update != null
+                && task.hasLostUpdateToRequest
+                && task.move == null
+                && previousGroup == null
+                && flow.getGroup() == null;
+        if (!keepsUpdate) {
+            task.hasLostUpdateToRequest |= task.update != null;
+            context.schedule.invalidateFlow(flow);
+        }
+        return flow.getRevision();
+    }
+
+    /** Returns the new revision. */
+    public long deleteFlow(Flow flow) {
+        requestDelete(flow);
+        return modifyFlow(flow, flow.getSpec());
+    }
+
+    /** Has the flow removed from its ingress, under its present revision. */
+    public void requestDelete(Flow flow) {
+        DiversityGroup group = flow.getGroup();
+        context.requests.requestDelete(flow);
+        context.schedule.invalidateFlow(flow);
+        if (group != null) {
+            context.schedule.retryMembers(group);
+        }
+    }
+
+    /** Sets the request without interrupting the flow's update. A region takes {@code revision} from its parent. */
+    public void setRequest(Flow flow, FlowSpec spec, long revision) {
+        boolean isNew = revision != flow.getRevision();
+        context.requests.setRequest(flow, spec, revision);
+        if (isNew) {
+            FlowTask.of(flow).failedUpdateCount = 0;
+            context.log.setCause(flow, ChangeCause.REQUEST);
+            context.log.publishState(flow, FlowState.PENDING, null);
+        }
+    }
+
+    /** Adds a flow of a region's parent, whose source must be in the region. */
+    public Flow addInheritedFlow(long key, FlowSpec spec, Inheritance inheritance) {
+        return context.requests.addInheritedFlow(key, spec, inheritance);
+    }
+
+    /** Passes a commit of a region's parent on to the flow's ingress, which must have answered all earlier ones. */
+    public void commitInheritedPaths(Flow flow, List<Path> keptPaths, List<PathRecord> newPaths, long nowNs) {
+        context.schedule.invalidateFlow(flow);
+        committer.commitPaths(
+                flow,
+                flow.getSpec(),
+                flow.getRevision(),
+                keptPaths,
+                newPaths.stream()
+                        .map(record -> context.paths.addKnownPath(flow, record, PathState.PREPARING, nowNs))
+                        .toList());
+    }
+
+    /** Adds a route of a region's parent, which verifies it. */
+    public Route addInheritedRoute(RouteRecord record, long rateKbps, boolean isOverbooked, long nowNs) {
+        Route route = context.paths.addInheritedRoute(record, nowNs);
+        setInheritedRate(route, rateKbps, isOverbooked);
+        return route;
+    }
+
+    /** A rate of 0 removes the route, which must have no paths. */
+    public void setInheritedRate(Route route, long rateKbps, boolean isOverbooked) {
+        context.paths.setInheritedRate(route, rateKbps, isOverbooked);
+    }
+}

@@ -1,0 +1,195 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathEditor;
+import io.bulkhead.controller.parent.state.PathState;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.LivePath;
+import io.bulkhead.protocol.PathRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Step 5 of an update: brings a flow's paths in line with what its ingress has, and retires those that it will never select. */
+final class Retirer {
+    private static final int MAX_PATH_COUNT = 2;
+
+    private final EngineContext context;
+    private final PathEditor paths;
+    private final FailureHandler failures;
+
+    Retirer(EngineContext context, FailureHandler failures) {
+        this.context = context;
+        this.failures = failures;
+        paths = context.paths;
+    }
+
+    void onRemovalConfirmed(Flow direction) {
+        if (direction.isDeleteRequested()
+                && !direction.isRemoved()
+                && direction.owner.getState() != FlowState.DELETED) {
+            paths.confirmRemoval(direction);
+            completeDelete(direction.owner);
+        }
+    }
+
+    /** A flow is deleted once no switch forwards it, nor an earlier flow with its ID. */
+    private void completeDelete(Flow flow) {
+        FlowTable flows = context.parent.flows();
+        if (flow.getDirections().stream().allMatch(Flow::isRemoved) && !flows.hasPredecessor(flow)) {
+            context.requests.completeDelete(flow);
+            Flow successor =
+                    flow.isVisible() ? null : flows.findById(flow.getSpec().getId());
+            if (successor != null && successor.getState() != FlowState.DELETED) {
+                context.schedule.scheduleFlow(successor);
+                completeDelete(successor);
+            }
+        }
+    }
+
+    void onStatus(Flow direction, IngressStatus status, long nowNs) {
+        if (direction.isDeleteRequested() || status.getUnconfirmed()) {
+            return;
+        }
+        Flow flow = direction.owner;
+        boolean isAnswer = direction.isAwaitingIngress() && status.getEpoch() >= direction.getEpoch();
+        List<Path> previousPaths = direction.getPaths();
+        List<Path> listedPaths = resolvePaths(direction, status, isAnswer, nowNs);
+        boolean isAdopted = hasState(listedPaths, PathState.OFFERED);
+        List<Path> keptPaths = FlowTask.of(direction).keptPaths;
+        if (isAdopted) {
+            // A commit is adopted whole, so an ingress cannot hold a reservation by listing a replaced path.
+            listedPaths.removeIf(path -> path.getState() == PathState.BROKEN
+                    || (keptPaths != null && previousPaths.contains(path) && !keptPaths.contains(path)));
+        }
+        List<Path> livePaths = new ArrayList<>(listedPaths);
+        livePaths.removeIf(path -> path.getState() == PathState.BROKEN || path.isRouteFailed());
+        boolean isReplaced = !previousPaths.containsAll(livePaths);
+        long revision = resolveRevision(direction, status, livePaths);
+        boolean isChanged = !livePaths.equals(previousPaths) || revision != direction.getPathsRevision();
+
+        boolean isRejected = retireOtherPaths(direction, listedPaths, isAnswer, isReplaced);
+        paths.setLivePaths(direction, livePaths, revision);
+        if (isAnswer) {
+            paths.endCommit(direction);
+            boolean isSelectionIgnored = !isAdopted
+                    && keptPaths != null
+                    && !keptPaths.isEmpty()
+                    && livePaths.size() == MAX_PATH_COUNT
+                    && !livePaths.equals(keptPaths);
+            if (isRejected || isSelectionIgnored) {
+                context.log.markDirty(flow);
+                FlowTask.of(flow).needsBackoff = true;
+            }
+        }
+        if (direction.isDelegated() && !direction.isAwaitingIngress()) {
+            // A domain that keeps a version which the parent has given up sees no need to route the flow.
+            boolean isRefused = status.hasRefusal() || hasUnknownInteriorPath(status, livePaths);
+            isChanged |= isRefused != direction.isRefusedByDomain();
+            paths.setRefusedByDomain(direction, isRefused);
+        }
+
+        if (!isReplaced && livePaths.size() < previousPaths.size()) {
+            failures.onPathLost(flow, nowNs);
+        } else if (isChanged) {
+            context.schedule.invalidateFlow(flow);
+        } else {
+            context.schedule.scheduleFlow(flow);
+        }
+        boolean isInstalled = flow.getState() == FlowState.INSTALLED;
+        if (isReplaced && isInstalled && flow.getCause() == ChangeCause.PATH_FAILURE) {
+            context.log.publishRepair(flow, nowNs);
+        } else if (isChanged && (isReplaced || !isInstalled || flow.isCompliant())) {
+            context.log.publishFlow(flow);
+        }
+    }
+
+    /** Returns whether a path of the answered commit is among them. */
+    private boolean retireOtherPaths(Flow direction, List<Path> listedPaths, boolean isAnswer, boolean isReplaced) {
+        boolean isRejected = false;
+        for (Path path : direction.copyHeldPaths()) {
+            PathState state = path.getState();
+            boolean isListed = listedPaths.contains(path);
+            if (state == PathState.OFFERED && isAnswer && (!isListed || path.isRouteFailed())) {
+                isRejected = true;
+                paths.drainPath(path);
+            } else if (state == PathState.LIVE && !isListed && (isReplaced || isAnswer)) {
+                paths.drainPath(path);
+            } else if ((state == PathState.LIVE || state == PathState.BROKEN) && !isListed) {
+                // It has failed. The domain removed its entry at once, and nothing is left to drain.
+                paths.releasePath(path);
+                // An installed flow's record is about to be written by its repair.
+                if (path.flow.getState() != FlowState.INSTALLED) {
+                    context.log.markDirty(path.flow);
+                }
+            }
+        }
+        return isRejected;
+    }
+
+    /** Leaves out versions that the parent has given up, and any beyond the two that a flow can have. */
+    private List<Path> resolvePaths(Flow direction, IngressStatus status, boolean isAnswer, long nowNs) {
+        List<Path> listedPaths = new ArrayList<>(MAX_PATH_COUNT);
+        for (int index = 0; index < Math.min(MAX_PATH_COUNT, status.getPathsCount()); index++) {
+            LivePath live = status.getPaths(index);
+            Path path = direction.findHeldPath(live.getVersion());
+            if (path == null && direction.isLocal() && Path.isChildVersion(direction, live.getVersion())) {
+                PathRecord record = PathRecord.newBuilder()
+                        .setVersion(live.getVersion())
+                        .setBandwidthKbps(direction.getSpec().getBandwidthKbps())
+                        .setLatencyUs(live.getLatencyUs())
+                        .setFirstLegId(live.getLegId())
+                        .build();
+                path = paths.addKnownPath(direction, record, PathState.LIVE, nowNs);
+            }
+            if (path != null
+                    && isSelectable(path, isAnswer)
+                    && hasSameRoute(path, live)
+                    && !listedPaths.contains(path)) {
+                listedPaths.add(path);
+            }
+        }
+        return listedPaths;
+    }
+
+    private static boolean isSelectable(Path path, boolean isAnswer) {
+        return switch (path.getState()) {
+            case LIVE, BROKEN -> true;
+            case OFFERED -> isAnswer;
+            case PREPARING, DRAINING, RELEASED -> false;
+        };
+    }
+
+    private static boolean hasSameRoute(Path path, LivePath live) {
+        return live.getRouteLabel() == DataPlane.NO_LABEL
+                || (path.route != null && live.getRouteLabel() == path.route.label);
+    }
+
+    private static boolean hasState(List<Path> candidates, PathState state) {
+        for (Path path : candidates) {
+            if (path.getState() == state) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A false revision would have healthy paths replaced. */
+    private static long resolveRevision(Flow direction, IngressStatus status, List<Path> livePaths) {
+        if (direction.isDelegated() || livePaths.isEmpty() || livePaths.get(0).isPlacedByChild()) {
+            return status.getRevision();
+        }
+        return hasState(livePaths, PathState.OFFERED) ? direction.getOfferedRevision() : direction.getPathsRevision();
+    }
+
+    private static boolean hasUnknownInteriorPath(IngressStatus status, List<Path> livePaths) {
+        return livePaths.size() < status.getPathsCount()
+                && status.getPathsList().stream()
+                        .anyMatch(live -> live.getRouteLabel() == DataPlane.NO_LABEL
+                                && Path.findVersion(livePaths, live.getVersion()) == null);
+    }
+}

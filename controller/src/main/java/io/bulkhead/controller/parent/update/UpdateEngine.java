@@ -1,0 +1,210 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.IngressStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.ObjDoubleConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only owner of path state. Requests, children's reports, detectors and operations submit events, which change memory
+ * and fill work lists. Each step then turns those lists into one log batch and one message for each child.
+ *
+ * <p>A flow passes through {@link Reconciler}, {@link Planner} (reserve), {@link Installer} (prepare, verify), {@link
+ * Committer} (commit) and {@link Retirer} (retire).
+ */
+public final class UpdateEngine {
+    public final Requests requests;
+    public final FailureHandler failures;
+    public final Mover mover;
+
+    private final EngineContext context;
+    private final ActiveUpdates updates;
+    private final Committer committer;
+    private final Refusals refusals;
+    private final Installer installer;
+    private final Planner planner;
+    private final Retirer retirer;
+    private final HealthTracker health;
+    private final Reconciler reconciler;
+    private final Synchronizer synchronizer;
+    private final FlowDamper damper;
+    private final PendingFlows pendingFlows;
+
+    public UpdateEngine(ParentContext parent, FailureHandler.LossListener lossListener) {
+        context = new EngineContext(parent);
+        updates = new ActiveUpdates(context, this::releaseHolds);
+        committer = new Committer(context);
+        requests = new Requests(context, committer);
+        failures = new FailureHandler(context, updates, lossListener);
+        refusals = new Refusals(context, updates);
+        installer = new Installer(context, updates, committer, failures, refusals);
+        planner = new Planner(context, updates, installer, refusals);
+        retirer = new Retirer(context, failures);
+        health = new HealthTracker(context);
+        reconciler = new Reconciler(context, updates, committer, refusals, health);
+        synchronizer = new Synchronizer(context, retirer, failures);
+        damper = new FlowDamper(retirer, failures);
+        mover = new Mover(context, updates, committer);
+        pendingFlows = new PendingFlows(parent, refusals);
+        if (parent.topology().hasRegions() && !parent.topology().getInventory().hasOutsideDomain()) {
+            parent.flows().addChangeListener(flow -> pendingFlows.watchFlow(flow, parent.getTimeNs()));
+        }
+    }
+
+    private void releaseHolds(Update update) {
+        planner.releaseHolds(update);
+    }
+
+    public void restoreFlows(List<FlowRecord> records, long nowNs) {
+        for (FlowRecord record : records) {
+            Flow flow = context.requests.restoreFlow(record, context.paths, nowNs);
+            if (flow.getState() == FlowState.PENDING) {
+                context.schedule.scheduleFlow(flow);
+            }
+        }
+    }
+
+    public void onSessionOpened(Child child, Session session, Hello hello, long nowNs) {
+        synchronizer.synchronize(child, session, hello, nowNs);
+    }
+
+    /** The child's holds end with its session, so the updates that rely on them start again. */
+    public void onSessionEnded(Child child, long nowNs) {
+        updates.findUpdates(update -> update.hasDomain(child.number))
+                .forEach(update -> updates.interruptUpdate(update, child.number, nowNs));
+    }
+
+    /** The source of {@code direction} must have sent this, and the next two events. */
+    public void onStatus(Flow direction, IngressStatus status, long nowNs) {
+        damper.handleStatus(direction, status, nowNs);
+    }
+
+    public void onPathBroken(Flow direction, long version, long nowNs) {
+        damper.handleBrokenPath(direction, version, nowNs);
+    }
+
+    public void onRemovalConfirmed(Flow direction) {
+        retirer.onRemovalConfirmed(direction);
+    }
+
+    /** Replaces what {@code domain} has found about {@code direction}. Only the domains of its endpoints count. */
+    public void reportHealth(Flow direction, int domain, @Nullable FlowHealth finding) {
+        health.setFinding(direction, domain, finding);
+    }
+
+    public void onProbeReceived(int domain, long nonce) {
+        installer.verifier.onProbeReceived(domain, nonce);
+    }
+
+    public void onHoldLost(Flow flow, int domain, long nowNs) {
+        Update update = FlowTask.of(flow).update;
+        if (update != null && update.hasDomain(domain)) {
+            updates.interruptUpdate(update, domain, nowNs);
+        }
+    }
+
+    /** A switch of {@code domain}, which is on the route, has not confirmed its hop. Flows that are on the route stay. */
+    public void onRouteUnconfirmed(Route route, int domain, long nowNs) {
+        for (Path path : List.copyOf(route.paths)) {
+            if (path.getState() == PathState.PREPARING) {
+                FailureHistory.blameDomain(path.flow, domain, nowNs);
+                updates.restartUpdate(Objects.requireNonNull(FlowTask.of(path.flow).update), nowNs);
+            }
+        }
+    }
+
+    /** Has the flow compared with its request in this step. */
+    public void scheduleFlow(Flow flow) {
+        context.schedule.scheduleFlow(flow);
+    }
+
+    /** As {@link #scheduleFlow}, but also ends the flow's update or its wait for a retry. */
+    public void invalidateFlow(Flow flow) {
+        context.schedule.invalidateFlow(flow);
+    }
+
+    /** A negotiation keeps the avoided domains that it began with. */
+    public void restartNegotiations() {
+        updates.findUpdates(Update::isNegotiating).forEach(update -> invalidateFlow(update.flow));
+    }
+
+    public static boolean isScheduled(Flow flow) {
+        return FlowTask.of(flow).isScheduled;
+    }
+
+    public static boolean hasUpdate(Flow flow) {
+        return FlowTask.of(flow).update != null;
+    }
+
+    public void checkTimeouts(long nowNs) {
+        refusals.expireUpdates(nowNs);
+        installer.verifier.repeatProbes(nowNs);
+        failures.publishSlowRepairs(nowNs);
+        damper.applyDeferredStatuses(nowNs);
+        health.checkChildren(nowNs);
+        reconciler.enforceDeletes();
+        pendingFlows.checkFlows(context.parent.deadlines().getCongestionNs(), nowNs);
+    }
+
+    /** Takes every flow as far as it can go, and returns whether more updates could start. */
+    public boolean advanceFlows(boolean mayStartUpdates, long nowNs) {
+        context.paths.releaseDuePaths(nowNs);
+        installer.commitVerifiedUpdates();
+        context.retries.scheduleDue(context.queue.hasRetries(), nowNs);
+        reconciler.reconcileFlows(nowNs);
+        boolean hasMore = mayStartUpdates && !failures.isCoalescing(nowNs) && planner.startUpdates(nowNs);
+        planner.advanceUpdates(nowNs);
+        installer.closeBatch();
+        return hasMore;
+    }
+
+    /** Queues the hops that this step has changed. */
+    public void sendHops(long nowNs) {
+        context.hops.sendHops(context.paths.takeChangedRoutes(), nowNs);
+    }
+
+    /** Adds this step's changes to the log batch, and returns the records that clients may see after its commit. */
+    public List<FlowRecord> writeChanges(Consumer<FlowRecord> onPurged, long nowNs) {
+        long nowMs = context.parent.environment().getWallTimeMs();
+        context.log.releaseRepairs(isRepairing(nowNs), nowNs);
+        context.requests.purgeTombstones(nowMs, onPurged);
+        return context.log.writeChanges(context.parent.batch(), nowMs);
+    }
+
+    public boolean hasScheduledFlows() {
+        return !context.schedule.isEmpty();
+    }
+
+    public boolean isRepairing(long nowNs) {
+        return committer.isRepairing(nowNs);
+    }
+
+    public int getQueuedCount() {
+        return context.queue.getSize();
+    }
+
+    public int getUpdateCount() {
+        return updates.getCount();
+    }
+
+    public void collectMetrics(ObjDoubleConsumer<String> collector) {
+        context.timeline.collectMetrics(collector);
+        collector.accept("bulkhead_updates_queued", getQueuedCount());
+        collector.accept("bulkhead_updates_active", getUpdateCount());
+        collector.accept("bulkhead_retries_total", (double) context.retries.getRetryCount());
+        collector.accept("bulkhead_failed_routes_total", (double) failures.getFailedRouteCount());
+    }
+}

@@ -1,0 +1,135 @@
+package io.bulkhead.simulator;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.SetQuarantine;
+import io.bulkhead.simulator.cluster.Cluster;
+import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Domains of two switches, without the checker, whose time is quadratic in the number of flows. Links enter a domain at
+ * its first switch and leave by its second.
+ */
+final class ChainFixture {
+    static final long MS = 1_000_000;
+
+    final ScriptedLiar liar = new ScriptedLiar();
+    final Scheduler scheduler = new Scheduler(2, null);
+    final Fabric fabric;
+    final Cluster cluster;
+
+    private final Map<String, List<Switch>> switchesByDomain = new LinkedHashMap<>();
+    private final Map<String, String> linkIds = new HashMap<>();
+    private int flowCount;
+
+    /** A chain is a latency in microseconds, an optional capacity in kbit/s, and the domains that such links join: "200/5000 a b e". */
+    ChainFixture(String... chains) {
+        NetworkBuilder builder = new NetworkBuilder();
+        for (String chain : chains) {
+            String[] words = chain.split(" ", -1);
+            String[] numbers = (words[0] + "/1000000").split("/", -1);
+            for (int index = 2; index < words.length; index++) {
+                Switch from = getOrAddDomain(builder, words[index - 1]).get(1);
+                Switch to = getOrAddDomain(builder, words[index]).get(0);
+                linkIds.put(
+                        words[index - 1] + "-" + words[index],
+                        builder.addLink(
+                                from, to, Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), List.of()));
+            }
+        }
+        fabric = new Fabric(scheduler, builder.build());
+        cluster = new Cluster(scheduler, fabric, Map.of(), liar, ParentMode.MODEL);
+        runForMs(4_000);
+    }
+
+    private List<Switch> getOrAddDomain(NetworkBuilder builder, String id) {
+        return switchesByDomain.computeIfAbsent(id, unused -> {
+            List<Switch> switches = builder.addDomain(id, 2);
+            linkIds.put(id, builder.addLink(switches.get(0), switches.get(1), 100, 1_000_000, List.of()));
+            return switches;
+        });
+    }
+
+    /** {@code name} is a domain's ID for its interior link, or like "a-b" for a boundary link. */
+    Wire getWire(String name) {
+        return fabric.getWires().get(2 * fabric.getNetwork().getLinkIndex(linkIds.get(name)));
+    }
+
+    void cutLink(String name) {
+        fabric.setLinkCut(linkIds.get(name), true, MS);
+    }
+
+    FlowSpec.Builder createFlow(String sourceDomain, String destinationDomain) {
+        return ContainmentFixture.createFlow(++flowCount, sourceDomain, destinationDomain).toBuilder()
+                .setBandwidthKbps(100)
+                .setMaxLatencyUs(50_000);
+    }
+
+    FlowSpec putFlow(FlowSpec.Builder flow, long durationMs) {
+        cluster.getOperator().putFlow(flow.build());
+        runForMs(durationMs);
+        return flow.build();
+    }
+
+    void deleteFlow(FlowSpec flow, long durationMs) {
+        cluster.getOperator().deleteFlow(flow.getId());
+        runForMs(durationMs);
+    }
+
+    void quarantineDomain(String id) {
+        cluster.getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder()
+                                .setSetQuarantine(
+                                        SetQuarantine.newBuilder().setDomain(id).setQuarantined(true)),
+                        reply -> {});
+    }
+
+    void repeatTask(long intervalMs, Runnable task) {
+        task.run();
+        scheduler.schedule(intervalMs * MS, () -> repeatTask(intervalMs, task));
+    }
+
+    void runForMs(long durationMs) {
+        scheduler.runFor(durationMs * MS);
+    }
+
+    /** Returns the time until {@code condition} holds, or a minute. */
+    long measureMsUntil(BooleanSupplier condition) {
+        long elapsedMs = 0;
+        for (; elapsedMs < 60_000 && !condition.getAsBoolean(); elapsedMs += 5) {
+            runForMs(5);
+        }
+        return elapsedMs;
+    }
+
+    boolean isForwarding(FlowSpec flow) {
+        Walk walk = fabric.walkTables(FlowKey.of(flow), false);
+        return walk != null && walk.isComplete() && walk.wires().stream().allMatch(fabric::isUp);
+    }
+
+    FlowRecord getRecord(FlowSpec flow) {
+        return cluster.getOperator().findRecord(flow.getId());
+    }
+
+    int getRouteLabel(FlowSpec flow) {
+        return getRecord(flow).getPaths(0).getRoute().getLabel();
+    }
+
+    long getParentMetric(String name) {
+        return cluster.getGroup(Network.PARENT_GROUP).collectMetrics().get(name).longValue();
+    }
+}

@@ -1,0 +1,95 @@
+package io.bulkhead.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.runtime.Host;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Races between an update and a failure or a request, and what clients see meanwhile. */
+class UpdateEngineTest {
+    private final ChainFixture fixture = new ChainFixture("200 a b e", "600 a c e");
+
+    @Test
+    void routeKeepsItsEntriesWhileACommitNamesIt() {
+        List<Ingress> commits = new ArrayList<>();
+        fixture.liar.getScript("a").commandFilter = commands -> {
+            commits.addAll(commands.getIngressesList());
+            return commands.toBuilder().clearIngresses().build();
+        };
+        fixture.putFlow(fixture.createFlow("a", "e"), 500);
+        assertThat(commits).hasSize(1);
+
+        fixture.cutLink("e");
+        fixture.runForMs(5_000);
+
+        assertThat(countHops("b")).isEqualTo(1);
+        fixture.liar.getScript("a").getConnection().close("the next Hello shows that the commit never arrived");
+        fixture.runForMs(2_000);
+        assertThat(countHops("b")).isZero();
+    }
+
+    @Test
+    void healthIsUnknownWhileTheSourceHasNoController() {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 500);
+
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 5_000 * ChainFixture.MS, true);
+        fixture.runForMs(3_000);
+
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.UNKNOWN);
+        fixture.runForMs(5_000);
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+    }
+
+    @Test
+    void flowIsNotDeletedWhileItsPredecessorForwards() {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 500);
+        Host ingress = fixture.fabric.getEndpointSwitch(flow.getSource()).getHost();
+        ingress.setIsolated(true);
+
+        fixture.deleteFlow(flow, 5_000);
+        fixture.putFlow(flow.toBuilder(), 5_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.UNKNOWN);
+        fixture.deleteFlow(flow, 5_000);
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.PENDING);
+        ingress.setIsolated(false);
+        fixture.runForMs(10_000);
+        assertThat(fixture.isForwarding(flow)).isFalse();
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.DELETED);
+    }
+
+    @Test
+    void flowThatChangesFasterThanItInstallsGetsAPath() {
+        FlowSpec.Builder flow = fixture.createFlow("a", "e");
+        ScriptedLiar.Script destination = fixture.liar.getScript("e");
+        destination.reportFilter = report -> {
+            fixture.scheduler.schedule(
+                    50 * ChainFixture.MS,
+                    () -> destination.sendReport(Report.newBuilder().addAllReplies(report.getRepliesList())));
+            return report.toBuilder().clearReplies().build();
+        };
+
+        fixture.repeatTask(
+                20,
+                () -> fixture.cluster
+                        .getOperator()
+                        .putFlow(
+                                flow.setMaxLatencyUs(flow.getMaxLatencyUs() + 1).build()));
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow.build())))
+                .isLessThan(1_000);
+    }
+
+    private double countHops(String domain) {
+        return fixture.cluster.getGroup(domain).collectMetrics().get("bulkhead_domain_hops");
+    }
+}
