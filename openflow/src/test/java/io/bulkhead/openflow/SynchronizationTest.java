@@ -350,7 +350,7 @@ class SynchronizationTest {
         domain.runEvents();
     }
 
-    private static void putPathVia(DataPlane dataPlane, int transitSwitch) {
+    static void putPathVia(DataPlane dataPlane, int transitSwitch) {
         dataPlane.putSegment(transitSwitch, getSegmentLabel(transitSwitch), NO_LABEL, getPortTo(LAST));
         dataPlane.putIngress(
                 MATCH, METER, RATE_KBPS, new IngressEntry(transitSwitch, createLegStart(transitSwitch)), null);

@@ -9,6 +9,7 @@ import io.bulkhead.openflow.session.SwitchSession;
 import io.bulkhead.softswitch.core.ControllerSession;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.pipeline.Messages;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,8 @@ final class TestReplica implements DataPlane.Listener {
     final List<Long> probes = new ArrayList<>();
     final Map<Long, List<HopCounter>> countersByRound = new TreeMap<>();
     final List<Long> asOfRounds = new ArrayList<>();
+    final List<DataPlane.AuditResult> audits = new ArrayList<>();
+    Set<Integer> duplicateSwitches = Set.of();
     boolean hasQuorum = true;
 
     private final TestDomain domain;
@@ -105,6 +108,16 @@ final class TestReplica implements DataPlane.Listener {
     @Override
     public void onNeighbourMessage(int boundaryPort, byte[] payload) {
         neighbourMessages.put(boundaryPort, payload);
+    }
+
+    @Override
+    public void onTablesAudited(int switchNumber, DataPlane.AuditResult result) {
+        audits.add(result);
+    }
+
+    @Override
+    public void onDuplicateSwitches(Int2ObjectMap<String> addresses) {
+        duplicateSwitches = Set.copyOf(addresses.keySet());
     }
 
     @Override

@@ -43,6 +43,7 @@ public final class Fabric {
     private final List<Listener> listeners = new ArrayList<>();
     private final boolean[] cutLinks;
     private final long[] lastCutNs;
+    private final long[] extraLatenciesNs;
     private long lastOutageNs = Long.MIN_VALUE;
     private double controlFrameFaultRate;
     private BiPredicate<Wire, Frame> frameFilter = (wire, frame) -> true;
@@ -68,6 +69,7 @@ public final class Fabric {
         }
         cutLinks = new boolean[network.links().size()];
         lastCutNs = new long[cutLinks.length];
+        extraLatenciesNs = new long[wires.size()];
         Arrays.fill(lastCutNs, Long.MIN_VALUE);
     }
 
@@ -137,6 +139,16 @@ public final class Fabric {
             lastCutNs[index] = scheduler.getNowNs();
             detectChange(wires.get(2 * index), maxDetectionNs);
         }
+    }
+
+    /** Makes one direction of a link slower than the inventory says. */
+    public void setExtraLatency(Wire wire, long latencyNs) {
+        extraLatenciesNs[wire.index()] = latencyNs;
+    }
+
+    public void setAccessPortUp(String endpointId, boolean isUp) {
+        SwitchNode node = getEndpointSwitch(endpointId);
+        node.core.setPortUp(node.core.getPort(network.getEndpoint(endpointId).port()), isUp);
     }
 
     /** Powers a switch off, or on again with empty tables. */
@@ -237,13 +249,14 @@ public final class Fabric {
 
     private void sendFrame(Wire wire, Frame frame, @Nullable Packet packet, long extraDelayNs) {
         boolean wasUp = isUp(wire);
-        scheduler.schedule(wire.link().latencyUs() * MICROSECOND_NS + extraDelayNs, () -> {
-            if (wasUp && isUp(wire)) {
-                receiveFrame(wire.to(), wire.toPort(), frame, packet);
-            } else if (packet != null) {
-                packet.finish(DropReason.LINK_DOWN.name());
-            }
-        });
+        scheduler.schedule(
+                wire.link().latencyUs() * MICROSECOND_NS + extraLatenciesNs[wire.index()] + extraDelayNs, () -> {
+                    if (wasUp && isUp(wire)) {
+                        receiveFrame(wire.to(), wire.to().getSwappedPort(wire.toPort()), frame, packet);
+                    } else if (packet != null) {
+                        packet.finish(DropReason.LINK_DOWN.name());
+                    }
+                });
     }
 
     private void sendControlFrame(Wire wire, Frame frame) {
@@ -266,7 +279,7 @@ public final class Fabric {
 
         @Override
         public void transmit(Port port, Frame frame, long nowNs) {
-            Wire wire = node.wires.get(port.getNumber());
+            Wire wire = node.wires.get(node.getSwappedPort(port.getNumber()));
             Packet packet = currentPacket;
             if (wire == null) {
                 if (packet != null) {

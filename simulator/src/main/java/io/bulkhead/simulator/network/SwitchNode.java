@@ -5,14 +5,19 @@ import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.softswitch.core.ControllerSession;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.core.SwitchOutput;
+import io.bulkhead.softswitch.pipeline.Messages;
+import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Collection;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.types.U32;
 
 /** A software switch and what is plugged into it. */
@@ -32,6 +37,7 @@ public final class SwitchNode {
 
     private boolean wasCompromised;
     private @Nullable Behavior behavior;
+    private final Int2IntMap swappedPorts = new Int2IntArrayMap();
     private final Switch element;
     private final Host host;
 
@@ -90,6 +96,26 @@ public final class SwitchNode {
 
     public Collection<Wire> getOutgoingWires() {
         return wires.values();
+    }
+
+    /** Exchanges the cables of two ports, or puts them back. This affects packets, but not {@link Walk}s. */
+    public void swapCables(int firstPort, int secondPort) {
+        int previous = getSwappedPort(firstPort);
+        swappedPorts.put(firstPort, getSwappedPort(secondPort));
+        swappedPorts.put(secondPort, previous);
+    }
+
+    int getSwappedPort(int port) {
+        return swappedPorts.getOrDefault(port, port);
+    }
+
+    /** Executes a message that no controller sent, as an operator's tool would. */
+    public void executeMessage(OFMessage message, long nowNs) {
+        ControllerSession session = core.connect(reply -> {});
+        core.receiveMessage(
+                session, Messages.encode(Messages.FACTORY.buildHello().build()), nowNs);
+        core.receiveMessage(session, Messages.encode(message), nowNs);
+        core.disconnect(session);
     }
 
     /** Returns the number of flow entries and meters. */

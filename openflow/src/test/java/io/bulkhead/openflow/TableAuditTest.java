@@ -1,0 +1,133 @@
+package io.bulkhead.openflow;
+
+import static io.bulkhead.openflow.DataPlane.NO_LABEL;
+import static io.bulkhead.openflow.TestDomain.FIRST;
+import static io.bulkhead.openflow.TestDomain.MATCH;
+import static io.bulkhead.softswitch.pipeline.Messages.FACTORY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.openflow.DataPlane.AuditResult;
+import io.bulkhead.softswitch.core.ControllerSession;
+import io.bulkhead.softswitch.core.OpenFlowSwitch;
+import io.bulkhead.softswitch.pipeline.Messages;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
+import org.projectfloodlight.openflow.types.TableId;
+
+/** Changes the tables of a connected switch without its controller. */
+class TableAuditTest {
+    private static final long CYCLE_MS = 30_000;
+    private static final int TRANSIT = 1;
+
+    private final TestDomain domain = new TestDomain();
+    private final TestReplica replica = new TestReplica(domain);
+    private final DataPlane dataPlane = replica.startTerm(1);
+
+    @BeforeEach
+    void installPath() {
+        SynchronizationTest.putPathVia(dataPlane, TRANSIT);
+        flushChanges();
+        replica.takeChanges();
+    }
+
+    @Test
+    void restoresDeletedIngressEntryAndNamesItsVersion() {
+        AuditResult result = breakAndAudit(
+                FIRST, FACTORY.buildFlowDelete().setTableId(TableId.of(0)).build());
+
+        assertThat(result.missingVersions().toLongArray()).containsExactly(TRANSIT);
+    }
+
+    @Test
+    void restoresDeletedSegment() {
+        AuditResult result = breakAndAudit(
+                TRANSIT, FACTORY.buildFlowDelete().setTableId(TableId.of(2)).build());
+
+        assertThat(result.missingCount()).isPositive();
+    }
+
+    @Test
+    void restoresDeletedMeters() {
+        OFMessage deletion = FACTORY.buildMeterMod()
+                .setCommand(OFMeterModCommand.DELETE)
+                .setMeterId(0xffffffffL)
+                .build();
+
+        assertThat(breakAndAudit(FIRST, deletion).missingCount()).isPositive();
+    }
+
+    @Test
+    void deletesForeignEntry() {
+        AuditResult result =
+                breakAndAudit(TRANSIT, FACTORY.buildFlowAdd().setPriority(1000).build());
+
+        assertThat(result).returns(0, AuditResult::missingCount).returns(1, AuditResult::unexpectedCount);
+    }
+
+    @Test
+    void readsEachIntactSwitchOnceInACycleAndWritesNothing() {
+        replica.advanceTime(2 * CYCLE_MS);
+
+        assertThat(replica.audits).hasSize(2 * TestDomain.SWITCH_COUNT).noneMatch(AuditResult::hasDifference);
+        assertThat(replica.takeChanges()).isEmpty();
+    }
+
+    @Test
+    void changesDuringTheReadAreNoDifference() {
+        for (int tick = 0; tick < 180; tick++) {
+            replica.driver.tick();
+            if (tick % 7 == 0) {
+                dataPlane.removeIngress(MATCH);
+            } else {
+                SynchronizationTest.putPathVia(dataPlane, 1 + tick % 2);
+            }
+            flushChanges();
+        }
+
+        assertThat(replica.audits).hasSize(3 * TestDomain.SWITCH_COUNT).noneMatch(AuditResult::hasDifference);
+    }
+
+    @Test
+    void yieldsToARerouteButNotToContinuousChanges() {
+        changeSegmentsFor(20);
+        assertThat(replica.audits).isEmpty();
+
+        changeSegmentsFor(60);
+        assertThat(replica.audits).hasSize(TestDomain.SWITCH_COUNT);
+    }
+
+    private void changeSegmentsFor(int tickCount) {
+        for (int tick = 0; tick < tickCount; tick++) {
+            for (int label = 1000; label < 1200; label++) {
+                dataPlane.putSegment(2, label, NO_LABEL, 1 + tick % 2);
+            }
+            flushChanges();
+            replica.advanceTime(500);
+        }
+    }
+
+    private AuditResult breakAndAudit(int switchNumber, OFMessage change) {
+        OpenFlowSwitch device = domain.switches.get(switchNumber);
+        ControllerSession tool = device.connect(reply -> {});
+        device.receiveMessage(tool, Messages.encode(FACTORY.buildHello().build()), 0);
+        device.receiveMessage(tool, Messages.encode(change), 0);
+        assertThat(domain.sendFlowPacket()).isEmpty();
+
+        replica.advanceTime(CYCLE_MS);
+
+        assertThat(domain.sendFlowPacket()).hasSize(1);
+        assertThat(replica.unavailableReasons).isEmpty();
+        List<AuditResult> failed =
+                replica.audits.stream().filter(AuditResult::hasDifference).toList();
+        assertThat(failed).hasSize(1);
+        return failed.get(0);
+    }
+
+    private void flushChanges() {
+        dataPlane.flush(() -> {});
+        domain.runEvents();
+    }
+}

@@ -1,0 +1,254 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.check.Checker.INTERIOR_MARKER;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowHealth.Cause;
+import io.bulkhead.protocol.FlowHealth.Level;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.InteriorAlarm;
+import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.simulator.cluster.Cluster;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Packet;
+import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.softswitch.pipeline.Messages;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.projectfloodlight.openflow.types.TableId;
+
+/** Faults inside a domain that no switch reports. Packets decide what is true, since the tables do not show these. */
+class InteriorVerificationTest {
+    private static final FlowSpec LOCAL = createFlow(1, "host-a0", "host-a3");
+    private static final FlowSpec REGIONAL = createFlow(2, "host-a0", "host-b3");
+    private static final FlowSpec REMOTE = createFlow(3, "host-a0", "host-e3");
+    private static final FlowSpec BYSTANDER = createFlow(4, "host-a2", "host-b2");
+
+    private final Scheduler scheduler = new Scheduler(1, null);
+    private final List<FlowSpec> flows = new ArrayList<>();
+    private final Map<FlowSpec, List<Wire>> latestDeliveries = new HashMap<>();
+    private Fabric fabric;
+    private Cluster cluster;
+
+    /** Apart from the packets that the test's own filter drops. */
+    private int lostPacketCount;
+
+    @Test
+    void deletedEntriesAreRestoredWithoutAMove() {
+        startCluster(false);
+        List<List<PathRecord>> paths = listPaths();
+        deleteIngressEntries();
+        runSeconds(35);
+
+        assertThat(lostPacketCount).isPositive();
+        assertAllFlowsAreHealthy();
+        assertThat(listPaths()).isEqualTo(paths);
+        assertAlarm("a", "switch_tables_altered", INTERIOR_MARKER + "a0");
+        runSeconds(90);
+        assertNoAlarms();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void miscabledLinksAreNotUsed(boolean losesSignal) {
+        startCluster(false);
+        List<Wire> wires = List.of(getWire("a0", "a1"), getWire("a0", "a2"));
+        swapCables(wires, losesSignal);
+        runSeconds(losesSignal ? 1 : 11);
+        addFlow(createFlow(5, "host-a0", "host-a3"));
+
+        assertAllFlowsAreHealthy();
+        assertAlarm(
+                "a",
+                "interior_link_miscabled",
+                wires.get(0).link().id(),
+                wires.get(1).link().id());
+
+        swapCables(wires, losesSignal);
+        runSeconds(10);
+        addFlow(createFlow(6, "host-a0", "host-a3"));
+        assertAllFlowsAreHealthy();
+        assertThat(latestDeliveries.get(flows.get(flows.size() - 1))).contains(wires.get(0));
+        assertNoAlarms();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 40, 40, 0", "60, 300, 40, 0"})
+    void slowControlChannelsAndOldCountersAreNoFinding(
+            long jitterMs, long spikeMs, long roundTripMs, int counterAgeMs) {
+        setConditions(jitterMs, spikeMs, roundTripMs, counterAgeMs);
+        startCluster(false);
+        List<List<PathRecord>> paths = listPaths();
+        for (int count = 0; count < 100; count++) {
+            assertAllFlowsAreHealthy();
+            assertNoAlarms();
+        }
+        assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    private void setConditions(long jitterMs, long spikeMs, long roundTripMs, int counterAgeMs) {
+        scheduler.setConditions(new Conditions(
+                jitterMs * MILLISECOND_NS,
+                spikeMs * MILLISECOND_NS,
+                Conditions.FAST.maxCommitNs(),
+                Conditions.FAST.maxWorkerDelayNs(),
+                roundTripMs * MILLISECOND_NS,
+                counterAgeMs));
+    }
+
+    private void startCluster(boolean hasRegions) {
+        fabric = new Fabric(scheduler, createNetwork());
+        Map<String, String> regionIds = hasRegions ? Map.of("a", "west", "b", "west", "e", "east") : Map.of();
+        cluster = new Cluster(scheduler, fabric, regionIds, DomainWrapper.NONE, ParentMode.MODEL);
+        cluster.setParentInputListener(message ->
+                assertThat(new String(message.toByteArray(), ISO_8859_1)).doesNotContain(INTERIOR_MARKER));
+        runSeconds(10);
+        List.of(LOCAL, REGIONAL, REMOTE, BYSTANDER).forEach(this::addFlow);
+        assertAllFlowsAreHealthy();
+    }
+
+    /** Three domains in a row. Each has three paths from its switch 0 to its switch 3; the shortest is through 1. */
+    private static Network createNetwork() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> previous = List.of();
+        for (String id : List.of("a", "b", "e")) {
+            List<Switch> switches = builder.addDomain(id, 4);
+            for (int index = 1; index <= 2; index++) {
+                builder.addLink(switches.get(0), switches.get(index), 100 * index, TestNetworks.WIDE_KBPS, List.of());
+                builder.addLink(switches.get(index), switches.get(3), 100 * index, TestNetworks.WIDE_KBPS, List.of());
+            }
+            builder.addLink(switches.get(0), switches.get(3), 1000, TestNetworks.WIDE_KBPS, List.of());
+            if (!previous.isEmpty()) {
+                builder.addLink(previous.get(3), switches.get(0), 500, TestNetworks.WIDE_KBPS, List.of());
+            }
+            previous = switches;
+        }
+        return builder.build();
+    }
+
+    private static FlowSpec createFlow(int port, String source, String destination) {
+        return TestNetworks.createFlow(port, 1000).toBuilder()
+                .setSource(source)
+                .setDestination(destination)
+                .setMaxLatencyUs(20_000)
+                .build();
+    }
+
+    private void addFlow(FlowSpec flow) {
+        flows.add(flow);
+        cluster.getOperator().putFlow(flow);
+        runSeconds(4);
+        new Host(scheduler, flow.getId())
+                .repeat(
+                        50 * MILLISECOND_NS,
+                        () -> fabric.sendPacket(FlowKey.of(flow), (wires, outcome) -> {
+                            if (outcome.equals(Packet.DELIVERED)) {
+                                latestDeliveries.put(flow, wires);
+                            } else if (!outcome.equals("FILTERED")) {
+                                lostPacketCount++;
+                            }
+                        }));
+    }
+
+    private void deleteIngressEntries() {
+        fabric.getEndpointSwitch("host-a0")
+                .executeMessage(
+                        Messages.FACTORY
+                                .buildFlowDelete()
+                                .setTableId(TableId.of(0))
+                                .build(),
+                        scheduler.getNowNs());
+    }
+
+    private void swapCables(List<Wire> wires, boolean losesSignal) {
+        wires.forEach(wire -> fabric.setLinkCut(wire.link().id(), losesSignal, 0));
+        runSeconds(2);
+        wires.get(0).from().swapCables(wires.get(0).fromPort(), wires.get(1).fromPort());
+        wires.forEach(wire -> fabric.setLinkCut(wire.link().id(), false, 0));
+    }
+
+    private Wire getWire(String from, String to) {
+        return fabric.getSwitch(INTERIOR_MARKER + from).getOutgoingWires().stream()
+                .filter(wire -> wire.to().toString().equals(INTERIOR_MARKER + to))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private FlowRecord getRecord(FlowSpec flow) {
+        return Objects.requireNonNull(cluster.getOperator().findRecord(flow.getId()));
+    }
+
+    private List<List<PathRecord>> listPaths() {
+        return flows.stream().map(flow -> getRecord(flow).getPathsList()).toList();
+    }
+
+    private void assertHealth(FlowSpec flow, Level level, Cause cause) {
+        assertThat(getRecord(flow).getHealth())
+                .as(flow.getId())
+                .isEqualTo(
+                        FlowHealth.newBuilder().setLevel(level).setCause(cause).build());
+    }
+
+    private void assertAllFlowsAreHealthy() {
+        lostPacketCount = 0;
+        latestDeliveries.clear();
+        runSeconds(3);
+        assertThat(lostPacketCount).isZero();
+        assertThat(latestDeliveries).containsOnlyKeys(flows);
+        for (FlowSpec flow : flows) {
+            assertThat(getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+            assertHealth(flow, Level.OK, Cause.NONE);
+        }
+    }
+
+    private List<Alarm> listParentAlarms() {
+        return Objects.requireNonNull(cluster.getOperator().findOverview()).getAlarmsList();
+    }
+
+    private void assertNoAlarms() {
+        assertThat(listParentAlarms()).noneMatch(alarm -> alarm.getSubject().endsWith("/interior"));
+    }
+
+    private void assertAlarm(String domain, String kind, String... elementIds) {
+        List<InteriorAlarm> alarms = new ArrayList<>();
+        cluster.sendInteriorRequest(
+                domain,
+                InteriorRequest.newBuilder().setListAlarms(true).build(),
+                reply -> alarms.addAll(reply.getAlarmsList()));
+        runSeconds(1);
+        assertThat(alarms)
+                .filteredOn(alarm -> alarm.getKind().equals(kind))
+                .extracting(InteriorAlarm::getElementId)
+                .containsExactlyInAnyOrder(elementIds);
+        assertThat(listParentAlarms())
+                .anyMatch(alarm ->
+                        alarm.getKind().equals(kind) && alarm.getSubject().endsWith(domain + "/interior"));
+    }
+
+    private void runSeconds(int seconds) {
+        scheduler.runFor(seconds * SECOND_NS);
+    }
+}
