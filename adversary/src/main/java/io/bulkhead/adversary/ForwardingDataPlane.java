@@ -31,8 +31,8 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
-    public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
-        delegate.putHop(boundaryPort, routeLabel, meterId, rateKbps, start);
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+        delegate.putHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
     }
 
     @Override
@@ -41,8 +41,8 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
-    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
-        delegate.putExitCounter(boundaryPort, routeLabel, meterId);
+    public void putExitCounter(int boundaryPort, int routeLabel) {
+        delegate.putExitCounter(boundaryPort, routeLabel);
     }
 
     @Override
@@ -52,8 +52,8 @@ public class ForwardingDataPlane implements DataPlane {
 
     @Override
     public void putIngress(
-            FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-        delegate.putIngress(match, meterId, rateKbps, active, standby);
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        delegate.putIngress(match, queueClass, rateKbps, active, standby);
     }
 
     @Override

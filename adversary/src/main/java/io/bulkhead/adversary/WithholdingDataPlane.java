@@ -46,8 +46,8 @@ final class WithholdingDataPlane extends ForwardingDataPlane {
     }
 
     @Override
-    public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
-        apply(() -> dataPlane.putHop(boundaryPort, routeLabel, meterId, rateKbps, start));
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+        apply(() -> dataPlane.putHop(boundaryPort, routeLabel, queueClass, rateKbps, start));
     }
 
     @Override
@@ -56,8 +56,8 @@ final class WithholdingDataPlane extends ForwardingDataPlane {
     }
 
     @Override
-    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
-        apply(() -> dataPlane.putExitCounter(boundaryPort, routeLabel, meterId));
+    public void putExitCounter(int boundaryPort, int routeLabel) {
+        apply(() -> dataPlane.putExitCounter(boundaryPort, routeLabel));
     }
 
     @Override
@@ -67,8 +67,8 @@ final class WithholdingDataPlane extends ForwardingDataPlane {
 
     @Override
     public void putIngress(
-            FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-        apply(() -> dataPlane.putIngress(match, meterId, rateKbps, active, standby));
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        apply(() -> dataPlane.putIngress(match, queueClass, rateKbps, active, standby));
     }
 
     @Override

@@ -61,21 +61,23 @@ public interface DataPlane {
     void removeSegment(int switchNumber, int label);
 
     /**
-     * Admits a route at a boundary port. A repeated call changes only the rate.
+     * Admits a route at a boundary port. A repeated call changes only the rate and the queue class.
      *
-     * @param meterId at least {@link #MIN_LABEL}, unique on the switch, and stable across leaders
+     * @param queueClass a constant of {@link io.bulkhead.model.QueueClasses}
+     * @param rateKbps the reservation, which includes the labels
      */
-    void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start);
+    void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start);
 
     void removeHop(int boundaryPort, int routeLabel);
 
     /** Counts a route's packets that leave by a boundary port, without affecting them. */
-    void putExitCounter(int boundaryPort, int routeLabel, int meterId);
+    void putExitCounter(int boundaryPort, int routeLabel);
 
     void removeExitCounter(int boundaryPort, int routeLabel);
 
     /** Sets a flow's entries. Traffic moves in one step, and only after the meter exists. */
-    void putIngress(FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby);
+    void putIngress(
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby);
 
     void removeIngress(FlowMatch match);
 

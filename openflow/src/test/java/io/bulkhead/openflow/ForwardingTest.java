@@ -1,5 +1,6 @@
 package io.bulkhead.openflow;
 
+import static io.bulkhead.model.QueueClasses.STANDARD;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 import static io.bulkhead.openflow.TestDomain.BOUNDARY_SWITCH_PORT;
 import static io.bulkhead.openflow.TestDomain.DESTINATION;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.Test;
 class ForwardingTest {
     private static final int ROUTE = 500;
     private static final int SEGMENT = 600;
-    private static final int METER = 20;
     private static final long RATE_KBPS = 64;
     private static final LegStart TO_DESTINATION =
             new LegStart(NO_LABEL, DESTINATION.getNumber(), SEGMENT, getPortTo(1));
@@ -45,7 +45,7 @@ class ForwardingTest {
     @Test
     void deliversLocalFlowWithEndpointMac() {
         putLegToLastSwitch();
-        dataPlane.putIngress(MATCH, METER, RATE_KBPS, new IngressEntry(1, TO_DESTINATION), null);
+        dataPlane.putIngress(MATCH, STANDARD, RATE_KBPS, new IngressEntry(1, TO_DESTINATION), null);
         flush();
 
         Output output = getOnlyOutput(domain.sendFlowPacket(), LAST, DESTINATION.getSwitchPort());
@@ -56,7 +56,7 @@ class ForwardingTest {
     @Test
     void deliversBetweenEndpointsOfOneSwitch() {
         LegStart start = new LegStart(NO_LABEL, LOCAL_DESTINATION.getNumber(), NO_LABEL, 11);
-        dataPlane.putIngress(MATCH, METER, RATE_KBPS, new IngressEntry(1, start), null);
+        dataPlane.putIngress(MATCH, STANDARD, RATE_KBPS, new IngressEntry(1, start), null);
         flush();
 
         Output output = getOnlyOutput(domain.sendFlowPacket(), FIRST, LOCAL_DESTINATION.getSwitchPort());
@@ -66,7 +66,7 @@ class ForwardingTest {
     @Test
     void flowLeavesWithOnlyItsRouteLabelInDataClass() {
         putLegToLastBoundary();
-        dataPlane.putIngress(MATCH, METER, RATE_KBPS, new IngressEntry(1, TO_BOUNDARY), null);
+        dataPlane.putIngress(MATCH, STANDARD, RATE_KBPS, new IngressEntry(1, TO_BOUNDARY), null);
         flush();
 
         Output output = getOnlyOutput(domain.sendFlowPacket(), LAST, BOUNDARY_SWITCH_PORT);
@@ -102,7 +102,7 @@ class ForwardingTest {
     @Test
     void accessPortDropsEverythingButItsFlows() {
         putLegToLastSwitch();
-        dataPlane.putIngress(MATCH, METER, RATE_KBPS, new IngressEntry(1, TO_DESTINATION), null);
+        dataPlane.putIngress(MATCH, STANDARD, RATE_KBPS, new IngressEntry(1, TO_DESTINATION), null);
         flush();
         int port = SOURCE.getSwitchPort();
         byte[] flowFrame = createUdpFrame(SOURCE.getIp(), MATCH.destinationIp(), MATCH.port());
@@ -122,7 +122,7 @@ class ForwardingTest {
         dataPlane.putSegment(1, SEGMENT, SEGMENT, getPortTo(2));
         dataPlane.putSegment(2, SEGMENT, SEGMENT, getPortTo(LAST));
         dataPlane.putSegment(LAST, SEGMENT, SEGMENT, getPortTo(1));
-        dataPlane.putIngress(MATCH, METER, RATE_KBPS, new IngressEntry(1, TO_DESTINATION), null);
+        dataPlane.putIngress(MATCH, STANDARD, RATE_KBPS, new IngressEntry(1, TO_DESTINATION), null);
         flush();
 
         assertThat(domain.sendFlowPacket()).isEmpty();
@@ -138,14 +138,14 @@ class ForwardingTest {
         dataPlane.requestHopCounters(7, null);
         domain.runEvents();
 
-        assertThat(passedCount).isBetween(8, 50);
+        assertThat(passedCount).isEqualTo(7);
         assertThat(replica.countersByRound.get(7L)).containsExactly(new HopCounter(FIRST_BOUNDARY, ROUTE, passedCount));
     }
 
     @Test
     void readOfOneRouteReturnsOnlyItsCurrentCounter() {
         putTransitHop();
-        dataPlane.putExitCounter(FIRST_BOUNDARY, ROUTE + 1, METER + 1);
+        dataPlane.putExitCounter(FIRST_BOUNDARY, ROUTE + 1);
         flush();
         sendFromBoundary(new Label(ROUTE, 0, 64));
 
@@ -161,8 +161,8 @@ class ForwardingTest {
     @Test
     void exitCounterCountsDataAndProbes() {
         putLegToLastBoundary();
-        dataPlane.putIngress(MATCH, METER, RATE_KBPS, new IngressEntry(1, TO_BOUNDARY), null);
-        dataPlane.putExitCounter(LAST_BOUNDARY, ROUTE, METER + 1);
+        dataPlane.putIngress(MATCH, STANDARD, RATE_KBPS, new IngressEntry(1, TO_BOUNDARY), null);
+        dataPlane.putExitCounter(LAST_BOUNDARY, ROUTE);
         flush();
 
         getOnlyOutput(domain.sendFlowPacket(), LAST, BOUNDARY_SWITCH_PORT);
@@ -175,7 +175,7 @@ class ForwardingTest {
 
     @Test
     void exitCounterOmitsProbeThatTheConnectionLost() {
-        dataPlane.putExitCounter(LAST_BOUNDARY, ROUTE, METER);
+        dataPlane.putExitCounter(LAST_BOUNDARY, ROUTE);
         flush();
 
         dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, 1);
@@ -191,9 +191,9 @@ class ForwardingTest {
     @Test
     void probeGoesToControllerAtDestinationSwitch() {
         putLegToLastSwitch();
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, METER, RATE_KBPS, TO_DESTINATION);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, RATE_KBPS, TO_DESTINATION);
         LegStart atEntrySwitch = new LegStart(NO_LABEL, SOURCE.getNumber(), NO_LABEL, SOURCE.getSwitchPort());
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, METER + 1, RATE_KBPS, atEntrySwitch);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, STANDARD, RATE_KBPS, atEntrySwitch);
         flush();
 
         dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, -5);
@@ -208,9 +208,9 @@ class ForwardingTest {
     @Test
     void probesOfLastHopsShareOneMeterAfterTheirCounters() {
         putLegToLastSwitch();
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, METER, 100_000, TO_DESTINATION);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, 100_000, TO_DESTINATION);
         LegStart atEntrySwitch = new LegStart(NO_LABEL, SOURCE.getNumber(), NO_LABEL, SOURCE.getSwitchPort());
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, METER + 1, 100_000, atEntrySwitch);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, STANDARD, 100_000, atEntrySwitch);
         flush();
 
         for (int count = 0; count < 24_000; count++) {
@@ -274,7 +274,7 @@ class ForwardingTest {
 
     private void putTransitHop() {
         putLegToLastBoundary();
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, METER, RATE_KBPS, TO_BOUNDARY);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, RATE_KBPS, TO_BOUNDARY);
         flush();
     }
 

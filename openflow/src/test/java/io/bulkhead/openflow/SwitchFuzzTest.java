@@ -1,5 +1,6 @@
 package io.bulkhead.openflow;
 
+import static io.bulkhead.model.QueueClasses.STANDARD;
 import static io.bulkhead.openflow.TestDomain.FIRST;
 import static io.bulkhead.openflow.TestDomain.FIRST_BOUNDARY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,7 +24,7 @@ class SwitchFuzzTest {
         connection.replyCorruption = reply -> corruptMessage(reply, data);
 
         DataPlane dataPlane = replica.startTerm(2);
-        dataPlane.putHop(FIRST_BOUNDARY, 100, 100, 1_000, new LegStart(100, 0, 200, TestDomain.getPortTo(1)));
+        dataPlane.putHop(FIRST_BOUNDARY, 100, STANDARD, 1_000, new LegStart(100, 0, 200, TestDomain.getPortTo(1)));
         dataPlane.flush(() -> {});
         dataPlane.requestHopCounters(1, null);
         domain.runEvents();

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow;
 
+import static io.bulkhead.model.QueueClasses.STANDARD;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 import static io.bulkhead.openflow.TestDomain.DESTINATION;
 import static io.bulkhead.openflow.TestDomain.FIRST;
@@ -12,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.openflow.pipeline.Queues;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.pipeline.Messages;
@@ -28,7 +30,6 @@ import org.projectfloodlight.openflow.protocol.OFType;
 
 /** Checks fencing, resynchronization and the reaction to faulty switches. */
 class SynchronizationTest {
-    private static final int METER = 20;
     private static final long RATE_KBPS = 1_000_000;
 
     private final TestDomain domain = new TestDomain();
@@ -160,10 +161,10 @@ class SynchronizationTest {
 
     @Test
     void fullTableIsReportedUntilEntriesFit() {
-        TestDomain smallDomain = new TestDomain(new SwitchLimits(20, 20, SwitchLimits.UNLIMITED));
+        TestDomain smallDomain = new TestDomain(new SwitchLimits(40, 20, SwitchLimits.UNLIMITED));
         TestReplica leader = new TestReplica(smallDomain);
         DataPlane dataPlane = leader.startTerm(1);
-        for (int label = 100; label < 120; label++) {
+        for (int label = 100; label < 130; label++) {
             dataPlane.putSegment(1, label, NO_LABEL, 1);
         }
         dataPlane.flush(() -> confirmations.add(leader.unavailableReasons.get(1)));
@@ -177,7 +178,7 @@ class SynchronizationTest {
         dataPlane.flush(() -> {});
         leader.advanceTime(5000);
         assertThat(leader.unavailableReasons).isEmpty();
-        assertThat(smallDomain.getEntryCounts().get(1)).isEqualTo(4 + 10);
+        assertThat(smallDomain.getEntryCounts().get(1)).isEqualTo(3 * Queues.COUNT + 1 + 20);
     }
 
     @Test
@@ -241,7 +242,7 @@ class SynchronizationTest {
     @Test
     void meterIdReusedInOneFlushKeepsItsNewEntry() {
         DataPlane dataPlane = replica.startTerm(1);
-        dataPlane.putHop(FIRST_BOUNDARY, 500, METER, 64, createLegStart(1));
+        dataPlane.putHop(FIRST_BOUNDARY, 500, STANDARD, 64, createLegStart(1));
         flush(dataPlane, "hop");
         dataPlane.removeHop(FIRST_BOUNDARY, 500);
         putPathVia(dataPlane, 1);
@@ -256,12 +257,12 @@ class SynchronizationTest {
         List<Integer> idleCounts = domain.getEntryCounts();
         dataPlane.putIngress(
                 MATCH,
-                METER,
+                STANDARD,
                 RATE_KBPS,
                 new IngressEntry(1, createLegStart(1)),
                 new IngressEntry(2, createLegStart(2)));
-        dataPlane.putHop(FIRST_BOUNDARY, 500, METER + 1, 64, createLegStart(1));
-        dataPlane.putExitCounter(LAST_BOUNDARY, 500, METER + 2);
+        dataPlane.putHop(FIRST_BOUNDARY, 500, STANDARD, 64, createLegStart(1));
+        dataPlane.putExitCounter(LAST_BOUNDARY, 500);
         flush(dataPlane, "additions");
         dataPlane.removeIngress(MATCH);
         dataPlane.removeHop(FIRST_BOUNDARY, 500);
@@ -353,7 +354,7 @@ class SynchronizationTest {
     static void putPathVia(DataPlane dataPlane, int transitSwitch) {
         dataPlane.putSegment(transitSwitch, getSegmentLabel(transitSwitch), NO_LABEL, getPortTo(LAST));
         dataPlane.putIngress(
-                MATCH, METER, RATE_KBPS, new IngressEntry(transitSwitch, createLegStart(transitSwitch)), null);
+                MATCH, STANDARD, RATE_KBPS, new IngressEntry(transitSwitch, createLegStart(transitSwitch)), null);
     }
 
     private static LegStart createLegStart(int transitSwitch) {

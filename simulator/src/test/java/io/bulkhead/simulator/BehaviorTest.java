@@ -216,7 +216,7 @@ class BehaviorTest {
         Network network = createDiamond(SLOW_US, 1);
         ContainmentFixture fixture = hasLimits
                 ? new ContainmentFixture(network)
-                : startWithoutDefence(network, "TokenBucket", "tryAcquire", true);
+                : startWithoutDefence(network, "child.TokenBucket", "tryAcquire", true);
         fixture.installFlow(FLOW);
         Script liar = fixture.compromiseDomain("b");
         for (int port = 2; port < 102; port++) {
@@ -226,7 +226,7 @@ class BehaviorTest {
                         .addFailedRoutes(count));
             }
             fixture.putFlow(
-                    createFlow(port, "a", "e").toBuilder().setBandwidthKbps(10).build(), 10);
+                    createFlow(port, "a", "e").toBuilder().setBandwidthKbps(100).build(), 10);
         }
 
         assertThat(fixture.getParentMetric("bulkhead_topology_views_total"))
@@ -267,7 +267,7 @@ class BehaviorTest {
         Network network = createDiamond(FAST_US, 1);
         ContainmentFixture fixture = hasDeadlines
                 ? new ContainmentFixture(network)
-                : startWithoutDefence(network, "Deadlines", "getCongestionNs", Long.MAX_VALUE / 2);
+                : startWithoutDefence(network, "child.Deadlines", "getCongestionNs", Long.MAX_VALUE / 2);
         fixture.compromiseDomain("b").reportFilter =
                 report -> report.toBuilder().clearReplies().build();
         fixture.putFlow(FLOW, hasDeadlines ? 1_300 : 20_000);
@@ -298,6 +298,6 @@ class BehaviorTest {
         }
         fixture.runForMs(10);
 
-        assertThat(admittedKbit.get()).isBetween(hasMeters ? 1_000 : 10_000, hasMeters ? 1_400 : 10_000);
+        assertThat(admittedKbit.get()).isBetween(hasMeters ? 400 : 10_000, hasMeters ? 460 : 10_000);
     }
 }

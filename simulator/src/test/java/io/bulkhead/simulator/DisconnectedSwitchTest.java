@@ -81,11 +81,15 @@ class DisconnectedSwitchTest {
         DomainWrapper wrapper = wrapDataPlanes(dataPlane -> new ForwardingDataPlane(dataPlane) {
             @Override
             public void putIngress(
-                    FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+                    FlowMatch match,
+                    int queueClass,
+                    long rateKbps,
+                    IngressEntry active,
+                    @Nullable IngressEntry standby) {
                 if (!moveActions.isEmpty()) {
                     moveActions.remove().run();
                 }
-                super.putIngress(match, meterId, rateKbps, active, standby);
+                super.putIngress(match, queueClass, rateKbps, active, standby);
             }
         });
         Simulation simulation = Simulation.start(scheduler, createBranches(WIDE_KBPS, WIDE_KBPS), wrapper);

@@ -72,8 +72,8 @@ class MutationTest {
         List<Runnable> lastHopRemovals = new ArrayList<>();
         DomainWrapper noDrain = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) {
             @Override
-            public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
-                super.putHop(boundaryPort, routeLabel, meterId, rateKbps, start);
+            public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+                super.putHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
                 if (domainId.equals("e")) {
                     lastHopRemovals.add(() -> {
                         removeHop(boundaryPort, routeLabel);
@@ -84,8 +84,12 @@ class MutationTest {
 
             @Override
             public void putIngress(
-                    FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-                super.putIngress(match, meterId, rateKbps, active, standby);
+                    FlowMatch match,
+                    int queueClass,
+                    long rateKbps,
+                    IngressEntry active,
+                    @Nullable IngressEntry standby) {
+                super.putIngress(match, queueClass, rateKbps, active, standby);
                 if (rateKbps > NARROW_KBPS) {
                     flush(lastHopRemovals.get(0));
                 }

@@ -57,9 +57,10 @@ final class ScriptedLiar implements DomainWrapper {
         script.dataPlane = dataPlane;
         return new ForwardingDataPlane(dataPlane) {
             @Override
-            public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
+            public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
                 if (!script.withholdsHops) {
-                    super.putHop(boundaryPort, routeLabel, meterId, script.hopRateFilter.applyAsLong(rateKbps), start);
+                    super.putHop(
+                            boundaryPort, routeLabel, queueClass, script.hopRateFilter.applyAsLong(rateKbps), start);
                 }
             }
         };

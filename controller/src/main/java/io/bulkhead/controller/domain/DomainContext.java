@@ -19,9 +19,6 @@ final class DomainContext {
     final LinkVerifier linkVerifier;
     final SwitchFindings switchFindings = new SwitchFindings();
 
-    /** By switch. */
-    final IdPool[] meterPools;
-
     DomainContext(DomainInventory inventory, Environment environment, DataPlane dataPlane) {
         this.environment = environment;
         this.dataPlane = dataPlane;
@@ -33,6 +30,5 @@ final class DomainContext {
         routes = new RouteTable(neighbours, reports);
         linkVerifier = new LinkVerifier(interior, dataPlane, environment);
         drains = new InteriorDrains(this);
-        meterPools = IdPool.createPools(interior.graph.getSwitchCount());
     }
 }

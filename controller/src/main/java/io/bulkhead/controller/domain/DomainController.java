@@ -10,7 +10,6 @@ import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.ObjDoubleConsumer;
 
@@ -89,6 +88,7 @@ public final class DomainController implements Controller {
         boolean hasCommands = parent.processInput(nowNs);
         if (nowNs - shortagesCheckedNs >= SHORTAGE_CHECK_INTERVAL_NS) {
             shortagesCheckedNs = nowNs;
+            hops.reviewOverbookedHops();
             context.reports.addUnblockedBandwidths(context.interior.router.takeUnblockedBandwidths());
         }
         context.neighbours.sendDueFrames(nowNs);
@@ -161,8 +161,6 @@ public final class DomainController implements Controller {
     @Override
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
         NetworkState network = context.interior.network;
-        int meterCount =
-                Arrays.stream(context.meterPools).mapToInt(IdPool::getUsedCount).sum();
         collector.accept("bulkhead_domain_parent_session_open", parent.isSessionOpen() ? 1 : 0);
         collector.accept("bulkhead_domain_unavailable_switches", network.countUnreadySwitches());
         collector.accept("bulkhead_domain_down_links", network.countDownLinks());
@@ -171,7 +169,7 @@ public final class DomainController implements Controller {
         collector.accept("bulkhead_domain_legs", context.legs.getLegCount());
         collector.accept("bulkhead_domain_segments", context.legs.getSegmentCount());
         collector.accept("bulkhead_domain_labels", context.legs.countLabels());
-        collector.accept("bulkhead_domain_meters", meterCount);
+        collector.accept("bulkhead_domain_meters", (double) (hops.getHopCount() + flows.countMeters()));
         collector.accept("bulkhead_domain_routes", context.routes.getRouteCount());
         collector.accept("bulkhead_domain_hops", hops.getHopCount());
         collector.accept("bulkhead_domain_holds", context.holds.getHoldCount());

@@ -21,9 +21,6 @@ final class FlowPath {
 
     final int bandwidthKbps;
 
-    /** 0 if there is no route. */
-    final int exitMeterId;
-
     /** It has failed, so that no entry may select it, even one of a batch that is still in the log. */
     boolean isBroken;
 
@@ -40,19 +37,12 @@ final class FlowPath {
     @Nullable
     RetiringPath retirement;
 
-    FlowPath(
-            IngressFlow flow,
-            long version,
-            InstalledLeg installedLeg,
-            @Nullable Route route,
-            int bandwidthKbps,
-            int exitMeterId) {
+    FlowPath(IngressFlow flow, long version, InstalledLeg installedLeg, @Nullable Route route, int bandwidthKbps) {
         this.flow = flow;
         this.version = version;
         this.installedLeg = installedLeg;
         this.route = route;
         this.bandwidthKbps = bandwidthKbps;
-        this.exitMeterId = exitMeterId;
     }
 
     static @Nullable FlowPath findVersion(List<FlowPath> paths, long version) {
@@ -77,7 +67,6 @@ final class FlowPath {
                 .setLegId(getLeg().getId())
                 .setRouteLabel(getRouteLabel())
                 .setBandwidthKbps(bandwidthKbps)
-                .setExitMeterId(exitMeterId)
                 .setActiveVersionBeforeMove(activeVersionBeforeMove)
                 .build();
     }

@@ -21,7 +21,8 @@ final class HoldTable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HoldTable.class);
     private static final int MAX_HOLD_COUNT = 1 << 20;
 
-    private record Hold(List<Leg> legs, long bandwidthKbps) {}
+    /** {@code isOverbooked}: it fitted only with the credit for a path that it is to replace. */
+    private record Hold(List<Leg> legs, long bandwidthKbps, boolean isOverbooked) {}
 
     private final Interior interior;
     private final LegTable legTable;
@@ -31,6 +32,7 @@ final class HoldTable {
     private final Long2ObjectMap<Hold> holds = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Leg> heldLegs = new Long2ObjectOpenHashMap<>();
     private final Long2IntOpenHashMap holdCounts = new Long2IntOpenHashMap();
+    private final Long2IntOpenHashMap overbookedHoldCounts = new Long2IntOpenHashMap();
     private long requestCount;
     private long rejectionCount;
 
@@ -50,17 +52,24 @@ final class HoldTable {
             return offer.answer();
         }
         int bandwidthKbps = reserve.getRequest().getBandwidthKbps();
-        addHold(reserve.getFlowKey(), new Hold(offer.legs(), bandwidthKbps));
+        addHold(reserve.getFlowKey(), offer.legs(), bandwidthKbps);
         if (!offer.reverseLegs().isEmpty()) {
-            addHold(reserve.getReverseFlowKey(), new Hold(offer.reverseLegs(), bandwidthKbps));
+            addHold(reserve.getReverseFlowKey(), offer.reverseLegs(), bandwidthKbps);
         }
         return offer.answer();
     }
 
-    private void addHold(long flowKey, Hold hold) {
-        holds.put(flowKey, hold);
-        for (Leg leg : hold.legs()) {
-            interior.reserve(leg, hold.bandwidthKbps());
+    private void addHold(long flowKey, List<Leg> legs, long bandwidthKbps) {
+        boolean isOverbooked = false;
+        for (Leg leg : legs) {
+            interior.reserve(leg, bandwidthKbps);
+            isOverbooked |= interior.isOverbooked(leg);
+        }
+        holds.put(flowKey, new Hold(legs, bandwidthKbps, isOverbooked));
+        for (Leg leg : legs) {
+            if (isOverbooked) {
+                overbookedHoldCounts.addTo(leg.getId(), 1);
+            }
             if (holdCounts.addTo(leg.getId(), 1) == 0) {
                 heldLegs.put(leg.getId(), leg);
                 scheduleSegments(leg);
@@ -127,6 +136,11 @@ final class HoldTable {
                 && hold.legs().contains(leg);
     }
 
+    /** Returns whether {@code leg} is held, and each of its holds fitted without a credit. */
+    boolean isHeldWithinCapacity(Leg leg) {
+        return heldLegs.containsKey(leg.getId()) && !overbookedHoldCounts.containsKey(leg.getId());
+    }
+
     void release(long flowKey) {
         Hold hold = holds.remove(flowKey);
         if (hold == null) {
@@ -134,6 +148,9 @@ final class HoldTable {
         }
         for (Leg leg : hold.legs()) {
             interior.release(leg, hold.bandwidthKbps());
+            if (hold.isOverbooked() && overbookedHoldCounts.addTo(leg.getId(), -1) == 1) {
+                overbookedHoldCounts.remove(leg.getId());
+            }
             if (holdCounts.addTo(leg.getId(), -1) == 1) {
                 holdCounts.remove(leg.getId());
                 heldLegs.remove(leg.getId());

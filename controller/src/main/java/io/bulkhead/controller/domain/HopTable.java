@@ -4,6 +4,7 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_HOPS;
 
 import io.bulkhead.controller.domain.LegTable.InstalledLeg;
 import io.bulkhead.controller.domain.RouteTable.Route;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.protocol.Hello;
@@ -13,14 +14,15 @@ import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The routes that enter this domain by a boundary port. The parent admitted their rates against holds. */
 final class HopTable {
     private static final class InstalledHop {
         final InstalledLeg installedLeg;
         final Route route;
-        final int meterId;
         final int entryPort;
 
         /** Its rate is 0 once it has been removed. */
@@ -29,11 +31,10 @@ final class HopTable {
         boolean isDirty;
         boolean isProgrammed;
 
-        InstalledHop(Hop hop, InstalledLeg installedLeg, Route route, int meterId) {
+        InstalledHop(Hop hop, InstalledLeg installedLeg, Route route) {
             this.hop = hop;
             this.installedLeg = installedLeg;
             this.route = route;
-            this.meterId = meterId;
             entryPort = hop.getEntryPort();
         }
 
@@ -49,8 +50,11 @@ final class HopTable {
     private final HoldTable holds;
     private final RouteTable routes;
     private final ReportBuffer reports;
-    private final IdPool[] meterPools;
     private final Long2ObjectMap<InstalledHop> hops = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The hops that share interior capacity with the paths that they are to replace. */
+    private final Set<InstalledHop> overbookedHops = new LinkedHashSet<>();
+
     private List<InstalledHop> dirtyHops = new ArrayList<>();
 
     HopTable(DomainContext context) {
@@ -61,7 +65,6 @@ final class HopTable {
         holds = context.holds;
         routes = context.routes;
         reports = context.reports;
-        meterPools = context.meterPools;
     }
 
     private static long getKey(Hop hop) {
@@ -71,8 +74,11 @@ final class HopTable {
     void restore(StoreContents store) {
         for (StoredHop stored : StoreTables.readTable(store, DOMAIN_TABLE_HOPS, StoredHop.parser())) {
             InstalledLeg leg = legs.acquire(legs.getRestoredLeg(stored.getHop().getLegId()));
-            int meterId = meterPools[leg.leg.getStartSwitch()].restore(stored.getMeterId());
-            programHop(addHop(stored.getHop(), leg, meterId));
+            InstalledHop installed = addHop(stored.getHop(), leg);
+            if (stored.getOverbooksLeg()) {
+                overbookedHops.add(installed);
+            }
+            programHop(installed);
         }
     }
 
@@ -87,6 +93,11 @@ final class HopTable {
         } else if (hop.getLegId() != present.hop.getLegId()) {
             routes.failRoute(hop.getRouteLabel(), nowNs);
         } else {
+            if (hop.getIsOverbooked() != present.hop.getIsOverbooked()) {
+                present.hop = present.hop.toBuilder()
+                        .setIsOverbooked(hop.getIsOverbooked())
+                        .build();
+            }
             changeRate(present, hop.getRateKbps());
         }
     }
@@ -99,7 +110,26 @@ final class HopTable {
         }
         InstalledLeg installedLeg = legs.acquire(leg);
         legs.logLeg(installedLeg);
-        markDirty(addHop(hop, installedLeg, meterPools[leg.getStartSwitch()].allocate()));
+        InstalledHop installed = addHop(hop, installedLeg);
+        detectOverbooking(installed);
+        markDirty(installed);
+    }
+
+    /** A hop whose own hold fitted is not the cause of a negative residual, and keeps its class. */
+    private void detectOverbooking(InstalledHop installed) {
+        if (interior.isOverbooked(installed.getLeg()) && !holds.isHeldWithinCapacity(installed.getLeg())) {
+            overbookedHops.add(installed);
+        }
+    }
+
+    /** Restores the queue class of each hop whose links are within their capacity again. */
+    void reviewOverbookedHops() {
+        for (InstalledHop installed : List.copyOf(overbookedHops)) {
+            if (!interior.isOverbooked(installed.getLeg())) {
+                overbookedHops.remove(installed);
+                markDirty(installed);
+            }
+        }
     }
 
     private boolean isValid(Hop hop, Leg leg) {
@@ -108,6 +138,7 @@ final class HopTable {
                 : leg.hasExitPort();
         return isEndValid
                 && hop.getRateKbps() > 0
+                && Integer.compareUnsigned(hop.getQueueClass(), QueueClasses.COUNT) < 0
                 && hop.getRouteLabel() >= DataPlane.MIN_LABEL
                 && hop.getRouteLabel() <= DataPlane.MAX_LABEL
                 && interior.graph.findPortSwitch(hop.getEntryPort()) == leg.getStartSwitch();
@@ -117,10 +148,10 @@ final class HopTable {
         return interior.network.isPortDown(hop.getEntryPort()) || interior.isBroken(leg);
     }
 
-    private InstalledHop addHop(Hop hop, InstalledLeg leg, int meterId) {
+    private InstalledHop addHop(Hop hop, InstalledLeg leg) {
         Route route = routes.acquire(hop.getRouteLabel(), leg.leg);
         route.entryPorts.add(hop.getEntryPort());
-        InstalledHop installed = new InstalledHop(hop, leg, route, meterId);
+        InstalledHop installed = new InstalledHop(hop, leg, route);
         hops.put(getKey(hop), installed);
         interior.reserve(leg.leg, hop.getRateKbps());
         return installed;
@@ -128,9 +159,10 @@ final class HopTable {
 
     private void changeRate(InstalledHop present, long rateKbps) {
         long increaseKbps = rateKbps - present.hop.getRateKbps();
-        if (increaseKbps >= 0) {
+        if (increaseKbps > 0) {
             interior.reserve(present.getLeg(), increaseKbps);
-        } else {
+            detectOverbooking(present);
+        } else if (increaseKbps < 0) {
             interior.release(present.getLeg(), -increaseKbps);
         }
         present.hop = present.hop.toBuilder().setRateKbps(rateKbps).build();
@@ -159,7 +191,7 @@ final class HopTable {
             if (hop.getRateKbps() != 0) {
                 stored = StoredHop.newBuilder()
                         .setHop(hop)
-                        .setMeterId(installed.meterId)
+                        .setOverbooksLeg(overbookedHops.contains(installed))
                         .build();
                 programHop(installed);
             } else {
@@ -188,10 +220,7 @@ final class HopTable {
         if (!interior.network.isSwitchSettled(entrySwitch, false)) {
             reports.addUnconfirmedRoute(installed.route.label);
         }
-        interior.network.runWhenSettled(entrySwitch, false, () -> {
-            legs.release(installed.installedLeg);
-            meterPools[entrySwitch].release(installed.meterId);
-        });
+        interior.network.runWhenSettled(entrySwitch, false, () -> legs.release(installed.installedLeg));
     }
 
     private boolean isUnconfirmed(InstalledHop installed) {
@@ -209,12 +238,16 @@ final class HopTable {
         installed.isProgrammed = true;
         Hop hop = installed.hop;
         LegStart start = legs.createStart(installed.installedLeg, hop.getRouteLabel(), hop.getEndpoint());
-        dataPlane.putHop(hop.getEntryPort(), hop.getRouteLabel(), installed.meterId, hop.getRateKbps(), start);
+        int queueClass = hop.getIsOverbooked() || overbookedHops.contains(installed)
+                ? QueueClasses.OVERBOOKED
+                : hop.getQueueClass();
+        dataPlane.putHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, hop.getRateKbps(), start);
     }
 
     private void removeHop(InstalledHop installed) {
         Hop hop = installed.hop;
         hops.remove(getKey(hop));
+        overbookedHops.remove(installed);
         installed.route.entryPorts.remove(hop.getEntryPort());
         routes.release(installed.route);
         changeRate(installed, 0);

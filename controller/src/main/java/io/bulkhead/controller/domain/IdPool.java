@@ -3,9 +3,9 @@ package io.bulkhead.controller.domain;
 import io.bulkhead.openflow.DataPlane;
 import java.util.BitSet;
 
-/** The segment labels or the meter IDs of one switch. Allocation is next-fit, which delays the reuse of an ID. */
+/** The segment labels of one switch. Allocation is next-fit, which delays the reuse of an ID. */
 final class IdPool {
-    /** The range stays below this while it is at most half full, because switches often have 16-bit meter IDs. */
+    /** The range stays below this while it is at most half full, which bounds the size of {@link #used}. */
     private static final int PREFERRED_LIMIT = (1 << 16) - 1;
 
     private final BitSet used = new BitSet();

@@ -23,8 +23,6 @@ final class IngressFlow {
     /** Null if the destination is in another domain. */
     final @Nullable AccessPort destination;
 
-    final int meterId;
-
     final List<RetiringPath> retiringPaths = new ArrayList<>(0);
 
     /** The retiring paths that a move replaced. A switch that has missed the move still forwards on one of them. */
@@ -66,6 +64,7 @@ final class IngressFlow {
     List<FlowPath> programmedPaths = List.of();
 
     long programmedRevision;
+    int programmedQueueClass;
 
     /** A change that went to the log before the latest rollback is neither programmed nor reported. */
     int rollbackCount;
@@ -89,13 +88,12 @@ final class IngressFlow {
     boolean isDirty;
     boolean isRemoved;
 
-    IngressFlow(Ingress request, FlowMatch match, AccessPort source, @Nullable AccessPort destination, int meterId) {
+    IngressFlow(Ingress request, FlowMatch match, AccessPort source, @Nullable AccessPort destination) {
         this.key = request.getFlowKey();
         this.request = request;
         this.match = match;
         this.source = source;
         this.destination = destination;
-        this.meterId = meterId;
     }
 
     FlowSpec getSpec() {
@@ -135,7 +133,6 @@ final class IngressFlow {
     StoredIngress createRecord() {
         StoredIngress.Builder stored = StoredIngress.newBuilder()
                 .setEpoch(epoch)
-                .setMeterId(meterId)
                 .setPathsRevision(pathsRevision)
                 .addAllAdoptedVersions(adoptedVersions)
                 .addAllRetiringPaths(retiringPaths);

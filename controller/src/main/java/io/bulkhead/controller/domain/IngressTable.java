@@ -5,6 +5,7 @@ import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS;
 
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
@@ -42,7 +43,6 @@ final class IngressTable {
     private final LegTable legs;
 
     private final ReportBuffer reports;
-    private final IdPool[] meterPools;
     private final PathResources resources;
     private final RemovalTable removals;
     private final Consumer<IngressFlow> changeListener;
@@ -59,7 +59,6 @@ final class IngressTable {
         legs = context.legs;
 
         reports = context.reports;
-        meterPools = context.meterPools;
         this.resources = resources;
         removals = new RemovalTable(context, resources);
         this.changeListener = changeListener;
@@ -73,8 +72,7 @@ final class IngressTable {
             String sourceId = request.getSpec().getSource();
             AccessPort source = Objects.requireNonNull(
                     interior.findEndpoint(sourceId), () -> "the inventory lacks the stored source " + sourceId);
-            int meterId = meterPools[source.getSwitchNumber()].restore(stored.getMeterId());
-            IngressFlow flow = addFlow(request, source, meterId);
+            IngressFlow flow = addFlow(request, source);
             flow.isRequestLogged = true;
             flow.epoch = stored.getEpoch();
             flow.receivedEpoch = stored.getEpoch();
@@ -108,10 +106,10 @@ final class IngressTable {
                 .setDestinationIp(ingress.getDestinationIp())
                 .setReverse(ingress.getReverse())
                 .build();
-        return addFlow(request, source, meterPools[source.getSwitchNumber()].allocate());
+        return addFlow(request, source);
     }
 
-    private IngressFlow addFlow(Ingress request, AccessPort source, int meterId) {
+    private IngressFlow addFlow(Ingress request, AccessPort source) {
         FlowSpec spec = request.getSpec();
         FlowMatch match = new FlowMatch(
                 source.getNumber(),
@@ -125,7 +123,7 @@ final class IngressTable {
             removeFlow(earlierOwner.key);
         }
         AccessPort destination = interior.findEndpoint(spec.getDestination());
-        IngressFlow flow = new IngressFlow(request, match, source, destination, meterId);
+        IngressFlow flow = new IngressFlow(request, match, source, destination);
         flows.put(flow.key, flow);
         flowsByMatch.put(match, flow);
         getSwitchFlows(flow.getIngressSwitch()).put(flow.key, flow);
@@ -149,7 +147,6 @@ final class IngressTable {
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, key, null));
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REQUESTS, key, null));
         pipeline.addSwitchChange(() -> programEntries(flow, List.of()));
-        pipeline.onSettled(flow.getIngressSwitch(), () -> meterPools[flow.getIngressSwitch()].release(flow.meterId));
         changeListener.accept(flow);
     }
 
@@ -240,11 +237,15 @@ final class IngressTable {
     /** Gives the data plane those of {@code loggedPaths} that have not failed since. */
     void programEntries(IngressFlow flow, List<FlowPath> loggedPaths) {
         List<FlowPath> paths = FlowPath.omitBrokenPaths(loggedPaths);
+        int queueClass = QueueClasses.fromPriority(flow.getSpec().getPriority());
+        boolean isUnchanged =
+                paths.equals(flow.programmedPaths) && (paths.isEmpty() || queueClass == flow.programmedQueueClass);
         // A flow within one switch has no path only while that switch seems dead. If it is alive, the entry works.
-        if (paths.equals(flow.programmedPaths) || (paths.isEmpty() && !flow.isRemoved && flow.isWithinOneSwitch())) {
+        if (isUnchanged || (paths.isEmpty() && !flow.isRemoved && flow.isWithinOneSwitch())) {
             return;
         }
         flow.programmedPaths = paths;
+        flow.programmedQueueClass = queueClass;
         if (paths.isEmpty()) {
             dataPlane.removeIngress(flow.match);
             return;
@@ -255,7 +256,7 @@ final class IngressTable {
         last.wasProgrammed = true;
         dataPlane.putIngress(
                 flow.match,
-                flow.meterId,
+                queueClass,
                 Math.min(active.bandwidthKbps, last.bandwidthKbps),
                 createEntry(flow, active),
                 paths.size() == 1 ? null : createEntry(flow, last));
@@ -313,6 +314,14 @@ final class IngressTable {
                                 : status);
             }
         }
+    }
+
+    /** Returns the number of meters that the flows and their exit counters need. */
+    long countMeters() {
+        return resources.getExitCounterCount()
+                + flows.values().stream()
+                        .filter(flow -> !flow.programmedPaths.isEmpty())
+                        .count();
     }
 
     int getFlowCount() {

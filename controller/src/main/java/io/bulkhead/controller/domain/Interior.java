@@ -167,6 +167,11 @@ final class Interior {
         return true;
     }
 
+    /** Returns whether the reservations on a link of {@code leg} exceed its capacity, as they may during a move. */
+    boolean isOverbooked(Leg leg) {
+        return !hasCapacity(leg, 0, List.of());
+    }
+
     private static long sumCredits(List<Reservation> credits, int link) {
         long sumKbps = 0;
         for (Reservation credit : credits) {

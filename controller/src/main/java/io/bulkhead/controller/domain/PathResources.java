@@ -34,11 +34,11 @@ final class PathResources {
         InstalledLeg installed = legs.acquire(leg);
         interior.reserve(leg, bandwidthKbps);
         if (routeLabel == DataPlane.NO_LABEL) {
-            return addLivePath(new FlowPath(flow, version, installed, null, bandwidthKbps, 0));
+            return addLivePath(new FlowPath(flow, version, installed, null, bandwidthKbps));
         }
         Route route = routes.acquire(routeLabel, leg);
-        FlowPath path =
-                new FlowPath(flow, version, installed, route, bandwidthKbps, exitCounters.acquire(routeLabel, leg));
+        exitCounters.acquire(routeLabel, leg);
+        FlowPath path = new FlowPath(flow, version, installed, route, bandwidthKbps);
         route.paths.add(path);
         return addLivePath(path);
     }
@@ -62,10 +62,14 @@ final class PathResources {
         return livePaths;
     }
 
+    int getExitCounterCount() {
+        return exitCounters.getCounterCount();
+    }
+
     FlowPath restorePath(IngressFlow flow, StoredPath stored) {
         Leg leg = legs.getRestoredLeg(stored.getLegId());
         if (stored.getRouteLabel() != DataPlane.NO_LABEL) {
-            exitCounters.restore(stored.getRouteLabel(), leg, stored.getExitMeterId());
+            exitCounters.restore(stored.getRouteLabel(), leg);
         }
         return createPath(flow, stored.getVersion(), leg, stored.getRouteLabel(), stored.getBandwidthKbps());
     }
@@ -89,7 +93,7 @@ final class PathResources {
             int routeLabel = stored.getRouteLabel();
             Route route = routeLabel == DataPlane.NO_LABEL ? null : routes.acquire(routeLabel, leg);
             InstalledLeg installed = legs.acquire(leg);
-            FlowPath path = new FlowPath(flow, stored.getVersion(), installed, route, stored.getBandwidthKbps(), 0);
+            FlowPath path = new FlowPath(flow, stored.getVersion(), installed, route, stored.getBandwidthKbps());
             path.activeVersionBeforeMove = stored.getActiveVersionBeforeMove();
             watchReplacedPath(path);
             if (route != null) {

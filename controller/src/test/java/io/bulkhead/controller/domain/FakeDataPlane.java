@@ -27,10 +27,10 @@ final class FakeDataPlane implements DataPlane {
 
     record RouteKey(int boundaryPort, int routeLabel) {}
 
-    record HopRule(int meterId, long rateKbps, LegStart start) {}
+    record HopRule(int queueClass, long rateKbps, LegStart start) {}
 
     record IngressRule(
-            int meterId,
+            int queueClass,
             long rateKbps,
             IngressEntry active,
             @Nullable IngressEntry standby) {}
@@ -40,7 +40,7 @@ final class FakeDataPlane implements DataPlane {
     final Map<SegmentKey, SegmentRule> segments = new HashMap<>();
     final Map<RouteKey, HopRule> hops = new HashMap<>();
     final Map<FlowMatch, IngressRule> ingresses = new HashMap<>();
-    final Map<RouteKey, Integer> exitMeterIds = new HashMap<>();
+    final Set<RouteKey> exitCounters = new HashSet<>();
     final Set<PortKey> blockedPorts = new HashSet<>();
     final List<SentFrame> sentFrames = new ArrayList<>();
     final List<RouteKey> sentProbes = new ArrayList<>();
@@ -79,8 +79,8 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
-    public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
-        hops.put(new RouteKey(boundaryPort, routeLabel), new HopRule(meterId, rateKbps, start));
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+        hops.put(new RouteKey(boundaryPort, routeLabel), new HopRule(queueClass, rateKbps, start));
     }
 
     @Override
@@ -90,8 +90,8 @@ final class FakeDataPlane implements DataPlane {
 
     @Override
     public void putIngress(
-            FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-        ingresses.put(match, new IngressRule(meterId, rateKbps, active, standby));
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        ingresses.put(match, new IngressRule(queueClass, rateKbps, active, standby));
     }
 
     @Override
@@ -145,18 +145,18 @@ final class FakeDataPlane implements DataPlane {
                 .onHopCounters(
                         round,
                         round,
-                        exitMeterIds.keySet().stream()
+                        exitCounters.stream()
                                 .map(key -> new HopCounter(key.boundaryPort(), key.routeLabel(), 0))
                                 .toList());
     }
 
     @Override
-    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
-        exitMeterIds.put(new RouteKey(boundaryPort, routeLabel), meterId);
+    public void putExitCounter(int boundaryPort, int routeLabel) {
+        exitCounters.add(new RouteKey(boundaryPort, routeLabel));
     }
 
     @Override
     public void removeExitCounter(int boundaryPort, int routeLabel) {
-        assertThat(exitMeterIds.remove(new RouteKey(boundaryPort, routeLabel))).isNotNull();
+        assertThat(exitCounters.remove(new RouteKey(boundaryPort, routeLabel))).isTrue();
     }
 }

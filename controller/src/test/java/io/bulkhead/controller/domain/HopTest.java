@@ -96,13 +96,12 @@ class HopTest {
     }
 
     @Test
-    void keepsMeterIdAndLegUntilUnavailableSwitchConfirmsRemoval() {
+    void keepsLegUntilUnavailableSwitchConfirmsRemoval() {
         Hop hop = domain.installTransitHop(100, 100);
         domain.dataPlane.getListener().onSwitchUnavailable(0, "timeout");
         domain.apply(Commands.newBuilder().addHops(hop.toBuilder().setRateKbps(0)));
         domain.runFor(3 * LegTable.DRAIN_TIME_NS);
         assertThat(domain.collect(Report::getUnconfirmedRoutesList)).containsExactly(100);
-        assertThat(domain.getMetric("meters")).isOne();
         assertThat(domain.dataPlane.segments).hasSize(2);
 
         domain.connectSwitches(0);

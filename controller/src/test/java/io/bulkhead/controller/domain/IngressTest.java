@@ -294,7 +294,7 @@ class IngressTest {
 
         FakeDataPlane previous = domain.dataPlane;
         domain.failOver();
-        assertThat(domain.dataPlane.exitMeterIds).isEqualTo(previous.exitMeterIds);
+        assertThat(domain.dataPlane.exitCounters).isEqualTo(previous.exitCounters);
     }
 
     @Test

@@ -2,13 +2,22 @@ package io.bulkhead.openflow.pipeline;
 
 import static io.bulkhead.openflow.DataPlane.MAX_LABEL;
 import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
+import static io.bulkhead.openflow.pipeline.MeterIds.NO_METER;
+import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.openflow.RuleId.ExitCounterId;
+import io.bulkhead.openflow.RuleId.HopId;
+import io.bulkhead.openflow.RuleId.IngressId;
+import io.bulkhead.openflow.RuleId.InteriorPortId;
+import io.bulkhead.openflow.RuleId.RouteRuleId;
+import io.bulkhead.openflow.RuleId.SegmentId;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MeterStatistics;
@@ -18,7 +27,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The flow entries and meters that one switch should have. Changes are staged until {@link #commit}. */
@@ -27,116 +40,140 @@ public final class DesiredTables {
     private static final long SEGMENT_KEYS = 0;
     private static final long HOP_KEYS = 1L << 61;
     private static final long EXIT_COUNTER_KEYS = 2L << 61;
-    private static final long BLOCKED_PORT_KEYS = 3L << 61;
+    private static final long INTERIOR_PORT_KEYS = 3L << 61;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
 
     private final SwitchLayout layout;
     private final Pipeline pipeline;
-    private final StagedRules entries = new StagedRules();
-
-    /** By their IDs in the switch. */
-    private final StagedRules meters = new StagedRules();
-
+    private final StagedRules rules = new StagedRules();
+    private final MeterIds meterIds;
     private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
+    private long nextSerialNumber;
 
     public DesiredTables(SwitchLayout layout) {
         this.layout = layout;
         pipeline = new Pipeline(layout);
+        LongSummaryStatistics fixedMeterIds = new LongSummaryStatistics();
+        pipeline.compileFixedState(entry -> {}, meter -> fixedMeterIds.accept(MeterMods.getMeterId(meter)));
+        meterIds = new MeterIds((int) Math.max(0, fixedMeterIds.getMax()) + 1);
+        layout.getInteriorPorts().forEach(port -> setPortBlocked(port, false));
+        commit();
     }
 
     public void putSegment(int label, int nextLabel, int outPort) {
-        entries.stage(
+        rules.stage(
                 getLabelKey(SEGMENT_KEYS, 0, label),
-                new Rule(pipeline.compileSegment(label, nextLabel, outPort), Rule.NO_METER));
+                new Rule(new SegmentId(label), pipeline.compileSegment(label, nextLabel, outPort), null));
     }
 
     public void removeSegment(int label) {
-        entries.stage(getLabelKey(SEGMENT_KEYS, 0, label), null);
+        rules.stage(getLabelKey(SEGMENT_KEYS, 0, label), null);
     }
 
-    public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
-        long id = Meters.toSwitchMeterId(meterId);
-        putMetered(
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+        rules.stage(
                 getLabelKey(HOP_KEYS, boundaryPort, routeLabel),
-                new Rule(pipeline.compileHop(boundaryPort, routeLabel, id, start), id, boundaryPort, routeLabel),
-                Meters.createHopMeter(id, rateKbps));
+                new Rule(
+                        new HopId(boundaryPort, routeLabel),
+                        pipeline.compileHop(boundaryPort, routeLabel, queueClass, start),
+                        Meters.createHopMeter(rateKbps)));
     }
 
     public void removeHop(int boundaryPort, int routeLabel) {
-        replaceMetered(getLabelKey(HOP_KEYS, boundaryPort, routeLabel), null);
+        rules.stage(getLabelKey(HOP_KEYS, boundaryPort, routeLabel), null);
     }
 
-    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
-        long id = Meters.toSwitchMeterId(meterId);
-        putMetered(
+    public void putExitCounter(int boundaryPort, int routeLabel) {
+        rules.stage(
                 getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel),
-                new Rule(pipeline.compileExitCounter(boundaryPort, routeLabel, id), id, boundaryPort, routeLabel),
-                Meters.createCounter(id));
+                new Rule(
+                        new ExitCounterId(boundaryPort, routeLabel),
+                        pipeline.compileExitCounter(boundaryPort, routeLabel),
+                        Meters.createCounter(NO_METER)));
     }
 
     public void removeExitCounter(int boundaryPort, int routeLabel) {
-        replaceMetered(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel), null);
+        rules.stage(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel), null);
     }
 
     /** The active entry is written first, so that a new flow never starts on its standby. */
     public void putIngress(
-            FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-        long id = Meters.toSwitchMeterId(meterId);
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         long key = getIngressKey(match);
-        putMetered(
-                key,
-                new Rule(pipeline.compileIngress(match, true, id, active), id),
-                Meters.createIngressMeter(id, rateKbps));
-        entries.stage(
-                key | STANDBY_BIT,
-                standby == null ? null : new Rule(pipeline.compileIngress(match, false, id, standby), id));
+        rules.stage(key, createIngressRule(match, queueClass, active, Meters.createIngressMeter(rateKbps)));
+        rules.stage(key | STANDBY_BIT, standby == null ? null : createIngressRule(match, queueClass, standby, null));
     }
 
     /** The standby entry is deleted first, so that the flow does not move to it. */
     public void removeIngress(FlowMatch match) {
         long key = getIngressKey(match);
-        entries.stage(key | STANDBY_BIT, null);
-        replaceMetered(key, null);
+        rules.stage(key | STANDBY_BIT, null);
+        rules.stage(key, null);
     }
 
     public void setPortBlocked(int switchPort, boolean isBlocked) {
-        entries.stage(
-                BLOCKED_PORT_KEYS | Integer.toUnsignedLong(switchPort),
-                isBlocked ? new Rule(Pipeline.compileBlockedPort(switchPort), Rule.NO_METER) : null);
+        for (int queueId = 0; queueId < Queues.COUNT; queueId++) {
+            rules.stage(
+                    INTERIOR_PORT_KEYS | (long) queueId << Integer.SIZE | Integer.toUnsignedLong(switchPort),
+                    new Rule(
+                            new InteriorPortId(switchPort, queueId),
+                            Pipeline.compileInteriorPort(switchPort, queueId, isBlocked),
+                            null));
+        }
     }
 
-    /** Applies the staged changes, and returns what a switch with the previous state needs. */
+    /**
+     * Applies the staged changes, and returns what a switch with the previous state needs. A barrier must precede the
+     * next changes, which may reuse the meter IDs that these free.
+     */
     public ChangeSet commit() {
         ChangeSet changes = new ChangeSet();
-        meters.commit((oldMeter, newMeter) -> {
-            if (newMeter != null) {
-                changes.meterWrites.add(
-                        oldMeter == null ? newMeter.message : MeterMods.createModification(newMeter.message));
-            } else if (oldMeter != null) {
-                changes.meterDeletions.add(MeterMods.createDeletion(oldMeter.meterId));
+        rules.commit((key, oldRule, newRule) -> {
+            if (newRule == null) {
+                deleteRule(requireNonNull(oldRule), changes);
+            } else {
+                if (oldRule == null) {
+                    newRule.state.serialNumber = nextSerialNumber++;
+                } else {
+                    newRule.state = oldRule.state;
+                }
+                assignMeterId(key, newRule);
+                writeRule(oldRule, newRule, changes);
             }
         });
-        entries.commit((oldEntry, newEntry) -> {
-            updateCountedEntries(oldEntry, newEntry);
-            if (newEntry != null) {
-                changes.entryWrites.add(newEntry.message);
-            } else if (oldEntry != null) {
-                changes.entryDeletions.add(FlowMods.createDeletion(oldEntry.message));
-            }
-        });
+        // Deletions are the last phase, so an ID must not be reused within one commit.
+        changes.meterDeletions.forEach(deletion -> meterIds.release((int) MeterMods.getMeterId(deletion)));
         return changes;
+    }
+
+    /** Gives each rule the meter ID that its entry has in the switch, so that a takeover rewrites nothing. */
+    public void adoptMeterIds(List<byte[]> actualEntries) {
+        Map<ByteString, Long> actualIds = new HashMap<>();
+        for (byte[] entry : actualEntries) {
+            if (FlowMods.findMeterId(entry) != NO_METER) {
+                actualIds.put(Difference.getIdentity(entry), FlowMods.findMeterId(entry));
+            }
+        }
+        meterIds.reset(MeterIds.MAX_ID);
+        countedEntriesByMeter.clear();
+        for (Rule rule : rules.getCommitted().values()) {
+            if (rule.meter != null) {
+                rule.state.meterId = meterIds.claim(actualIds.getOrDefault(Difference.getIdentity(rule.entry), 0L));
+            }
+        }
+        rules.getCommitted().forEach(this::assignMeterId);
     }
 
     /** Compares the committed state with all the entries and meters that a switch reported. */
     public Difference compareWith(List<byte[]> actualEntries, List<byte[]> actualMeters) {
         Difference difference = new Difference(actualEntries, actualMeters);
         pipeline.compileFixedState(entry -> difference.expectEntry(entry, false), difference::expectMeter);
-        for (Rule meter : meters.getCommitted()) {
-            difference.expectMeter(meter.message);
-        }
-        for (Rule entry : entries.getCommitted()) {
-            difference.expectEntry(entry.message, entry.meterId != Rule.NO_METER);
+        for (Rule rule : rules.getCommitted().values()) {
+            if (rule.meter != null) {
+                difference.expectMeter(rule.createMeterMessage());
+            }
+            difference.expectEntry(rule.createEntryMessage(), rule.isMetered());
         }
         return difference;
     }
@@ -158,8 +195,8 @@ public final class DesiredTables {
 
     /** Returns an action that adds one probe to the route's present exit counter, or null if it has none. */
     public @Nullable Runnable findProbeCounter(int boundaryPort, int routeLabel) {
-        Rule exitCounter = entries.findCommitted(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel));
-        return exitCounter == null ? null : () -> exitCounter.sentProbeCount++;
+        Rule exitCounter = rules.findCommitted(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel));
+        return exitCounter == null ? null : () -> exitCounter.state.sentProbeCount++;
     }
 
     public long getAgeMeterId() {
@@ -181,43 +218,65 @@ public final class DesiredTables {
     }
 
     private void addMeterId(long entryKey, LongList meterIds) {
-        Rule entry = entries.findCommitted(entryKey);
-        if (entry != null) {
-            meterIds.add(entry.meterId);
+        Rule rule = rules.findCommitted(entryKey);
+        if (rule != null) {
+            meterIds.add(rule.state.meterId);
         }
+    }
+
+    /** Returns the serial number that the next new rule will get. */
+    public long getNextSerialNumber() {
+        return nextSerialNumber;
     }
 
     /**
      * Returns the packets that passed the cursor's meter, if it belongs to a hop or an exit counter. A flow entry's
      * counter would include the packets that the meter dropped.
+     *
+     * @param serialNumberLimit {@link #getNextSerialNumber} at the request. A later rule may have reused the meter's ID.
      */
-    public @Nullable HopCounter findCounter(MeterStatistics statistics) {
-        Rule entry = countedEntriesByMeter.get(statistics.getMeterId());
-        return entry == null
-                ? null
-                : new HopCounter(
-                        entry.boundaryPort, entry.routeLabel, statistics.getPassedPacketCount() + entry.sentProbeCount);
+    public @Nullable HopCounter findCounter(MeterStatistics statistics, long serialNumberLimit) {
+        Rule rule = countedEntriesByMeter.get(statistics.getMeterId());
+        if (rule == null || rule.state.serialNumber >= serialNumberLimit || !(rule.id instanceof RouteRuleId id)) {
+            return null;
+        }
+        return new HopCounter(
+                id.boundaryPort(), id.routeLabel(), statistics.getPassedPacketCount() + rule.state.sentProbeCount);
     }
 
-    private void putMetered(long key, Rule entry, byte[] meter) {
-        replaceMetered(key, entry);
-        meters.stage(entry.meterId, new Rule(meter, entry.meterId));
+    /** The rule is the standby if {@code meter} is null. */
+    private Rule createIngressRule(FlowMatch match, int queueClass, IngressEntry path, byte @Nullable [] meter) {
+        byte[] entry = pipeline.compileIngress(match, meter != null, queueClass, path);
+        return new Rule(new IngressId(match, path.version()), entry, meter);
     }
 
-    private void replaceMetered(long key, @Nullable Rule entry) {
-        Rule previous = entries.stage(key, entry);
-        if (previous != null && (entry == null || entry.meterId != previous.meterId)) {
-            meters.stage(previous.meterId, null);
+    /** An active entry precedes its standby, among the staged and the committed rules alike. */
+    private void assignMeterId(long key, Rule rule) {
+        if (rule.isStandby()) {
+            rule.state.meterId = requireNonNull(rules.findCommitted(key & ~STANDBY_BIT)).state.meterId;
+        } else if (rule.meter != null && rule.state.meterId == NO_METER) {
+            rule.state.meterId = meterIds.allocate();
+        }
+        if (rule.id instanceof RouteRuleId && rule.state.meterId != NO_METER) {
+            countedEntriesByMeter.put(rule.state.meterId, rule);
         }
     }
 
-    private void updateCountedEntries(@Nullable Rule oldEntry, @Nullable Rule newEntry) {
-        if (oldEntry != null && oldEntry.isCounted()) {
-            // Another entry of the same commit may have taken the meter over already.
-            countedEntriesByMeter.remove(oldEntry.meterId, oldEntry);
+    private static void writeRule(@Nullable Rule oldRule, Rule rule, ChangeSet changes) {
+        if (rule.meter != null && (oldRule == null || !Arrays.equals(oldRule.meter, rule.meter))) {
+            byte[] meter = rule.createMeterMessage();
+            changes.meterWrites.add(oldRule == null ? meter : MeterMods.createModification(meter));
         }
-        if (newEntry != null && newEntry.isCounted()) {
-            countedEntriesByMeter.put(newEntry.meterId, newEntry);
+        if (oldRule == null || !Arrays.equals(oldRule.entry, rule.entry)) {
+            changes.entryWrites.add(rule.createEntryMessage());
+        }
+    }
+
+    private void deleteRule(Rule rule, ChangeSet changes) {
+        changes.entryDeletions.add(FlowMods.createDeletion(rule.entry));
+        if (rule.meter != null && rule.state.meterId != NO_METER) {
+            countedEntriesByMeter.remove(rule.state.meterId);
+            changes.meterDeletions.add(MeterMods.createDeletion(rule.state.meterId));
         }
     }
 

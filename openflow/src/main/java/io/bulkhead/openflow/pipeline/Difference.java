@@ -75,7 +75,7 @@ public final class Difference {
         }
     }
 
-    private static ByteString getIdentity(byte[] entry) {
+    static ByteString getIdentity(byte[] entry) {
         return UnsafeByteOperations.unsafeWrap(FlowMods.createDeletion(entry));
     }
 }

@@ -1,45 +1,52 @@
 package io.bulkhead.openflow.pipeline;
 
-import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.wire.MeterMods;
 
-/** The IDs, rates and burst sizes of a switch's meters. Each bucket holds at least one second of traffic. */
+/**
+ * The rates and burst sizes of a switch's meters. A reservation includes the labels, but a meter counts a frame before
+ * the switch pushes them, so its rate leaves room for each missing label on frames of the minimum length.
+ */
 final class Meters {
-    /** Each boundary port has two meters of its own below this ID, so that no neighbour can starve another. */
-    private static final int FIRST_RULE_METER_ID = 1024;
-
     private static final long NEIGHBOUR_MESSAGES_PER_SECOND = 1000;
 
     /** A storm verifies a few thousand new routes at once. */
     private static final long PROBES_PER_SECOND = 10_000;
 
     private static final long MAX_RATE_KBPS = 1_000_000_000;
+    private static final long MIN_FRAME_BYTES = 60;
+    private static final long LABEL_BYTES = 4;
+    private static final long INGRESS_BURST_MS = 100;
 
-    /** Five full-size frames, so that the slowest flow can send a message of several packets. */
-    private static final long MIN_INGRESS_BURST_KBIT = 64;
+    /** Longer than at the ingress, because queues on the way compress bursts. */
+    private static final long HOP_BURST_MS = 200;
 
-    /** More than at the ingress, because queues on the way compress bursts, and probes share the meter. */
-    private static final long MIN_HOP_BURST_KBIT = 256;
+    /**
+     * Lets a slow flow send a message of several frames. With {@link #HOP_BURST_MS} it is under 1 s, so the bursts of any
+     * number of routes of at least 16 kbit/s add up to at most 1 s of a link's capacity.
+     */
+    private static final long EXTRA_BURST_MS = 750;
+
+    /** One labelled frame of 1,518 bytes, which a smaller bucket would never pass. */
+    private static final long MIN_EXTRA_BURST_KBIT = 13;
+
+    /** Five full-size frames. */
+    private static final long MAX_EXTRA_INGRESS_BURST_KBIT = 64;
+
+    /** A route's flows and probes share it. */
+    private static final long MAX_EXTRA_HOP_BURST_KBIT = 256;
 
     private Meters() {}
 
-    /** Converts a meter ID of the {@link DataPlane} interface to the ID in the switch, which the methods below take. */
-    static long toSwitchMeterId(int meterId) {
-        if (meterId < DataPlane.MIN_LABEL) {
-            throw new IllegalArgumentException("meterId " + meterId + " is below " + DataPlane.MIN_LABEL);
-        }
-        return (long) meterId - DataPlane.MIN_LABEL + FIRST_RULE_METER_ID;
+    static byte[] createIngressMeter(long reservedKbps) {
+        long rateKbps = subtractLabel(subtractLabel(reservedKbps));
+        return createRuleMeter(
+                rateKbps, INGRESS_BURST_MS, getExtraBurstKbit(reservedKbps, MAX_EXTRA_INGRESS_BURST_KBIT));
     }
 
-    static byte[] createIngressMeter(long meterId, long rateKbps) {
-        long rate = Math.min(rateKbps, MAX_RATE_KBPS);
-        return MeterMods.createBitMeter(meterId, rate, rate + MIN_INGRESS_BURST_KBIT);
-    }
-
-    /** The ingress meters frames before it adds the route label, which lengthens a 60-byte frame by 1/15. */
-    static byte[] createHopMeter(long meterId, long rateKbps) {
-        long rate = Math.min(rateKbps + (rateKbps + 14) / 15, MAX_RATE_KBPS);
-        return MeterMods.createBitMeter(meterId, rate, rate + MIN_HOP_BURST_KBIT);
+    /** The frame has its route label already, and may get a segment label. */
+    static byte[] createHopMeter(long reservedKbps) {
+        return createRuleMeter(
+                subtractLabel(reservedKbps), HOP_BURST_MS, getExtraBurstKbit(reservedKbps, MAX_EXTRA_HOP_BURST_KBIT));
     }
 
     /** Only counts: no port reaches its rate. */
@@ -59,5 +66,19 @@ final class Meters {
 
     static byte[] createProbeMeter(int boundaryPortIndex) {
         return MeterMods.createPacketMeter(2 + 2L * boundaryPortIndex, PROBES_PER_SECOND, PROBES_PER_SECOND);
+    }
+
+    /** Rounds down, so that a hop's rate covers the sum of its flows' rates. OpenFlow has no rate below 1 kbit/s. */
+    private static long subtractLabel(long rateKbps) {
+        return Math.max(1, Math.min(rateKbps, MAX_RATE_KBPS) * MIN_FRAME_BYTES / (MIN_FRAME_BYTES + LABEL_BYTES));
+    }
+
+    private static long getExtraBurstKbit(long reservedKbps, long maxKbit) {
+        long kbit = Math.min(reservedKbps, MAX_RATE_KBPS) * EXTRA_BURST_MS / 1000;
+        return Math.max(MIN_EXTRA_BURST_KBIT, Math.min(kbit, maxKbit));
+    }
+
+    private static byte[] createRuleMeter(long rateKbps, long burstMs, long extraBurstKbit) {
+        return MeterMods.createBitMeter(MeterIds.NO_METER, rateKbps, rateKbps * burstMs / 1000 + extraBurstKbit);
     }
 }

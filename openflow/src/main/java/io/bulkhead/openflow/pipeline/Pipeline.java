@@ -6,6 +6,7 @@ import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
@@ -68,7 +69,6 @@ final class Pipeline {
     /** Compiles the entries and meters that depend only on the inventory. */
     void compileFixedState(Consumer<byte[]> entries, Consumer<byte[]> meters) {
         for (int port : layout.getInteriorPorts()) {
-            entries.accept(matchPort(DEFAULT_PRIORITY, port, MPLS).goToTable(LABEL_TABLE));
             if (!layout.getBoundaryPorts().isEmpty()) {
                 entries.accept(compileOutput(port));
             }
@@ -97,8 +97,22 @@ final class Pipeline {
                 .outputTo(EntryWriter.CONTROLLER_PORT));
     }
 
-    static byte[] compileBlockedPort(int port) {
-        return matchPort(OVERRIDE_PRIORITY, port, MPLS).drop();
+    /**
+     * The entry for {@code queueId} 0 takes the frames whose address selects no queue. Blocking replaces the entries, so
+     * it succeeds in a full table.
+     */
+    static byte[] compileInteriorPort(int port, int queueId, boolean isBlocked) {
+        EntryWriter entry = queueId == 0
+                ? matchPort(DEFAULT_PRIORITY, port, MPLS)
+                : new EntryWriter(PORT_TABLE, OVERRIDE_PRIORITY, 0)
+                        .match(Field.IN_PORT, port)
+                        .match(Field.ETH_DST, Queues.getMac(queueId))
+                        .match(Field.ETH_TYPE, MPLS);
+        if (isBlocked) {
+            return entry.drop();
+        }
+        return entry.setQueue(queueId == 0 ? Queues.getQueueId(QueueClasses.STANDARD) : queueId)
+                .goToTable(LABEL_TABLE);
     }
 
     byte[] compileSegment(int label, int nextLabel, int outPort) {
@@ -111,14 +125,15 @@ final class Pipeline {
         return forward(entry, outPort);
     }
 
-    byte[] compileHop(int boundaryPort, int routeLabel, long meterId, LegStart start) {
+    byte[] compileHop(int boundaryPort, int routeLabel, int queueClass, LegStart start) {
         EntryWriter entry = new EntryWriter(HOP_TABLE, DEFAULT_PRIORITY, 0)
                 .match(Field.IN_PORT, layout.getBoundaryPort(boundaryPort).getSwitchPort())
                 .match(Field.ETH_TYPE, MPLS)
                 .match(Field.MPLS_LABEL, routeLabel)
                 .match(Field.MPLS_BOS, 1)
-                .applyMeter(meterId)
+                .applyMeter(MeterIds.NO_METER)
                 .setLabelTtl(Frames.INITIAL_TTL);
+        selectQueue(entry, queueClass);
         if (getBottomLabel(start) != routeLabel) {
             entry.setField(Field.MPLS_LABEL, getBottomLabel(start));
         }
@@ -131,17 +146,17 @@ final class Pipeline {
                 : pushSegment(entry, start).writeMetadata(start.outPort()).goToTable(EXIT_TABLE);
     }
 
-    byte[] compileExitCounter(int boundaryPort, int routeLabel, long meterId) {
+    byte[] compileExitCounter(int boundaryPort, int routeLabel) {
         int port = layout.getBoundaryPort(boundaryPort).getSwitchPort();
         return new EntryWriter(EXIT_TABLE, OVERRIDE_PRIORITY, 0)
                 .match(Field.METADATA, port)
                 .match(Field.ETH_TYPE, MPLS)
                 .match(Field.MPLS_LABEL, routeLabel)
-                .applyMeter(meterId)
+                .applyMeter(MeterIds.NO_METER)
                 .outputTo(port);
     }
 
-    byte[] compileIngress(FlowMatch match, boolean isActive, long meterId, IngressEntry path) {
+    byte[] compileIngress(FlowMatch match, boolean isActive, int queueClass, IngressEntry path) {
         AccessPort source = layout.getEndpoint(match.sourceEndpoint());
         boolean isUdp = match.protocol() == IpProtocol.UDP;
         EntryWriter entry = new EntryWriter(PORT_TABLE, getIngressPriority(match, isActive), path.version())
@@ -151,7 +166,7 @@ final class Pipeline {
                 .match(Field.IPV4_SRC, source.getIp())
                 .match(Field.IPV4_DST, match.destinationIp())
                 .match(getPortField(match), match.port())
-                .applyMeter(meterId);
+                .applyMeter(MeterIds.NO_METER);
         LegStart start = path.start();
         if (endsHere(start)) {
             return deliver(entry, layout.getEndpoint(start.endpoint()));
@@ -160,7 +175,14 @@ final class Pipeline {
         entry.pushLabel(getBottomLabel(start))
                 .setField(Field.MPLS_TC, Frames.DATA_TRAFFIC_CLASS)
                 .setLabelTtl(Frames.INITIAL_TTL);
+        selectQueue(entry, queueClass);
         return startLeg(entry, start);
+    }
+
+    /** Overwrites the address that a host or a neighbour chose, so that neither can select a queue. */
+    private static void selectQueue(EntryWriter entry, int queueClass) {
+        int queueId = Queues.getQueueId(queueClass);
+        entry.setField(Field.ETH_DST, Queues.getMac(queueId)).setQueue(queueId);
     }
 
     private static int getIngressPriority(FlowMatch match, boolean isActive) {

@@ -1,42 +1,69 @@
 package io.bulkhead.openflow.pipeline;
 
+import static java.util.Objects.requireNonNull;
+
+import io.bulkhead.openflow.RuleId;
+import io.bulkhead.openflow.wire.FlowMods;
+import io.bulkhead.openflow.wire.MeterMods;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A flow entry or a meter that a switch should have. */
+/** A flow entry that a switch should have, and the meter that is created and deleted with it. */
 final class Rule {
-    static final long NO_METER = 0;
-    static final int NOT_COUNTED = -1;
+    /** What a committed rule passes on to the rule that replaces it under the same key. */
+    static final class State {
+        /** Increases with each new key of a switch. */
+        long serialNumber;
 
-    /** The flow-mod or meter-mod that adds it. */
-    final byte[] message;
+        /** A standby entry has the ID of the active entry's meter. */
+        int meterId = MeterIds.NO_METER;
 
-    /** An entry's meter, which is created and deleted with it. */
-    final long meterId;
-
-    // The route whose packets that meter counts, if any.
-    final int boundaryPort;
-    final int routeLabel;
-
-    /** A packet-out bypasses the tables, so an exit counter's meter misses the probes. */
-    long sentProbeCount;
-
-    Rule(byte[] message, long meterId) {
-        this(message, meterId, NOT_COUNTED, NOT_COUNTED);
+        /** A packet-out bypasses the tables, so an exit counter's meter misses the probes. */
+        long sentProbeCount;
     }
 
-    Rule(byte[] message, long meterId, int boundaryPort, int routeLabel) {
-        this.message = message;
-        this.meterId = meterId;
-        this.boundaryPort = boundaryPort;
-        this.routeLabel = routeLabel;
+    final RuleId id;
+
+    /** The flow-mod that adds it, without the meter's ID. */
+    final byte[] entry;
+
+    /** The meter-mod that adds its own meter, without the ID. */
+    final byte @Nullable [] meter;
+
+    State state = new State();
+
+    Rule(RuleId id, byte[] entry, byte @Nullable [] meter) {
+        this.id = id;
+        this.entry = entry;
+        this.meter = meter;
     }
 
-    boolean isCounted() {
-        return boundaryPort != NOT_COUNTED;
+    boolean isStandby() {
+        return meter == null && id instanceof RuleId.IngressId;
+    }
+
+    boolean isMetered() {
+        return meter != null || isStandby();
+    }
+
+    byte[] createEntryMessage() {
+        byte[] message = entry.clone();
+        if (isMetered()) {
+            FlowMods.setMeterId(message, state.meterId);
+        }
+        return message;
+    }
+
+    byte[] createMeterMessage() {
+        byte[] message = requireNonNull(meter).clone();
+        MeterMods.setMeterId(message, state.meterId);
+        return message;
     }
 
     static boolean areEqual(@Nullable Rule first, @Nullable Rule second) {
-        return first == null ? second == null : second != null && Arrays.equals(first.message, second.message);
+        if (first == null || second == null) {
+            return first == null && second == null;
+        }
+        return Arrays.equals(first.entry, second.entry) && Arrays.equals(first.meter, second.meter);
     }
 }

@@ -30,6 +30,7 @@ final class CounterReader {
         final List<Runnable> precedingProbes;
         final List<HopCounter> counters = new ArrayList<>();
         long asOfRound = DataPlane.UNKNOWN_ROUND;
+        long serialNumberLimit;
         int requestCount;
 
         Read(long round, @Nullable IntSet routeLabels, List<Runnable> precedingProbes) {
@@ -75,6 +76,7 @@ final class CounterReader {
             return;
         }
         Read read = new Read(round, routeLabels, unconfirmedProbes);
+        read.serialNumberLimit = tables.getNextSerialNumber();
         unconfirmedProbes = new ArrayList<>();
         readCount++;
         isReadingAllRoutes |= routeLabels == null;
@@ -131,7 +133,7 @@ final class CounterReader {
         read.precedingProbes.clear();
         long ageMeterId = tables.getAgeMeterId();
         while (statistics.moveToNext()) {
-            HopCounter counter = tables.findCounter(statistics);
+            HopCounter counter = tables.findCounter(statistics, read.serialNumberLimit);
             if (counter != null && (read.routeLabels == null || read.routeLabels.contains(counter.routeLabel()))) {
                 read.counters.add(counter);
             } else if (statistics.getMeterId() == ageMeterId) {

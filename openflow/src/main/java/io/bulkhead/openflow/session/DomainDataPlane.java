@@ -86,8 +86,8 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
-    public void putHop(int boundaryPort, int routeLabel, int meterId, long rateKbps, LegStart start) {
-        editBoundaryTables(boundaryPort).putHop(boundaryPort, routeLabel, meterId, rateKbps, start);
+    public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+        editBoundaryTables(boundaryPort).putHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
     }
 
     @Override
@@ -96,8 +96,8 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
-    public void putExitCounter(int boundaryPort, int routeLabel, int meterId) {
-        editBoundaryTables(boundaryPort).putExitCounter(boundaryPort, routeLabel, meterId);
+    public void putExitCounter(int boundaryPort, int routeLabel) {
+        editBoundaryTables(boundaryPort).putExitCounter(boundaryPort, routeLabel);
     }
 
     @Override
@@ -107,8 +107,8 @@ final class DomainDataPlane implements DataPlane {
 
     @Override
     public void putIngress(
-            FlowMatch match, int meterId, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-        editIngressTables(match).putIngress(match, meterId, rateKbps, active, standby);
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        editIngressTables(match).putIngress(match, queueClass, rateKbps, active, standby);
     }
 
     @Override

@@ -312,6 +312,7 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private void writeDifference(TableRead actual) {
+        tables.adoptMeterIds(actual.entries);
         Difference difference = tables.compareWith(actual.entries, actual.meters);
         if (difference.startsLegs() && !term.takeover().canStartLegs()) {
             phase = Phase.WAITING_FOR_SEGMENTS;

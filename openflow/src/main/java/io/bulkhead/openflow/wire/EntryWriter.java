@@ -17,7 +17,7 @@ public final class EntryWriter {
     private static final int GOTO_TABLE = 1;
     private static final int WRITE_METADATA = 2;
     private static final int APPLY_ACTIONS = 4;
-    private static final int METER = 6;
+    static final int METER = 6;
 
     // Action types.
     private static final int OUTPUT = 0;
@@ -25,6 +25,7 @@ public final class EntryWriter {
     private static final int DEC_MPLS_TTL = 16;
     private static final int PUSH_MPLS = 19;
     private static final int POP_MPLS = 20;
+    private static final int SET_QUEUE = 21;
     private static final int SET_FIELD = 25;
 
     private final MessageWriter writer;
@@ -64,6 +65,11 @@ public final class EntryWriter {
 
     public EntryWriter decrementLabelTtl() {
         startAction(DEC_MPLS_TTL, 8).padToAlignment();
+        return this;
+    }
+
+    public EntryWriter setQueue(int queueId) {
+        startAction(SET_QUEUE, 8).writeU32(queueId);
         return this;
     }
 

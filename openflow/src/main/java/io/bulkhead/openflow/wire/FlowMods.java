@@ -44,6 +44,23 @@ public final class FlowMods {
         return entry[TABLE_OFFSET] & 0xff;
     }
 
+    /** Returns the ID in the entry's first instruction if that applies a meter, or else 0. */
+    public static long findMeterId(byte[] entry) {
+        int offset = getInstructionsOffset(entry);
+        return offset + Long.BYTES <= entry.length && Wire.readU16(entry, offset) == EntryWriter.METER
+                ? Wire.readU32(entry, offset + Integer.BYTES)
+                : 0;
+    }
+
+    /** The entry's first instruction must apply a meter. */
+    public static void setMeterId(byte[] entry, long meterId) {
+        Wire.writeU32(entry, getInstructionsOffset(entry) + Integer.BYTES, meterId);
+    }
+
+    private static int getInstructionsOffset(byte[] entry) {
+        return MATCH_OFFSET + Wire.alignLength(Field.readMatchLength(entry, MATCH_OFFSET));
+    }
+
     /** Returns the flow-mod that deletes {@code entry}. Entries that replace each other have equal deletions. */
     public static byte[] createDeletion(byte[] entry) {
         int matchLength = Field.readMatchLength(entry, MATCH_OFFSET);

@@ -35,6 +35,10 @@ public final class MeterMods {
         return Wire.readU32(meter, METER_ID_OFFSET);
     }
 
+    public static void setMeterId(byte[] meter, long meterId) {
+        Wire.writeU32(meter, METER_ID_OFFSET, meterId);
+    }
+
     /** Returns the meter-mod that turns an existing meter into {@code meter}. */
     public static byte[] createModification(byte[] meter) {
         byte[] modification = meter.clone();

@@ -58,8 +58,12 @@ public final class Wire {
     }
 
     public static void setXid(byte[] message, long xid) {
+        writeU32(message, XID_OFFSET, xid);
+    }
+
+    static void writeU32(byte[] bytes, int offset, long value) {
         for (int index = 0; index < Integer.BYTES; index++) {
-            message[XID_OFFSET + index] = (byte) (xid >>> (24 - 8 * index));
+            bytes[offset + index] = (byte) (value >>> (24 - 8 * index));
         }
     }
 

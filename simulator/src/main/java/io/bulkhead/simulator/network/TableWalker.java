@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one frame through the switches' real pipelines in no time, without touching their meters. */
 final class TableWalker implements Pipeline.Context {
-    /** The parent keeps an unused hop for a while at a rate below this. Every simulated flow has far more. */
-    private static final long MIN_FLOW_RATE_KBPS = 10;
+    /** The parent keeps an unused hop for a while at a rate below this. It is the metered rate of a 10 kbit/s flow. */
+    private static final long MIN_FLOW_RATE_KBPS = 8;
 
     private final boolean followsStandby;
     private long version;

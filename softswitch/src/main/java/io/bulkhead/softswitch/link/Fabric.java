@@ -190,17 +190,48 @@ public final class Fabric {
             observer.onDropped(frame, DropReason.NO_OUTPUT);
             return;
         }
-        long arrivalNs = linkEnd.enqueue(frame.getLength(), nowNs);
-        if (arrivalNs == LinkEnd.QUEUE_FULL) {
+        sendStartedFrames(linkEnd);
+        Transmitter transmitter = linkEnd.transmitter;
+        if (!transmitter.admitFrame(frame, nowNs)) {
             observer.onDropped(frame, DropReason.QUEUE_FULL);
             return;
         }
         observer.onLinkEntered(frame, Wiring.getLinkIndex(linkEnd.id));
         // A late frame keeps its own time, so that it meets the links as they were then, and catches up.
-        arrivalNs -= frame.getLagNs();
         if (!linkEnd.isOperatingAt(nowNs - frame.getLagNs())) {
             observer.onDropped(frame, DropReason.LINK_DOWN);
-        } else if (linkEnd.peer != null) {
+        } else if (transmitter.getIdleFromNs() <= nowNs) {
+            transmitter.startFrame(frame, nowNs);
+            sendFrame(linkEnd, frame);
+        } else {
+            transmitter.enqueueFrame(frame);
+            scheduleTransmission(linkEnd);
+        }
+    }
+
+    /** No waiting frame arrives before the event, which sends all that have started by then. */
+    private void scheduleTransmission(LinkEnd linkEnd) {
+        if (!linkEnd.isTransmissionScheduled && linkEnd.transmitter.hasWaitingFrames()) {
+            linkEnd.isTransmissionScheduled = true;
+            schedule(linkEnd.transmitter.getIdleFromNs() + linkEnd.latencyNs, () -> {
+                linkEnd.isTransmissionScheduled = false;
+                sendStartedFrames(linkEnd);
+                scheduleTransmission(linkEnd);
+            });
+        }
+    }
+
+    private void sendStartedFrames(LinkEnd linkEnd) {
+        Transmitter transmitter = linkEnd.transmitter;
+        while (transmitter.hasWaitingFrames() && transmitter.getIdleFromNs() <= nowNs) {
+            sendFrame(linkEnd, transmitter.startNextFrame());
+        }
+    }
+
+    /** {@code frame} is the one that the transmitter started last. */
+    private void sendFrame(LinkEnd linkEnd, Frame frame) {
+        long arrivalNs = linkEnd.transmitter.getIdleFromNs() + linkEnd.latencyNs - frame.getLagNs();
+        if (linkEnd.peer != null) {
             scheduleArrival(linkEnd.peer, frame, arrivalNs);
         } else {
             uplink.sendFrame(linkEnd.peerPartition, Wiring.getOppositeEnd(linkEnd.id), frame, arrivalNs);

@@ -6,26 +6,21 @@ import io.bulkhead.softswitch.pipeline.Frame;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a link: its transmit queue, and what its port knows of the other end. */
+/** One end of a link: its transmitter, and what its port knows of the other end. */
 final class LinkEnd {
-    /** The result of {@link #enqueue} for a frame that does not fit. */
-    static final long QUEUE_FULL = Long.MIN_VALUE;
-
     /**
      * With a hello every 100 ms, the second one after a cut is missed 100 to 200 ms after it. No higher count is needed
      * against false alarms, because only a failure loses a hello.
      */
     static final int MAX_MISSED_HELLO_COUNT = 2;
 
-    /** The queue holds 100 ms of traffic, and at least this much, so that slow links absorb a burst of probes. */
-    private static final int MIN_QUEUE_BYTES = 256 * 1024;
-
-    private static final long MIN_QUEUE_DELAY_NS = 100_000_000;
-
     final int id;
     final SwitchNode node;
     final Port port;
     final int peerPartition;
+    final long latencyNs;
+    final Transmitter transmitter;
+    boolean isTransmissionScheduled;
 
     /** Null if the other end is in another partition. */
     @Nullable
@@ -36,12 +31,8 @@ final class LinkEnd {
 
     Condition condition = Condition.UP;
 
-    private final long latencyNs;
-    private final double nsPerByte;
-    private final long maxQueueDelayNs;
     private Condition previousCondition = Condition.UP;
     private long conditionChangeNs = Long.MIN_VALUE;
-    private long idleFromNs = Long.MIN_VALUE;
     private Condition peerSwitchCondition = Condition.UP;
     private boolean hasReceivedHello;
     private int missedHelloCount;
@@ -52,19 +43,7 @@ final class LinkEnd {
         this.port = port;
         this.peerPartition = peerPartition;
         latencyNs = link.latencyUs() * 1000L;
-        nsPerByte = 8e6 / link.capacityKbps();
-        maxQueueDelayNs = Math.max(MIN_QUEUE_DELAY_NS, (long) (MIN_QUEUE_BYTES * nsPerByte));
-    }
-
-    /** Returns when the last bit of a frame of {@code length} bytes reaches the other end, or {@link #QUEUE_FULL}. */
-    long enqueue(int length, long nowNs) {
-        long startNs = Math.max(nowNs, idleFromNs);
-        if (startNs - nowNs > maxQueueDelayNs) {
-            return QUEUE_FULL;
-        }
-        // Rounding up gives each frame its own arrival time, which keeps the link in order.
-        idleFromNs = startNs + (long) (length * nsPerByte) + 1;
-        return idleFromNs + latencyNs;
+        transmitter = new Transmitter(link.capacityKbps());
     }
 
     /** Returns whether this end can transmit and receive. */

@@ -17,6 +17,7 @@ final class Actions {
     /** The first of one opcode for each HeaderField. */
     static final int SET_HEADER_FIELD = 7;
 
+    static final int SET_QUEUE = 29;
     static final int GROUP = 30;
     static final int OUTPUT = 31;
     static final int OPCODE_LIMIT = 32;
@@ -29,6 +30,7 @@ final class Actions {
     private static final int OFPAT_DEC_MPLS_TTL = 16;
     private static final int OFPAT_PUSH_MPLS = 19;
     private static final int OFPAT_POP_MPLS = 20;
+    private static final int OFPAT_SET_QUEUE = 21;
     private static final int OFPAT_GROUP = 22;
     private static final int OFPAT_SET_FIELD = 25;
 
@@ -88,6 +90,7 @@ final class Actions {
             case OFPAT_GROUP -> compileGroup(Bytes.readInt(message, argumentOffset), groups);
             case OFPAT_SET_FIELD ->
                 compileSetField(message, argumentOffset, offset + Bytes.readU16(message, offset + 2));
+            case OFPAT_SET_QUEUE -> compileSetQueue(Bytes.readU32(message, argumentOffset));
             case OFPAT_PUSH_MPLS -> compilePush(Bytes.readU16(message, argumentOffset));
             case OFPAT_POP_MPLS -> encode(POP_MPLS, Bytes.readU16(message, argumentOffset));
             case OFPAT_SET_MPLS_TTL -> encode(SET_MPLS_TTL, Bytes.readU8(message, argumentOffset));
@@ -113,6 +116,13 @@ final class Actions {
             throw new OpenFlowException(OFBadActionCode.BAD_OUT_GROUP);
         }
         return encodeGroup(groupId);
+    }
+
+    private static long compileSetQueue(long queueId) throws OpenFlowException {
+        if (queueId >= Frame.QUEUE_COUNT) {
+            throw new OpenFlowException(OFBadActionCode.BAD_QUEUE);
+        }
+        return encode(SET_QUEUE, queueId);
     }
 
     private static long compilePush(int ethType) throws OpenFlowException {
@@ -150,7 +160,7 @@ final class Actions {
         return encode(SET_HEADER_FIELD + field.ordinal(), value);
     }
 
-    /** Returns the field of an action whose opcode is at least SET_HEADER_FIELD and less than GROUP. */
+    /** Returns the field of an action whose opcode is at least SET_HEADER_FIELD and less than SET_QUEUE. */
     static HeaderField getHeaderField(long action) {
         return HEADER_FIELDS[getOpcode(action) - SET_HEADER_FIELD];
     }

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 public final class Frame {
     public static final int ETHERNET_HEADER_LENGTH = 14;
     public static final int MAX_LENGTH = 9216;
+
+    /** The output queues of each port. */
+    public static final int QUEUE_COUNT = 8;
+
     public static final int ETH_TYPE_IPV4 = 0x0800;
     public static final int ETH_TYPE_MPLS = 0x8847;
     static final int ETH_TYPE_MPLS_MULTICAST = 0x8848;
@@ -34,6 +38,7 @@ public final class Frame {
     private int start = HEADROOM;
     private boolean isKeyStale = true;
     private int inPort;
+    private int queueId;
     private long metadata;
     private long cookie;
     private long lagNs;
@@ -100,6 +105,7 @@ public final class Frame {
     void enterSwitch(int port) {
         isKeyStale = true;
         inPort = port;
+        queueId = 0;
         metadata = 0;
         cookie = 0;
     }
@@ -107,11 +113,21 @@ public final class Frame {
     public Frame copy() {
         Frame copy = new Frame(toByteArray());
         copy.inPort = inPort;
+        copy.queueId = queueId;
         copy.metadata = metadata;
         copy.cookie = cookie;
         copy.lagNs = lagNs;
         copy.annotations = annotations == null ? null : annotations.clone();
         return copy;
+    }
+
+    /** Returns the output queue that the current switch has selected; 0 by default. */
+    public int getQueueId() {
+        return queueId;
+    }
+
+    void setQueueId(int queueId) {
+        this.queueId = queueId;
     }
 
     void setCookie(long cookie) {

@@ -35,6 +35,16 @@ public final class Meter {
     private long burstSize;
     private double capacity;
     private double tokens;
+
+    /**
+     * What the full bucket has discarded. Frames that a paused thread delayed would have used it, so they may reclaim as
+     * much as accrues in {@link #recentLagNs}.
+     */
+    private double overflowTokens;
+
+    /** The highest {@link Frame#getLagNs}, less the time since that frame. */
+    private long recentLagNs;
+
     private long refilledNs;
     private long packetCount;
     private long byteCount;
@@ -87,12 +97,18 @@ public final class Meter {
         }
     }
 
-    /** Counts a frame of {@code length} bytes, and returns whether it conforms to the rate. */
-    boolean admit(int length, long nowNs) {
+    /** Counts {@code frame}, and returns whether it conforms to the rate. */
+    boolean admit(Frame frame, long nowNs) {
         refill(nowNs);
+        recentLagNs = Math.max(recentLagNs, frame.getLagNs());
+        int length = frame.getLength();
         packetCount++;
         byteCount += length;
         double cost = (flags & PKTPS) != 0 ? 1 : length * KILOBITS_PER_BYTE;
+        if (tokens < cost) {
+            tokens += Math.min(overflowTokens, recentLagNs / NS_PER_SECOND * rate);
+            overflowTokens = 0;
+        }
         if (tokens < cost) {
             droppedPacketCount++;
             droppedByteCount += length;
@@ -104,7 +120,10 @@ public final class Meter {
 
     private void refill(long nowNs) {
         if (nowNs > refilledNs) {
-            tokens = Math.min(capacity, tokens + (nowNs - refilledNs) / NS_PER_SECOND * rate);
+            double totalTokens = tokens + (nowNs - refilledNs) / NS_PER_SECOND * rate;
+            tokens = Math.min(capacity, totalTokens);
+            overflowTokens += totalTokens - tokens;
+            recentLagNs = Math.max(0, recentLagNs - (nowNs - refilledNs));
             refilledNs = nowNs;
         }
     }

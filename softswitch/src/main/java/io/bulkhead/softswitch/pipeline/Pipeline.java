@@ -29,7 +29,7 @@ public final class Pipeline {
         }
 
         default boolean admit(Meter meter, Frame frame, long nowNs) {
-            return meter.admit(frame.getLength(), nowNs);
+            return meter.admit(frame, nowNs);
         }
     }
 
@@ -160,6 +160,7 @@ public final class Pipeline {
                 case Actions.SET_MPLS_LABEL -> setLabelField(frame, Field.MPLS_LABEL, argument);
                 case Actions.SET_MPLS_TC -> setLabelField(frame, Field.MPLS_TC, argument);
 
+                case Actions.SET_QUEUE -> frame.setQueueId(argument);
                 case Actions.DECREMENT_MPLS_TTL -> {
                     if (!frame.decrementLabelTtl()) {
                         recordDrop(DropReason.TTL_EXPIRED);

@@ -9,6 +9,7 @@ import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
@@ -54,15 +55,19 @@ final class RandomCase {
         Random random = new Random(seed);
         List<Integer> linkPorts = new ArrayList<>(interiorPorts);
         linkPorts.addAll(boundaryPorts);
-        int meterId = MIN_LABEL;
         for (int label = MIN_LABEL; label < MIN_LABEL + LABEL_COUNT - 1; label++) {
             int outPort = choose(random, linkPorts);
             boolean pops = boundaryPorts.contains(outPort) || random.nextBoolean();
             dataPlane.putSegment(0, label, pops ? NO_LABEL : chooseLabel(random), outPort);
             for (BoundaryPort port : inventory.getPortsList()) {
-                dataPlane.putHop(port.getNumber(), label, meterId++, RATE_KBPS, chooseLegStart(random));
+                dataPlane.putHop(
+                        port.getNumber(),
+                        label,
+                        label % (QueueClasses.OVERBOOKED + 1),
+                        RATE_KBPS,
+                        chooseLegStart(random));
                 if (random.nextBoolean()) {
-                    dataPlane.putExitCounter(port.getNumber(), label, meterId++);
+                    dataPlane.putExitCounter(port.getNumber(), label);
                 }
             }
         }
@@ -71,7 +76,12 @@ final class RandomCase {
                 FlowMatch match =
                         new FlowMatch(choose(random, localEndpoints).getNumber(), DESTINATION_IP, protocol, port);
                 IngressEntry active = new IngressEntry(1, chooseLegStart(random));
-                dataPlane.putIngress(match, meterId++, RATE_KBPS, active, new IngressEntry(2, chooseLegStart(random)));
+                dataPlane.putIngress(
+                        match,
+                        port % QueueClasses.COUNT,
+                        RATE_KBPS,
+                        active,
+                        new IngressEntry(2, chooseLegStart(random)));
             }
         }
     }

@@ -1,0 +1,24 @@
+package io.bulkhead.openflow;
+
+import io.bulkhead.openflow.DataPlane.FlowMatch;
+
+/** Identifies an entry of one switch, with its meter, in the terms of {@link DataPlane}. */
+public sealed interface RuleId {
+    record SegmentId(int label) implements RuleId {}
+
+    /** A rule whose meter counts a route's packets. */
+    sealed interface RouteRuleId extends RuleId {
+        int boundaryPort();
+
+        int routeLabel();
+    }
+
+    record HopId(int boundaryPort, int routeLabel) implements RouteRuleId {}
+
+    record ExitCounterId(int boundaryPort, int routeLabel) implements RouteRuleId {}
+
+    record IngressId(FlowMatch match, long version) implements RuleId {}
+
+    /** Admits the frames of one queue from an interior port, or all its other frames if {@code queueId} is 0. */
+    record InteriorPortId(int switchPort, int queueId) implements RuleId {}
+}
