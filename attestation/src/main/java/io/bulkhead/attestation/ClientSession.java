@@ -36,9 +36,6 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     /** The replicas read about this many inputs a second, and the next session would wait behind them. */
     private static final long MAX_ABANDONED_INPUT_COUNT = 1_000;
 
-    private static final int MAX_UNMATCHED_TICK_COUNT = 2;
-    private static final long CALL_INTERVAL_TICKS = 1_000 / QuorumClient.TICK_INTERVAL_MS;
-
     private final long generation;
     private final long number;
     private final ReplicaLinks links;
@@ -48,8 +45,6 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     private final Parser<I> parser;
     private final OutputMatcher matcher = new OutputMatcher(this::reportFalseOutput);
     private final Set<String> reportedReplicas = new HashSet<>();
-    /** What {@link OutputMatcher#getOfferedCount} was at the last ticks, by tick modulo its length. */
-    private final long[] offeredCounts = new long[MAX_UNMATCHED_TICK_COUNT];
 
     private final AtomicLong processedBytes = new AtomicLong();
     private volatile long acknowledgedBytes;
@@ -58,8 +53,6 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     private long sentCount;
     private long executedCount;
     private int stalledTickCount;
-    private long tickCount;
-    private long nextCallTick;
 
     ClientSession(
             long generation,
@@ -124,11 +117,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
 
     /** Outputs and inputs are never sent again, so a session that has lost one stalls, and is replaced. */
     void checkProgress() {
-        int index = (int) (++tickCount % MAX_UNMATCHED_TICK_COUNT);
-        if (matcher.getMatchedCount() < offeredCounts[index]) {
-            callForOutputs();
-        }
-        offeredCounts[index] = matcher.getOfferedCount();
+
         if (++stalledTickCount > MAX_STALLED_TICK_COUNT) {
             end("no two replicas report progress");
         }
@@ -141,17 +130,6 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
         matcher.addOutput(replica, output);
         for (Output match = matcher.pollMatch(); match != null && !hasEnded; match = matcher.pollMatch()) {
             acceptOutput(match);
-        }
-        if (matcher.isDisputed()) {
-            callForOutputs();
-        }
-    }
-
-    /** Wakes the replicas that have postponed their execution. */
-    private void callForOutputs() {
-        if (tickCount >= nextCallTick) {
-            nextCallTick = tickCount + CALL_INTERVAL_TICKS;
-            sendInput(SessionInput.newBuilder().setLacksOutput(true));
         }
     }
 

@@ -81,27 +81,6 @@ final class OutputMatcher {
         return null;
     }
 
-    /** Returns the sequence after the highest that any replica has sent. */
-    long getOfferedCount() {
-        return unmatchedByReplica.values().stream()
-                .filter(unmatched -> !unmatched.outputs.isEmpty())
-                .mapToLong(unmatched -> unmatched.outputs.getLast().getSequence() + 1)
-                .max()
-                .orElse(nextSequence);
-    }
-
-    long getMatchedCount() {
-        return nextSequence;
-    }
-
-    /** Returns whether two replicas have sent different outputs with the next sequence. Call it after {@link #pollMatch}. */
-    boolean isDisputed() {
-        return unmatchedByReplica.values().stream()
-                        .filter(unmatched -> unmatched.findFirst(nextSequence) != null)
-                        .count()
-                > 1;
-    }
-
     private void acceptOutput(Output output) {
         retainedOutputs[(int) (nextSequence++ % RETAINED_OUTPUT_COUNT)] = output;
         unmatchedByReplica.forEach((replica, unmatched) -> {

@@ -128,19 +128,6 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     }
 
     @Test
-    void callsForOutputsThatOnlyOneReplicaHasSentForTwoTicks() throws InvalidProtocolBufferException {
-        first.sendMessage(0, "a");
-        client.tick();
-        client.tick();
-        assertThat(first.inputs).hasSize(1);
-
-        client.tick();
-
-        assertThat(SessionInput.parseFrom(first.getLastInput().getBody()).getLacksOutput())
-                .isTrue();
-    }
-
-    @Test
     void acknowledgesLargeMessages() throws InvalidProtocolBufferException {
         List.of(first, second).forEach(replica -> replica.sendMessage(0, "x".repeat(1 << 20)));
 

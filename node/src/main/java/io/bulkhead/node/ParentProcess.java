@@ -24,18 +24,10 @@ import org.slf4j.LoggerFactory;
 
 /** One of the four replicas of the parent group. */
 public final class ParentProcess extends ReplicaProcess {
-    public static final String POSTPONEMENT_PROPERTY = "bulkhead.postponeExecution";
 
     private static final Logger LOG = LoggerFactory.getLogger(ParentProcess.class);
     private static final int MAX_IO_THREAD_COUNT = 4;
     private static final int MAX_HELPER_COUNT = 8;
-
-    /**
-     * Lets the two replicas that follow the leader's successor postpone a storm, which halves the parent's CPU time in it.
-     * Off by default: it gains nothing on separate machines, and lets a lying replica delay each message by 200 ms. Turn it
-     * on where all four share a machine. See journal/parent-replay.md.
-     */
-    private static final boolean POSTPONES_EXECUTION = Boolean.getBoolean(POSTPONEMENT_PROPERTY);
 
     /** Starts the replica in {@code directory}, without waiting for its peers. */
     public ParentProcess(ProcessDirectory directory, ParentDecorator decorator) throws IOException {
@@ -78,11 +70,7 @@ public final class ParentProcess extends ReplicaProcess {
         ParentInventory inventory = directory.readParentInventory();
         ParentServices services =
                 new ParentServices(config, inventory.toByteString(), transport, peers, decorator.wrapPeers(peers));
-        Replay replay = new Replay(
-                new ReplayContext(names, services, agreement, executors),
-                peers,
-                leader ->
-                        POSTPONES_EXECUTION && Math.floorMod(names.indexOf(config.name()) - leader, names.size()) > 1);
+        Replay replay = new Replay(new ReplayContext(names, services, agreement, executors), peers);
 
         mesh.connect(config, meshTransport, decorator.wrapReplicas(mesh));
         loop.start(Controller.MAX_STEP_INTERVAL_NS);

@@ -10,13 +10,11 @@ import io.bulkhead.replay.wire.LeaderData;
 import io.bulkhead.replication.StoreContents;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntPredicate;
 import java.util.function.ObjDoubleConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +41,7 @@ final class GenerationRunner {
     private final ReplayContext context;
     private final List<OutputGate> gates;
     private final CrawlDetector commitDelays;
-    private final Postponement postponement;
-    private final List<Runnable> postponedBatches = new ArrayList<>();
+
     private final ArrayDeque<Commit> unannouncedCommits = new ArrayDeque<>();
     private final AtomicInteger backlogCount = new AtomicInteger();
     private final AtomicInteger backlogStepCount = new AtomicInteger();
@@ -57,8 +54,7 @@ final class GenerationRunner {
     /** Belongs to the controller's thread. */
     private @Nullable Execution execution;
 
-    GenerationRunner(GenerationStart start, ReplayContext context, PeerEndpoint peers, IntPredicate isSpareUnder) {
-        postponement = new Postponement(isSpareUnder, start.timeNs());
+    GenerationRunner(GenerationStart start, ReplayContext context, PeerEndpoint peers) {
         this.context = context;
         generation = start.generation();
         lastBatchTimeNs = start.timeNs();
@@ -96,16 +92,13 @@ final class GenerationRunner {
         lastStepTimeNs = hasStep ? batch.timeNs() : lastStepTimeNs;
         backlogStepCount.addAndGet(hasStep ? 1 : 0);
         backlogCount.incrementAndGet();
-        postponedBatches.add(() -> {
+        runOnController(() -> {
             executeBatch(batch, data, hasStep);
             backlogStepCount.addAndGet(hasStep ? -1 : 0);
             backlogBytes.addAndGet(-byteCount);
             backlogCount.decrementAndGet();
             context.ordering().requestStep();
         });
-        if (!postponement.shouldPostpone(batch)) {
-            resumeExecution();
-        }
     }
 
     void setCommittedCount(long count) {
@@ -119,7 +112,7 @@ final class GenerationRunner {
     }
 
     void setLeader(boolean isLeader) {
-        resumeExecution();
+
         runOnController(() -> Objects.requireNonNull(execution).setLeader(isLeader));
     }
 
@@ -142,14 +135,6 @@ final class GenerationRunner {
         if (execution != null && !hasEnded) {
             execution.collectMetrics(collector);
         }
-    }
-
-    private void resumeExecution() {
-        if (postponedBatches.size() > 1) {
-            LOG.info("Executing {} postponed batches", postponedBatches.size());
-        }
-        postponedBatches.forEach(this::runOnController);
-        postponedBatches.clear();
     }
 
     private void executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep) {

@@ -6,7 +6,6 @@ import io.bulkhead.agreement.GenerationStart;
 import io.bulkhead.agreement.OrderedBatch;
 import io.bulkhead.replication.StoreContents;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.function.ObjDoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,23 +16,18 @@ public final class Replay implements Application {
 
     private final ReplayContext context;
     private final PeerEndpoint peers;
-    private final IntPredicate isSpareUnder;
+
     private volatile @Nullable GenerationRunner runner;
 
     public Replay(ReplayContext context, PeerEndpoint peers) {
-        this(context, peers, leader -> false);
-    }
 
-    /** @param isSpareUnder tests whether this replica may postpone its execution while the given replica leads */
-    public Replay(ReplayContext context, PeerEndpoint peers, IntPredicate isSpareUnder) {
-        this.isSpareUnder = isSpareUnder;
         this.context = context;
         this.peers = peers;
     }
 
     @Override
     public void startGeneration(GenerationStart start, StoreContents store) {
-        GenerationRunner started = new GenerationRunner(start, context, peers, isSpareUnder);
+        GenerationRunner started = new GenerationRunner(start, context, peers);
         runner = started;
         peers.offerGeneration(start.generation());
         started.buildController(start, store);

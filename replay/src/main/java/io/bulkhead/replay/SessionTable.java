@@ -124,7 +124,7 @@ final class SessionTable {
     }
 
     /** A malformed body closes its session. The message is not copied. */
-    static SessionInput decodeBody(SignedInput input) {
+    private static SessionInput decodeBody(SignedInput input) {
         CodedInputStream stream = input.getBody().newCodedInput();
         stream.enableAliasing(true);
         try {

@@ -46,7 +46,7 @@ final class ReplayFixture
     final List<String> replies = new ArrayList<>();
 
     final Replay replay;
-    boolean isSpare;
+
     BiConsumer<Connection<StringValue>, String> onRequest = (connection, text) -> {};
 
     private final Map<Identity, Long> inputCounts = new HashMap<>();
@@ -59,8 +59,7 @@ final class ReplayFixture
         PeerEndpoint peers = new PeerEndpoint(this, SignedInput.Builder::build, 1, () -> GENERATION);
         replay = new Replay(
                 new ReplayContext(REPLICAS, this, this, new ReplayExecutors(direct, List.of(direct), direct, direct)),
-                peers,
-                leader -> isSpare);
+                peers);
         peers.onConnected(new GatewayConnection(), GATEWAY);
         Long2ObjectMap<ByteString> table = new Long2ObjectOpenHashMap<>();
         table.put(9, StringValue.of("stored").toByteString());

@@ -20,7 +20,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReplayTest {
     private final ReplayFixture fixture = new ReplayFixture();
@@ -105,29 +104,6 @@ final class ReplayTest {
 
         assertThat(fixture.events.stream().anyMatch(event -> event.startsWith("suspected 1")))
                 .isEqualTo(isSuspected);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void spareReplicaPostponesAStormUntilItEndsOrAPeerCalls(boolean hasCall) {
-        fixture.isSpare = true;
-        fixture.onRequest = (connection, text) -> connection.send(StringValue.of(text));
-        fixture.addRequest("first");
-        fixture.executeBatch(ByteString.copyFrom(new byte[8 << 10]));
-        fixture.addRequest("second");
-        fixture.advanceTime(1_000);
-        assertThat(fixture.replies).isEmpty();
-
-        if (hasCall) {
-            fixture.addInput(
-                    ReplayFixture.GATEWAY,
-                    SessionInput.newBuilder()
-                            .setAcknowledgedBytes(Long.MAX_VALUE)
-                            .setLacksOutput(true));
-        }
-        fixture.advanceTime(hasCall ? ReplayFixture.BATCH_INTERVAL_MS : 300);
-
-        assertThat(fixture.replies).containsExactly("first", "second");
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.bulkhead.lab.cluster;
 
 import com.google.common.base.Splitter;
 import io.bulkhead.deployment.JvmOptions;
-import io.bulkhead.node.ParentProcess;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,23 +12,20 @@ import java.util.List;
  * @param jvmCount the number of replicas on this machine
  * @param isProductionLike whether to use the options of the systemd units, instead of those for a shared machine
  */
-record JvmSizing(int jvmCount, boolean isProductionLike, boolean isOnlyMachine) {
+record JvmSizing(int jvmCount, boolean isProductionLike) {
     /** A smaller lab on several machines tests faults, not speed, and its machines may be small. */
     private static final int MIN_PRODUCTION_LIKE_REPLICA_COUNT = 64;
 
     static JvmSizing choose(Layout layout, int jvmCount) {
         return new JvmSizing(
                 jvmCount,
-                layout.machines().size() > 1 && layout.replicas().size() >= MIN_PRODUCTION_LIKE_REPLICA_COUNT,
-                layout.machines().size() == 1);
+                layout.machines().size() > 1 && layout.replicas().size() >= MIN_PRODUCTION_LIKE_REPLICA_COUNT);
     }
 
     List<String> getOptions(JvmOptions kind) {
         List<String> options =
                 new ArrayList<>(isProductionLike ? kind.getOptions() : kind.getOptionsForSharedMachine(jvmCount));
-        if (kind == JvmOptions.PARENT && isOnlyMachine) {
-            options.add("-D" + ParentProcess.POSTPONEMENT_PROPERTY + "=true");
-        }
+
         String added = System.getenv().getOrDefault("BULKHEAD_" + kind.name() + "_OPTIONS", "");
         options.addAll(Splitter.on(' ').omitEmptyStrings().splitToList(added));
         return options;
