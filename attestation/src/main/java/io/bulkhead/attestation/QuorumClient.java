@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,17 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     public static <I extends Message, O extends MessageLite> QuorumClient<I, O> connect(
             Transport transport, Credentials credentials, Collection<Address> replicas, QuorumProtocol<I, O> protocol)
             throws IOException {
+        return connect(transport, credentials, replicas, protocol, UnaryOperator.identity());
+    }
+
+    /** @param decorator wraps the listener of the connections to the replicas */
+    public static <I extends Message, O extends MessageLite> QuorumClient<I, O> connect(
+            Transport transport,
+            Credentials credentials,
+            Collection<Address> replicas,
+            QuorumProtocol<I, O> protocol,
+            UnaryOperator<ConnectionListener<ReplicaOutput, SignedInput>> decorator)
+            throws IOException {
         Executor executor = transport.createExecutor();
         QuorumClient<I, O> client =
                 new QuorumClient<>(new CertificateSigner(credentials), new SecureRandom(), executor, protocol);
@@ -67,7 +79,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
                 peer -> peer.isControllerOf(Identity.PARENT_GROUP),
                 REPLICA_LIMITS,
                 executor,
-                client);
+                decorator.apply(client));
         for (Address address : replicas) {
             transport.connect(address, replicaProtocol);
         }

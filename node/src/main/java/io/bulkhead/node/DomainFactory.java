@@ -1,5 +1,7 @@
 package io.bulkhead.node;
 
+import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.attestation.wire.ReplicaOutput;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
@@ -11,6 +13,7 @@ import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.transport.ConnectionListener;
 
 /** Builds a domain's controller at each election, on the controller's thread. */
 public interface DomainFactory {
@@ -26,4 +29,10 @@ public interface DomainFactory {
 
     DomainLeader createLeader(
             DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane);
+
+    /** Wraps the listener of the connections to the parent's replicas. */
+    default ConnectionListener<ReplicaOutput, SignedInput> wrapUplink(
+            ConnectionListener<ReplicaOutput, SignedInput> listener) {
+        return listener;
+    }
 }

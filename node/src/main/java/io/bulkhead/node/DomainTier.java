@@ -62,7 +62,7 @@ final class DomainTier implements Tier {
                         PeerLimits.CHILD,
                         loop,
                         gateways));
-        parents = new Uplink(config.parentGroup(), config.parents(), credentials, transport, loop);
+        parents = new Uplink(config.parentGroup(), config.parents(), credentials, transport, loop, factory::wrapUplink);
     }
 
     @Override

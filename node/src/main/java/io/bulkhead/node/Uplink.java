@@ -1,13 +1,16 @@
 package io.bulkhead.node;
 
+import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.attestation.QuorumProtocol;
+import io.bulkhead.attestation.wire.ReplicaOutput;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.leadership.PeerLinks;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.ControlLink;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.transport.Address;
+import io.bulkhead.transport.ConnectionListener;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
@@ -16,6 +19,7 @@ import io.bulkhead.transport.Transport;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's connections to every replica of the group above it. Used only on the controller's thread. */
@@ -31,10 +35,25 @@ final class Uplink {
 
     Uplink(String parentGroup, List<Address> addresses, Credentials credentials, Transport transport, Executor loop)
             throws IOException {
+        this(parentGroup, addresses, credentials, transport, loop, UnaryOperator.identity());
+    }
+
+    Uplink(
+            String parentGroup,
+            List<Address> addresses,
+            Credentials credentials,
+            Transport transport,
+            Executor loop,
+            UnaryOperator<ConnectionListener<ReplicaOutput, SignedInput>> decorator)
+            throws IOException {
         this.transport = transport;
         if (parentGroup.equals(Identity.PARENT_GROUP)) {
             client = QuorumClient.connect(
-                    transport, credentials, addresses, new QuorumProtocol<>(ParentMessage.parser(), loop, router));
+                    transport,
+                    credentials,
+                    addresses,
+                    new QuorumProtocol<>(ParentMessage.parser(), loop, router),
+                    decorator);
             return;
         }
         client = null;

@@ -1,5 +1,16 @@
 package io.bulkhead.lab.behavior;
 
+import io.bulkhead.node.DomainFactory;
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.controller.Environment;
+import io.bulkhead.attestation.InputSigner;
+import io.bulkhead.attestation.wire.ReplicaOutput;
+import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.replication.StoreContents;
+import java.util.function.Supplier;
 import io.bulkhead.adversary.Lie;
 import io.bulkhead.adversary.LieTiming;
 import io.bulkhead.adversary.LyingDomain;
@@ -35,15 +46,14 @@ public final class CompromisableMain {
         poller.setDaemon(true);
         poller.start();
         ProcessDirectory process = new ProcessDirectory(directory);
-        if (process.readConfig(ControllerConfig.class).isParent()) {
-            try (Credentials credentials = process.loadCredentials()) {
-                new ParentProcess(process, new LyingReplica(lie::get, new CertificateSigner(credentials))).run();
-            }
-            return;
-        }
+        // The credentials are in use until the process exits.
+InputSigner signer = new CertificateSigner(process.loadCredentials());
+if (process.readConfig(ControllerConfig.class).isParent()) {
+new ParentProcess(process, new LyingReplica(lie::get, signer)).run();
+return; }
         ControllerProcess.run(
                 directory,
-                (inventory, store, environment, dataPlane) -> {
+                addInputFlood(lie::get, signer, (inventory, store, environment, dataPlane) -> {
                     LyingDomain domain = new LyingDomain(
                             inventory,
                             dataPlane,
@@ -52,7 +62,7 @@ public final class CompromisableMain {
                             lie::get,
                             LieTiming.DEFAULT);
                     return new DomainLeader(domain, domain.getParentHandler(), domain.getGatewayHandler());
-                },
+                }),
                 (inventory, store, environment) -> {
                     LyingRegion region = new LyingRegion(
                             inventory,
@@ -64,7 +74,21 @@ public final class CompromisableMain {
                 });
     }
 
-    private static void pollFile(LieFile file, AtomicReference<Optional<Lie>> lie) {
+    private static DomainFactory addInputFlood(Supplier<Optional<Lie>> lies, InputSigner signer, DomainFactory factory) {
+return new DomainFactory() {
+@Override
+public DomainLeader createLeader(DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane) {
+return factory.createLeader(inventory, store, environment, dataPlane);
+}
+
+@Override
+public ConnectionListener<ReplicaOutput, SignedInput> wrapUplink(ConnectionListener<ReplicaOutput, SignedInput> listener) {
+return new DomainInputFlood(listener, signer).start(() -> lies.get().filter(lie -> lie.behavior() == Behavior.INPUT_FLOOD).isPresent());
+}
+};
+}
+
+private static void pollFile(LieFile file, AtomicReference<Optional<Lie>> lie) {
         try {
             while (true) {
                 Thread.sleep(POLL_INTERVAL_MS);

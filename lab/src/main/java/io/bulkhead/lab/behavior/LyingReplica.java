@@ -30,9 +30,11 @@ import java.util.function.Supplier;
 final class LyingReplica implements ParentDecorator {
     private final Supplier<Optional<Lie>> lies;
     private final ReplicaForgeries forgeries;
+    private final InputSigner signer;
 
     LyingReplica(Supplier<Optional<Lie>> lies, InputSigner signer) {
         this.lies = lies;
+        this.signer = signer;
         forgeries = new ReplicaForgeries(signer);
     }
 
@@ -66,6 +68,11 @@ final class LyingReplica implements ParentDecorator {
 
     @Override
     public ConnectionListener<ReplicaMessage, ReplicaMessage> wrapReplicas(
+            ConnectionListener<ReplicaMessage, ReplicaMessage> listener) {
+        return new ReplicaInputFlood(wrapCensor(listener), signer).start(() -> isBehaving(Behavior.INPUT_FLOOD));
+    }
+
+    private ConnectionListener<ReplicaMessage, ReplicaMessage> wrapCensor(
             ConnectionListener<ReplicaMessage, ReplicaMessage> listener) {
         return new ConnectionListener<>() {
             @Override

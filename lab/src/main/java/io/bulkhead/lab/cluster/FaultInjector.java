@@ -83,7 +83,10 @@ public final class FaultInjector {
         boolean isParent = compromise.controller().equals(Network.PARENT_GROUP);
         boolean isRegion = cluster.getNetwork().domains().stream()
                 .anyMatch(domain -> compromise.controller().equals(domain.region()));
-        if (!isRegion && isParent != PARENT_BEHAVIORS.contains(compromise.behavior())) {
+        boolean isApplicable = compromise.behavior() == Behavior.INPUT_FLOOD
+                ? isParent || cluster.getNetwork().domains().stream().allMatch(domain -> domain.region() == null)
+                : isRegion || isParent == PARENT_BEHAVIORS.contains(compromise.behavior());
+        if (!isApplicable) {
             throw new IllegalArgumentException("behavior=\"" + EnumNames.formatName(compromise.behavior())
                     + "\" does not apply to controller=\"" + compromise.controller() + "\"");
         }

@@ -130,7 +130,8 @@ final class ScenarioGenerator {
         Event cut = cutAt(
                 FAULT_MS, new Target.Links(List.of(network.links().get(link).id())));
         for (Behavior behavior : Behavior.values()) {
-            boolean isParent = behavior == Behavior.FORGE || behavior == Behavior.CENSOR;
+            boolean isParent =
+                    behavior == Behavior.FORGE || behavior == Behavior.CENSOR || behavior == Behavior.INPUT_FLOOD;
             addCompromise(
                     formatName(behavior).replace('_', '-'),
                     isParent
