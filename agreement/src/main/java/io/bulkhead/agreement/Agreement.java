@@ -22,7 +22,13 @@ public final class Agreement {
     /** The chain of entries is not compacted while it is smaller. */
     public static final long DEFAULT_MIN_CHAIN_BYTES = 256 << 10;
 
+    /** No honest replica's message has more fields, nested ones included. A full reply has 4,096 entries of 7. */
+    public static final int MAX_MESSAGE_FIELD_COUNT = 1 << 15;
+
     private static final long MAX_STEP_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+    /** A status has at most 20 signatures. Parts of it are retained before they are checked. */
+    private static final int MAX_STATUS_BYTES = 64 << 10;
 
     /** A null {@code message} is the end of the sender's connection. */
     private record Arrival(int sender, @Nullable ReplicaMessage message) {}
@@ -79,7 +85,7 @@ public final class Agreement {
                         peer.getIndex(),
                         ReplicaMessage.newBuilder()
                                 .setGeneration(generation.getNumber())
-                                .addInputs(input.getInput()));
+                                .setPublishedInput(input.getInput()));
             }
         });
     }
@@ -198,6 +204,9 @@ public final class Agreement {
                 store.getState().getTip(),
                 proposal);
 
+        if (current != null && proposal != null) {
+            current.relay.pushInputs(proposal.getBatch());
+        }
         long proposalDelayNs = current == null ? 0 : current.getNextStepNs() - peers.getNowNs();
         return proposalDelayNs > 0 ? Math.min(proposalDelayNs, MAX_STEP_INTERVAL_NS) : MAX_STEP_INTERVAL_NS;
     }
@@ -221,7 +230,7 @@ public final class Agreement {
         Peer peer = peers.getPeer(arrival.sender);
         if (arrival.message == null) {
             peer.recordDisconnection();
-        } else if (arrival.message.hasStatus()) {
+        } else if (arrival.message.hasStatus() && arrival.message.getStatus().getSerializedSize() <= MAX_STATUS_BYTES) {
             if (peer.recordStatus(arrival.message.getStatus(), incarnation, peers.getNowNs())) {
                 statusSender.requestHeartbeat();
             }
@@ -242,8 +251,8 @@ public final class Agreement {
         if (message.hasEntryRequest() && peers.mayRequest(arrival.sender)) {
             serveEntries(message.getEntryRequest(), arrival.sender);
         }
-        store.onEntries(message.getEntriesList());
-        replica.base().onEntries(message.getEntriesList());
+        store.onEntries(message.getEntriesList(), arrival.sender);
+        replica.base().onEntries(message.getEntriesList(), arrival.sender);
         if (current != null && message.getGeneration() == current.getNumber()) {
             current.onMessage(arrival.sender, message);
         }

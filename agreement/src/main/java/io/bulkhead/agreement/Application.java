@@ -8,6 +8,8 @@ import io.bulkhead.replication.StoreContents;
  * implementation must not call {@link Agreement} before it has returned.
  */
 public interface Application {
+    int MAX_LEADER_DATA_BYTES = 512 << 10;
+
     /** Builds a new state machine. Every executing replica gets the same arguments, and then the same batches. */
     void startGeneration(GenerationStart start, StoreContents store);
 
@@ -28,9 +30,12 @@ public interface Application {
     /** Returns false while the leader should hold back the next batch, which it does for 50 ms at most. */
     boolean isReadyForBatch();
 
+    /** Returns whether so many batches wait for execution that this replica should vote for no more. */
+    boolean isOverloaded();
+
     /** Returns whether the leader should propose a batch although no input is waiting. */
     boolean hasWork();
 
-    /** Returns the leader's own part of the next batch, which is lost if the view ends before the batch commits. */
+    /** Returns the leader's own part of the next batch, which is lost if the view ends before the batch commits. It has at most {@link #MAX_LEADER_DATA_BYTES}. */
     ByteString takeLeaderData();
 }

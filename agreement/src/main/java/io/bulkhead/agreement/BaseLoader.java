@@ -47,9 +47,9 @@ final class BaseLoader {
         return chain.findEntry(index, digest);
     }
 
-    void onEntries(List<StoreEntry> entries) {
+    void onEntries(List<StoreEntry> entries, int sender) {
         if (download != null) {
-            download.onEntries(entries);
+            download.onEntries(entries, sender);
         }
     }
 

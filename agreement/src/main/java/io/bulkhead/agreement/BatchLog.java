@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,12 @@ final class BatchLog {
 
     /** More than a replica that was paused for 10 s has missed in normal hours. */
     private static final int MAX_RETAINED_COUNT = 4_096;
+
+    /** A replica this far behind cannot tell which of its inputs have been ordered. */
+    private static final int MAX_UNRESOLVED_COUNT = 8;
+
+    /** Bounds the fields of a deposition, and those of a batch without its digests. */
+    private static final int FIELDS_PER_PART = 16;
 
     private final long generation;
     private final Peers peers;
@@ -37,7 +44,9 @@ final class BatchLog {
     private @Nullable Statement target;
 
     private long targetCommittedIndex;
-    private ByteString requestedDigest = ByteString.EMPTY;
+    /** By peer, so that an unrequested reply cannot invalidate a requested one. */
+    private final Map<Integer, ByteString> requestedDigests = new HashMap<>();
+
     private long resolvedIndex;
     private long deliveredIndex;
 
@@ -57,6 +66,10 @@ final class BatchLog {
 
     long getDeliveredIndex() {
         return deliveredIndex;
+    }
+
+    boolean isCurrent(long committedIndex) {
+        return committedIndex - resolvedIndex <= MAX_UNRESOLVED_COUNT;
     }
 
     boolean hasUndelivered() {
@@ -122,10 +135,8 @@ final class BatchLog {
                     .flatMap(batch -> pool.findMissing(batch.getInputDigestsList()).stream())
                     .limit(InputPool.MAX_DIGEST_COUNT)
                     .toList();
-            sendRequest(
-                    inputRetry,
-                    ReplicaMessage.newBuilder()
-                            .setInputRequest(Digests.newBuilder().addAllDigests(missing)));
+            sendRequest(ReplicaMessage.newBuilder()
+                    .setInputRequest(Digests.newBuilder().addAllDigests(missing)));
         }
         return null;
     }
@@ -135,9 +146,12 @@ final class BatchLog {
         inputRetry.reset();
     }
 
-    void onBatches(List<Batch> reply) {
+    void onBatches(List<Batch> reply, int sender) {
+        ByteString requestedDigest = reply.isEmpty() ? null : requestedDigests.remove(sender);
         for (Batch batch : reply) {
-            if (!Statements.computeDigest(batch).equals(requestedDigest)) {
+            if (requestedDigest == null
+                    || batch.getSerializedSize() > Voter.MAX_BATCH_BYTES
+                    || !Statements.computeDigest(batch).equals(requestedDigest)) {
                 return;
             }
             addBatch(requestedDigest, batch);
@@ -149,10 +163,13 @@ final class BatchLog {
     void serveBatches(ChainRequest request, int requester) {
         ReplicaMessage.Builder reply = ReplicaMessage.newBuilder().setGeneration(generation);
         long replyBytes = 0;
+        long fieldCount = 0;
         Batch batch = batches.get(request.getDigest());
         while (batch != null
                 && batch.getIndex() >= request.getLowestIndex()
+                && fieldCount < Agreement.MAX_MESSAGE_FIELD_COUNT - 2 * InputPool.MAX_DIGEST_COUNT
                 && replyBytes < EntryDownload.MAX_REPLY_BYTES) {
+            fieldCount += FIELDS_PER_PART * (1L + batch.getDepositionsCount()) + batch.getInputDigestsCount();
             reply.addBatches(batch);
             replyBytes += batch.getSerializedSize();
             batch = batches.get(batch.getParentDigest());
@@ -174,22 +191,20 @@ final class BatchLog {
     }
 
     private void requestBatches(long index, ByteString digest) {
-        requestedDigest = digest;
+
         if (batchRetry.takeAttempt()) {
-            sendRequest(
-                    batchRetry,
-                    ReplicaMessage.newBuilder()
-                            .setBatchRequest(ChainRequest.newBuilder()
-                                    .setIndex(index)
-                                    .setDigest(digest)
-                                    .setLowestIndex(resolvedIndex + 1)));
+            sendRequest(ReplicaMessage.newBuilder()
+                    .setBatchRequest(ChainRequest.newBuilder()
+                            .setIndex(index)
+                            .setDigest(digest)
+                            .setLowestIndex(resolvedIndex + 1)));
+            requestedDigests.put(source, digest);
         }
     }
 
-    private void sendRequest(Retry retry, ReplicaMessage.Builder request) {
-        if (retry.isRepeated() || !peers.isLive(peers.getPeer(source))) {
-            source = peers.findNextPeer(source).getIndex();
-        }
+    /** Every request goes to another peer, since one that answers each with a single item would never time out. */
+    private void sendRequest(ReplicaMessage.Builder request) {
+        source = peers.findNextPeer(source).getIndex();
         peers.send(source, request.setGeneration(generation));
     }
 }

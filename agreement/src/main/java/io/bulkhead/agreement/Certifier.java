@@ -7,8 +7,10 @@ import io.bulkhead.agreement.wire.Signature;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Signs statements, and assembles certificates from the signatures that verify. */
@@ -21,12 +23,20 @@ final class Certifier {
     /** After a bad signature, its sender's are not checked for this long, which bounds the CPU that a liar can use. */
     private static final long PENALTY_NS = MILLISECONDS.toNanos(100);
 
+    /** The votes of a batch, the endorsement of its entry, and a tip. */
+    private static final int CHECKS_PER_BATCH = 6;
+
     private record SignedStatement(Statement statement, Signature signature) {}
 
     private final Peers peers;
     private final Keyring keyring;
     private final Map<SignedStatement, Boolean> results = new LinkedHashMap<>();
     private final long[] penaltyEndNs = new long[Quorums.REPLICA_COUNT];
+
+    /** By sender. A liar can produce any number of valid signatures of its own. */
+    private final List<TokenBucket> checks = Stream.generate(() -> new TokenBucket(64, 1_000))
+            .limit(Quorums.REPLICA_COUNT)
+            .toList();
 
     Certifier(Peers peers, Keyring keyring) {
         this.peers = peers;
@@ -53,6 +63,11 @@ final class Certifier {
                 .setStatement(statement)
                 .addSignatures(signature)
                 .build();
+    }
+
+    /** Lets each peer cause the checks that one more batch needs. */
+    void creditBatch() {
+        checks.forEach(bucket -> bucket.addTokens(CHECKS_PER_BATCH));
     }
 
     /** Starts to collect {@code requiredCount} signatures of {@code statement}. */
@@ -89,7 +104,8 @@ final class Certifier {
         if (cached != null) {
             return cached;
         }
-        if (peers.getNowNs() < penaltyEndNs[sender]) {
+        if (peers.getNowNs() < penaltyEndNs[sender]
+                || (sender != peers.getSelf() && !checks.get(sender).tryRemoveTokens(1, peers.getNowNs()))) {
             return false;
         }
         boolean isValid = keyring.isSignedByReplica(

@@ -86,22 +86,25 @@ final class EntryDownload {
         return added;
     }
 
-    void onEntries(List<StoreEntry> reply) {
+    void onEntries(List<StoreEntry> reply, int sender) {
         if (request == null) {
             return;
         }
         ByteString expectedDigest = request.getDigest();
         long byteCount = 0;
+        long index = request.getIndex();
         for (StoreEntry content : reply) {
-            Entry entry = Entry.of(content);
-            if (!entry.digest().equals(expectedDigest)) {
+            Entry entry = content.getIndex() == index ? Entry.of(content) : null;
+            if (entry == null || !entry.digest().equals(expectedDigest)) {
                 break;
             }
             entries.put(entry.digest(), entry);
             expectedDigest = content.getParentDigest();
+            index--;
             byteCount += entry.getByteCount();
         }
-        if (byteCount > 0) {
+        // Another peer's short reply must not cancel the request that the source is answering.
+        if (byteCount > 0 && (sender == source || byteCount >= MAX_REPLY_BYTES || index < request.getLowestIndex())) {
             request = null;
         }
         // Only a full reply earns more time, so a peer cannot prolong the download with short ones.

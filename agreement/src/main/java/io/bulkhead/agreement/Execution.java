@@ -5,10 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.Batch;
 import io.bulkhead.agreement.wire.Certificate;
-import io.bulkhead.agreement.wire.SignedInput;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +23,7 @@ final class Execution {
     private final InputPool pool;
     private final BatchLog log;
     private final Application application;
-    private final InputSequencer sequencer = new InputSequencer();
+
     private final List<Deposition> depositions = new ArrayList<>();
     private @Nullable Appender appender;
     private boolean isStopped;
@@ -61,6 +59,10 @@ final class Execution {
 
     boolean isReadyForBatch() {
         return !isLeader || application.isReadyForBatch();
+    }
+
+    boolean isOverloaded() {
+        return appender != null && application.isOverloaded();
     }
 
     boolean hasWork() {
@@ -136,16 +138,13 @@ final class Execution {
     }
 
     private void executeBatch(Batch batch) {
-        List<SignedInput> inputs = new ArrayList<>();
-        for (ByteString digest : batch.getInputDigestsList()) {
-            sequencer.addInput(Objects.requireNonNull(pool.findInput(digest)), inputs);
-        }
+
         application.executeBatch(new OrderedBatch(
                 batch.getIndex(),
                 batch.getTimeNs(),
                 batch.getWallTimeMs(),
                 getLeader(batch),
-                inputs,
+                pool.sequenceInputs(batch),
                 batch.getLeaderData(),
                 List.copyOf(depositions)));
         depositions.clear();

@@ -8,8 +8,15 @@ import io.bulkhead.agreement.wire.SignedInputOrBuilder;
 public final class HashedInput {
     private final SignedInput input;
     private final ByteString digest;
+    private final String account;
 
     public HashedInput(SignedInput input) {
+        this(input, input.getOrigin());
+    }
+
+    /** @param account the party to which the input's costs are charged; the replicas of one domain share one */
+    public HashedInput(SignedInput input, String account) {
+        this.account = account;
         this.input = input;
         digest = computeDigest(input);
     }
@@ -32,5 +39,9 @@ public final class HashedInput {
 
     public ByteString getDigest() {
         return digest;
+    }
+
+    String getAccount() {
+        return account;
     }
 }

@@ -29,8 +29,21 @@ final class InputSequencer {
 
     private final Map<String, Session> sessionsByOrigin = new HashMap<>();
 
+    /** Returns whether {@link #addInput} would ignore {@code input}, now and later. */
+    boolean isObsolete(SignedInput input) {
+        Session session = sessionsByOrigin.get(input.getOrigin());
+        return session != null
+                && (input.getSession() < session.number
+                        || (input.getSession() == session.number
+                                && (input.getSequence() < session.nextSequence
+                                        || session.earlyInputs.containsKey(input.getSequence()))));
+    }
+
     /** Adds to {@code ready} the inputs that {@code copy} makes deliverable. */
     void addInput(SignedInput copy, List<SignedInput> ready) {
+        if (isObsolete(copy)) {
+            return;
+        }
         // The digest covers neither of these, so a lying origin can give each replica different ones.
         SignedInput input = copy.toBuilder()
                 .clearSignature()
@@ -41,9 +54,7 @@ final class InputSequencer {
             session = new Session(input.getSession());
             sessionsByOrigin.put(input.getOrigin(), session);
         }
-        if (input.getSession() < session.number || input.getSequence() < session.nextSequence) {
-            return;
-        }
+
         boolean hasRoom = input.getSequence() == session.nextSequence || session.earlyBytes < MAX_EARLY_BYTES;
         if (hasRoom && session.earlyInputs.putIfAbsent(input.getSequence(), input) == null) {
             session.earlyBytes += INPUT_OVERHEAD_BYTES + input.getSerializedSize();

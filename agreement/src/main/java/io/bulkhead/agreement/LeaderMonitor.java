@@ -24,13 +24,10 @@ final class LeaderMonitor {
 
     private static final long BACKOFF_HALF_LIFE_NS = SECONDS.toNanos(10);
 
-    /** A replica this far behind cannot tell which of its inputs have been ordered. */
-    private static final int MAX_UNRESOLVED_BATCH_COUNT = 8;
-
     private final Replica replica;
     private final Peers peers;
     private final Views views;
-    private final InputPool pool;
+    private final InputOffers offers;
     private final BatchLog log;
     private long view;
     private long viewStartNs;
@@ -40,10 +37,10 @@ final class LeaderMonitor {
     private @Nullable String lateness;
     private @Nullable String suspicion;
 
-    LeaderMonitor(Replica replica, Views views, InputPool pool, BatchLog log) {
+    LeaderMonitor(Replica replica, Views views, InputOffers offers, BatchLog log) {
         this.replica = replica;
         this.views = views;
-        this.pool = pool;
+        this.offers = offers;
         this.log = log;
         peers = replica.peers();
         viewStartNs = peers.getNowNs();
@@ -55,19 +52,15 @@ final class LeaderMonitor {
         suspicion = reason;
     }
 
-    boolean isCurrentWithBatches() {
-        return views.getCommittedIndex() - log.getResolvedIndex() <= MAX_UNRESOLVED_BATCH_COUNT;
-    }
-
     /** Returns why the view should end, or null. */
     @Nullable
-    String findComplaint(boolean isExecuting) {
+    String findComplaint(boolean isExecuting, boolean isOverloaded) {
         resetIfViewChanged();
         if (views.isLeader()) {
             return isExecuting ? null : "it resigned, since it does not execute this generation";
         }
         Peer leader = peers.getPeer(views.getLeader());
-        measureLateness();
+        measureLateness(isOverloaded);
         String accusation = replica.accusation().findReason(leader.getIndex());
         if (accusation != null || suspicion != null) {
             return accusation != null ? accusation : suspicion;
@@ -96,7 +89,7 @@ final class LeaderMonitor {
         }
     }
 
-    private void measureLateness() {
+    private void measureLateness(boolean isOverloaded) {
         if (peers.getNowNs() - backoffChangedNs > BACKOFF_HALF_LIFE_NS) {
             setBackoffFactor(Math.max(backoffFactor / 2, 1));
         }
@@ -104,9 +97,9 @@ final class LeaderMonitor {
         long lagNs = Math.min(
                 replica.clock().getTimeNs() - views.getLock().getStatement().getTimeNs(),
                 peers.getNowNs() - viewStartNs);
-        InputPool.Omission omission = isCurrentWithBatches() ? pool.findOldestOmission(view) : null;
+        InputOffers.Omission omission = log.isCurrent(views.getCommittedIndex()) ? offers.findOldestOmission() : null;
         boolean isOmitting = omission != null && omission.ageNs() > toleranceNs;
-        if (!views.isQuorumInView() || (lagNs <= toleranceNs && !isOmitting)) {
+        if (isOverloaded || !views.isQuorumInView() || (lagNs <= toleranceNs && !isOmitting)) {
             debtNs = Math.max(0, debtNs - peers.getStepNs() / REPAYMENT_DIVISOR);
             lateness = debtNs < getMaxDebtNs() / 2 ? null : lateness;
             return;

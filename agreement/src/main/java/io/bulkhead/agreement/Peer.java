@@ -13,17 +13,18 @@ final class Peer {
 
     private static final long ROUND_TRIP_DECAY_NS = SECONDS.toNanos(2);
 
-    /** A small request can ask for a large reply. The burst is a whole storm's input, and the rate is 125 MB/s. */
-    private static final long MAX_REPLY_BURST_NS = SECONDS.toNanos(1);
-
-    private static final long REPLY_NS_PER_BYTE = 8;
-
     private final int index;
     private Status status = Status.getDefaultInstance();
     private Status received = Status.getDefaultInstance();
     private long receivedNs;
     private long roundTripNs;
-    private long repliesPaidNs;
+    /** A small request can ask for a large reply. The burst is a whole storm's input. */
+    private final TokenBucket replyBytes = new TokenBucket(64 << 20, 125_000_000);
+    /** Spreads that burst, so that this thread takes steps between large replies. */
+    private final TokenBucket peakReplyBytes = new TokenBucket(EntryDownload.MAX_REPLY_BYTES, 500_000_000);
+    /** Each new process is answered at once, with a status to every peer. */
+    private final TokenBucket restarts = new TokenBucket(10, 10);
+
     private boolean isConnected;
 
     Peer(int index) {
@@ -72,15 +73,16 @@ final class Peer {
         received = next;
         receivedNs = nowNs;
         isConnected = true;
-        return isNewProcess;
+        return isNewProcess && restarts.tryRemoveTokens(1, nowNs);
     }
 
     boolean mayRequest(long nowNs) {
-        return repliesPaidNs - nowNs < MAX_REPLY_BURST_NS;
+        return replyBytes.hasTokens(nowNs) && peakReplyBytes.hasTokens(nowNs);
     }
 
     void chargeReply(long byteCount, long nowNs) {
-        repliesPaidNs = Math.max(repliesPaidNs, nowNs) + byteCount * REPLY_NS_PER_BYTE;
+        replyBytes.removeTokens(byteCount, nowNs);
+        peakReplyBytes.removeTokens(byteCount, nowNs);
     }
 
     void recordDisconnection() {

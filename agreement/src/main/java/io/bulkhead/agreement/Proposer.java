@@ -23,6 +23,14 @@ final class Proposer {
     private static final long MAX_HOLD_NS = MILLISECONDS.toNanos(50);
     private static final long RESEND_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
+    /**
+     * A batch takes this many inputs of each account, and one more for each {@link #CHECK_INTERVAL_NS} since the last
+     * batch. A signature check takes 0.1 ms, so a flood delays a batch by 0.8 ms plus a tenth of its interval.
+     */
+    private static final int MIN_CHECK_COUNT = 8;
+
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
     private final Replica replica;
     private final Views views;
     private final InputPool pool;
@@ -145,12 +153,16 @@ final class Proposer {
                 .setTimeNs(Math.max(replica.clock().getTimeNs(), parent.getTimeNs()))
                 .setWallTimeMs(replica.clock().getWallTimeMs());
         if (parent.getIndex() > 0) {
-            builder.addAllInputDigests(pool.takeUnproposed(views.getView())).setLeaderData(execution.takeLeaderData());
+            long elapsedNs = Math.min(replica.peers().getNowNs() - proposedNs, MAX_HOLD_NS);
+            pool.takeUnproposed(views.getView(), MIN_CHECK_COUNT + elapsedNs / CHECK_INTERVAL_NS)
+                    .forEach(slot -> builder.addInputDigests(slot.digest));
+            builder.setLeaderData(execution.takeLeaderData());
         }
         Batch batch = builder.build();
         Statement vote = Statements.createVote(views.generation, batch);
         views.castVote(vote, Certificate.getDefaultInstance());
         log.addBatch(vote.getDigest(), batch);
+        pool.pinInputs(batch);
         return next.setBatch(batch)
                 .setVote(views.getVote())
                 .setParent(views.getLock())

@@ -108,8 +108,8 @@ final class Store {
         }
     }
 
-    void onEntries(List<StoreEntry> entries) {
-        download.onEntries(entries);
+    void onEntries(List<StoreEntry> entries, int sender) {
+        download.onEntries(entries, sender);
     }
 
     void startWrite() {

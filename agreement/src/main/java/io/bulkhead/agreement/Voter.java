@@ -11,14 +11,17 @@ import io.bulkhead.agreement.wire.Proposal;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A follower's part of the ordering: it checks the leader's proposals, and votes for those that it can execute. */
 final class Voter {
-    static final int MAX_BATCH_BYTES = 32 << 20;
+    /** The digests and the certificates need less than 128 KiB. */
+    static final int MAX_BATCH_BYTES = Application.MAX_LEADER_DATA_BYTES + (128 << 10);
 
     private static final long MAX_CLOCK_LEAD_NS = MILLISECONDS.toNanos(50);
     private static final long MAX_WALL_CLOCK_ERROR_MS = MINUTES.toMillis(5);
@@ -29,6 +32,7 @@ final class Voter {
     private final BatchLog log;
     private final Retry inputRetry;
     private boolean isWaitingForInput;
+    private Set<ByteString> proposedDigests = Set.of();
 
     /** The latest valid proposal. Its vote is the leader's verified signature alone. */
     private Proposal proposal = Proposal.getDefaultInstance();
@@ -62,6 +66,7 @@ final class Voter {
             views.adoptLock(next.getParent(), sender);
             log.addBatch(vote.getStatement().getDigest(), batch);
             proposal = next.toBuilder().setVote(leaderVote).build();
+            proposedDigests = new HashSet<>(batch.getInputDigestsList());
             inputRetry.reset();
         }
     }
@@ -70,7 +75,16 @@ final class Voter {
         return isWaitingForInput;
     }
 
-    void step() {
+    boolean isProposed(ByteString digest) {
+        return isCurrent() && proposedDigests.contains(digest);
+    }
+
+    /** Lets the request for the rest of the batch's inputs go at once. */
+    void recordInputReply() {
+        inputRetry.recordReply();
+    }
+
+    void step(boolean mayVote) {
         isWaitingForInput = false;
         if (!isCurrent()) {
             return;
@@ -84,7 +98,10 @@ final class Voter {
                 && position.isAfter(Position.ofLock(views.getVote()));
         // A view has one root, since a replica votes for a root only as its first vote.
         boolean isAllowed = !views.isAbstaining() && !(isRoot(proposal) && Certifier.isPresent(views.getVote()));
-        if (isNeeded && isAllowed && hasContents(proposal.getBatch()) && isTimely()) {
+        if (isNeeded) {
+            pool.pinInputs(proposal.getBatch());
+        }
+        if (mayVote && isNeeded && isAllowed && hasContents(proposal.getBatch()) && isTimely()) {
             views.castVote(proposal.getVote().getStatement(), proposal.getVote());
         }
     }

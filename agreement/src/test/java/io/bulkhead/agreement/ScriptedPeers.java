@@ -1,5 +1,6 @@
 package io.bulkhead.agreement;
 
+import static io.bulkhead.agreement.ScriptedPeers.PEERS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -140,6 +141,11 @@ final class ScriptedPeers implements Keyring, Effects, Application {
     @Override
     public boolean isReadyForBatch() {
         return true;
+    }
+
+    @Override
+    public boolean isOverloaded() {
+        return false;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.bulkhead.node;
 
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
+import io.bulkhead.agreement.Agreement;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Service;
@@ -17,7 +18,12 @@ import java.util.Objects;
 
 /** A parent replica's connections to the other three, on the agreement's thread. The higher index of two dials. */
 final class ReplicaMesh implements ConnectionListener<ReplicaMessage, ReplicaMessage> {
-    private static final PeerLimits LIMITS = new PeerLimits(128 << 20, 256 << 20, 256 << 20, 20_000, 20_000);
+    /**
+     * The size covers a store entry with all flows, and the byte rate exceeds that of an honest replica's replies. Each
+     * message to a peer adds to its allowance, so the message rate limits only what no message of this replica causes.
+     */
+    static final PeerLimits LIMITS =
+            new PeerLimits(72 << 20, 128 << 20, 72 << 20, 4_000, 1_000, Agreement.MAX_MESSAGE_FIELD_COUNT);
 
     private final List<String> replicaNames;
     private final AgreementLoop loop;

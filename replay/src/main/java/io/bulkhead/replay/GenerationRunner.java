@@ -28,6 +28,9 @@ final class GenerationRunner {
     /** A replica that is further behind would exhaust its memory before it caught up. */
     private static final long MAX_BACKLOG_BYTES = 512 << 20;
 
+    /** Two followers with this backlog stop the ordering until they have caught up. */
+    private static final long OVERLOAD_BACKLOG_BYTES = 64 << 20;
+
     private static final int BATCH_OVERHEAD_BYTES = 16 << 10;
 
     /** Bounds the delay that a leader causes by omitting steps. */
@@ -122,6 +125,10 @@ final class GenerationRunner {
 
     int getBacklogCount() {
         return backlogCount.get();
+    }
+
+    boolean isOverloaded() {
+        return !hasEnded && backlogBytes.get() > OVERLOAD_BACKLOG_BYTES;
     }
 
     boolean hasWork() {

@@ -29,12 +29,14 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
     private static final class Link {
         final Identity peer;
         final String origin;
+        final String account;
         volatile long generation;
         volatile long session;
 
         Link(Identity peer) {
             this.peer = peer;
             origin = peer.toString();
+            account = peer.role() + " " + peer.getPeerName();
         }
     }
 
@@ -80,7 +82,7 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
         }
         link.generation = input.getGeneration();
         link.session = input.getSession();
-        ordering.submit(new HashedInput(input));
+        ordering.submit(new HashedInput(input, link.account));
     }
 
     @Override

@@ -61,6 +61,11 @@ public final class Replay implements Application {
     }
 
     @Override
+    public boolean isOverloaded() {
+        return getRunner().isOverloaded();
+    }
+
+    @Override
     public boolean hasWork() {
         return getRunner().hasWork();
     }

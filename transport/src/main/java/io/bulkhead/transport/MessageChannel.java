@@ -1,7 +1,8 @@
 package io.bulkhead.transport;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.DiscardUnknownFieldsParser;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -14,14 +15,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /** One connection: length-prefixed protobuf messages over mutual TLS, with bounded queues in both directions. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed operation closes the channel, which its listener learns.
-final class MessageChannel<I extends Message, O extends MessageLite> extends SimpleChannelInboundHandler<ByteBuf>
+final class MessageChannel<I extends Message, O extends MessageLite> extends SimpleChannelInboundHandler<ByteString>
         implements Connection<O>, ControlLink {
     private static final Logger LOG = LoggerFactory.getLogger(MessageChannel.class);
     private static final int LENGTH_BYTES = 4;
@@ -42,12 +44,15 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     /** A handshake, and the session that follows it, cost about as much as this many messages. */
     private static final int CONNECTION_CHARGE = 200;
 
+    /** Decoding a field takes about as long as receiving this many bytes. */
+    private static final int FIELD_CHARGE_BYTES = 32;
+
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(1 << 20, 4 << 20);
     private static final long MAX_UNSENT_BYTES = 64 << 20;
     private static final int MAX_WRITABLE_UNENCODED_COUNT = 64;
 
     /** The body of a frame that asks for a heartbeat at once. No protobuf message is a single zero byte. */
-    private static final ByteBuf PING = Unpooled.wrappedBuffer(new byte[1]).asReadOnly();
+    private static final ByteString PING = ByteString.copyFrom(new byte[1]);
 
     private final Channel channel;
     private final SslHandler tls;
@@ -56,13 +61,15 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     private final DeliveryQueue deliveries;
     private final HeartbeatHandler heartbeats = new HeartbeatHandler();
     private final Parser<I> parser;
-    private final Queue<byte[]> undecoded = new ArrayDeque<>();
+    private final Queue<ByteString> undecoded = new ArrayDeque<>();
     private final Queue<O> unencoded = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unencodedCount = new AtomicInteger();
     private volatile @Nullable Identity peer;
     private volatile boolean isClosed;
     private @Nullable RateLimiter rateLimiter;
     private boolean isThrottled;
+    private boolean isDecoding;
+    private @Nullable Descriptor messageType;
     private boolean hasSent;
     private boolean hasReceived;
 
@@ -89,13 +96,13 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
         tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
         tls.setCloseNotifyFlushTimeoutMillis(100);
         channel.config().setWriteBufferWaterMark(WATER_MARK).setAllocator(RecyclingAllocator.INSTANCE);
-        int maxFrameBytes = protocol.limits().maxMessageBytes() + LENGTH_BYTES;
+
         MessageChannel<I, O> handler = new MessageChannel<>(channel, tls, protocol, admission);
         channel.pipeline()
                 .addLast(
                         tls,
                         handler.heartbeats,
-                        new LengthFieldBasedFrameDecoder(maxFrameBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
+                        new FrameDecoder(protocol.limits().maxMessageBytes()),
                         new FlowControlHandler(),
                         handler);
     }
@@ -163,15 +170,15 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    protected void channelRead0(ChannelHandlerContext context, ByteString frame) {
         if (isClosed || rateLimiter == null) {
             return;
         }
-        throttle(rateLimiter.charge(1, LENGTH_BYTES + frame.readableBytes()));
+        throttle(rateLimiter.charge(1, LENGTH_BYTES + frame.size()));
         if (frame.equals(PING)) {
             HeartbeatHandler.sendHeartbeat(channel);
-        } else if (frame.isReadable()) {
-            undecoded.add(ByteBufUtil.getBytes(frame));
+        } else if (!frame.isEmpty()) {
+            undecoded.add(frame);
         }
         decodeMessages();
     }
@@ -235,27 +242,64 @@ final class MessageChannel<I extends Message, O extends MessageLite> extends Sim
         decodeMessages();
     }
 
+    /** A large message is decoded on another thread, so that it delays only its own connection. */
     private void decodeMessages() {
+        while (!isThrottled && !isDecoding && !isClosed && !undecoded.isEmpty()) {
+            ByteString bytes = undecoded.remove();
+            if (bytes.size() <= FrameDecoder.CHUNK_BYTES) {
+                decodeMessage(bytes).run();
+            } else {
+                isDecoding = true;
+                ForkJoinPool.commonPool().execute(() -> {
+                    Runnable delivery = decodeMessage(bytes);
+                    runOnIoThread(() -> {
+                        isDecoding = false;
+                        if (channel.isActive()) {
+                            delivery.run();
+                            decodeMessages();
+                        }
+                    });
+                });
+            }
+        }
+        updateAutoRead();
+    }
+
+    /** Runs on any thread, and returns what the I/O thread must then do. */
+    private Runnable decodeMessage(ByteString bytes) {
         try {
-            while (!isThrottled && !undecoded.isEmpty()) {
-                byte[] bytes = undecoded.remove();
-                I message = parser.parseFrom(bytes);
+            long delayNs = chargeFields(bytes);
+            I message = parser.parseFrom(bytes);
+            int byteCount = bytes.size();
+            return () -> {
+                throttle(delayNs);
                 hasReceived = true;
                 updateHeartbeatInterval();
-                deliveries.add(bytes.length, () -> {
+                deliveries.add(byteCount, () -> {
                     if (!isClosed) {
                         protocol.listener().onMessage(this, message);
                     }
                 });
-            }
-            updateAutoRead();
-        } catch (InvalidProtocolBufferException e) {
-            close("malformed message: " + e.getMessage());
+            };
+        } catch (IOException | RuntimeException e) {
+            return () -> close("malformed message: " + e.getMessage());
         }
     }
 
+    private long chargeFields(ByteString bytes) throws IOException {
+        int maxFieldCount = protocol.limits().maxFieldCount();
+        if (maxFieldCount == 0) {
+            return 0;
+        }
+        if (messageType == null) {
+            messageType = parser.parseFrom(ByteString.EMPTY).getDescriptorForType();
+        }
+        return Objects.requireNonNull(rateLimiter)
+                .chargeBytes((long) FIELD_CHARGE_BYTES * FieldCounter.countFields(bytes, messageType, maxFieldCount));
+    }
+
     private void updateAutoRead() {
-        channel.config().setAutoRead(!isThrottled && !deliveries.isFull());
+        channel.config().setAutoRead(!isThrottled && !isDecoding && !deliveries.isFull());
         heartbeats.coverReadPause(channel);
     }
 

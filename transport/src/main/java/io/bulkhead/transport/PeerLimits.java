@@ -3,9 +3,16 @@ package io.bulkhead.transport;
 /**
  * What one peer may send. The replicas of a group share one allowance, which outlives their connections. A peer that
  * exceeds a rate is read more slowly; one that exceeds the size is disconnected. Messages sent to the peer add to its allowance, so that it can always answer them.
+ *
+ * @param maxFieldCount limits the fields of a message, nested ones included; 0 if only its size is limited
  */
 public record PeerLimits(
-        int maxMessageBytes, long bytesPerSecond, long burstBytes, long messagesPerSecond, long burstMessages) {
+        int maxMessageBytes,
+        long bytesPerSecond,
+        long burstBytes,
+        long messagesPerSecond,
+        long burstMessages,
+        int maxFieldCount) {
     private static final int MIB = 1 << 20;
 
     /**
@@ -15,4 +22,9 @@ public record PeerLimits(
 
     /** For a parent, a gateway or an administrator. */
     public static final PeerLimits TRUSTED = new PeerLimits(128 * MIB, 512 * MIB, 512 * MIB, 1_000_000, 1_000_000);
+
+    public PeerLimits(
+            int maxMessageBytes, long bytesPerSecond, long burstBytes, long messagesPerSecond, long burstMessages) {
+        this(maxMessageBytes, bytesPerSecond, burstBytes, messagesPerSecond, burstMessages, 0);
+    }
 }

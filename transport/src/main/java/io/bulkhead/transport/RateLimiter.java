@@ -28,6 +28,11 @@ final class RateLimiter {
         return delayNs;
     }
 
+    /** Like {@link #charge}, for a further cost of a message. */
+    long chargeBytes(long byteCount) {
+        return bytes.consumeIgnoringRateLimits(byteCount);
+    }
+
     /** Allows for the answer to a message that is sent to the peer. */
     void creditAnswer(int sentByteCount) {
         messages.addTokens(ANSWER_RATIO);

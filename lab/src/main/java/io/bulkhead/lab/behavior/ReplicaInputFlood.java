@@ -1,5 +1,6 @@
 package io.bulkhead.lab.behavior;
 
+import io.bulkhead.agreement.HashedInput;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.InputSigner;
@@ -11,7 +12,7 @@ import java.util.List;
 /** A parent replica's {@code input_flood}: new and repeated signed inputs, and the messages that cost most to decode. */
 final class ReplicaInputFlood extends InputFlood<ReplicaMessage, ReplicaMessage> {
     private static final int NEW_INPUT_COUNT = 200;
-    private static final int REPEATED_INPUT_COUNT = 2_000;
+    private static final int REPEATED_INPUT_COUNT = 1_000;
     /** Just below what a connection may have unsent. */
     private static final int LARGEST_MESSAGE_BYTES = 60 << 20;
 
@@ -50,6 +51,7 @@ final class ReplicaInputFlood extends InputFlood<ReplicaMessage, ReplicaMessage>
     }
 
     private static void addInputs(ReplicaMessage.Builder message, SignedInput input, int count) {
-        message.addAllInputs(Collections.nCopies(count, input));
+        message.addAllInputs(Collections.nCopies(count, input))
+                .addAllInputDigests(Collections.nCopies(count, HashedInput.computeDigest(input)));
     }
 }

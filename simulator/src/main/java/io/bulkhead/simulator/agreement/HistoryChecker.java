@@ -196,6 +196,11 @@ public final class HistoryChecker {
         }
 
         @Override
+        public boolean isOverloaded() {
+            return getApplication().isOverloaded();
+        }
+
+        @Override
         public boolean hasWork() {
             return getApplication().hasWork();
         }

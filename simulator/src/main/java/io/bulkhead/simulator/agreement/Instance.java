@@ -32,6 +32,7 @@ public final class Instance implements Ordering, Effects {
     private final long clockOffsetNs;
     private final long wallClockOffsetMs;
     private long stepDueNs = Long.MAX_VALUE;
+    private long busyUntilNs;
 
     Instance(ReplicaProcess process, ReplicaDisk disk, long incarnation) {
         this.process = process;
@@ -44,7 +45,9 @@ public final class Instance implements Ordering, Effects {
         agreement = new Agreement(
                 process.getIndex(),
                 disk.readContents(),
-                group.createKeyring(process.getIndex()),
+                group.createKeyring(
+                        process.getIndex(),
+                        () -> busyUntilNs = Math.max(busyUntilNs, scheduler.getNowNs()) + group.getInputCheckNs()),
                 this,
                 recorder,
                 incarnation,
@@ -137,10 +140,10 @@ public final class Instance implements Ordering, Effects {
     }
 
     private void scheduleStep(long delayNs) {
-        long dueNs = scheduler.getNowNs() + delayNs;
+        long dueNs = Math.max(scheduler.getNowNs() + delayNs, busyUntilNs);
         if (dueNs < stepDueNs) {
             stepDueNs = dueNs;
-            process.getHost().schedule(delayNs, () -> {
+            process.getHost().schedule(dueNs - scheduler.getNowNs(), () -> {
                 if (stepDueNs == dueNs) {
                     runStep();
                 }

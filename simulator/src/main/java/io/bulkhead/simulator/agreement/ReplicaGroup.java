@@ -40,6 +40,7 @@ public final class ReplicaGroup {
     private final boolean[][] isDropping = new boolean[Quorums.REPLICA_COUNT][Quorums.REPLICA_COUNT];
     private Adversary adversary = Adversary.NONE;
     private int startCount;
+    private long inputCheckNs;
 
     public ReplicaGroup(Scheduler scheduler, int liarIndex, Function<Instance, Application> applications) {
         this.scheduler = scheduler;
@@ -117,6 +118,15 @@ public final class ReplicaGroup {
         return isDropping[sender][recipient];
     }
 
+    /** Makes each check of an input's signature stall its process for {@code durationNs}. */
+    void setInputCheckNs(long durationNs) {
+        inputCheckNs = durationNs;
+    }
+
+    long getInputCheckNs() {
+        return inputCheckNs;
+    }
+
     public void copyDisks() {
         Arrays.setAll(oldDisks, index -> disks[index].copy());
     }
@@ -131,7 +141,8 @@ public final class ReplicaGroup {
         restartReplica(index, DiskFault.EMPTY);
     }
 
-    Keyring createKeyring(int index) {
+    /** @param onInputCheck runs whenever the signature of an input is checked */
+    Keyring createKeyring(int index, Runnable onInputCheck) {
         SimulatedKeys own = getKeys(index);
         return new Keyring() {
             @Override
@@ -146,6 +157,7 @@ public final class ReplicaGroup {
 
             @Override
             public boolean isAuthentic(SignedInput input, ByteString digest) {
+                onInputCheck.run();
                 return input.getSignature().equals(new SimulatedKeys(input.getOrigin()).sign(digest));
             }
         };

@@ -149,6 +149,21 @@ class DepositionTest {
         assertThat(group.replicas.getChecker().getGenerationCount()).isEqualTo(1);
     }
 
+    @Test
+    void overloadedFollowersSlowTheOrderAndKeepTheLeader() {
+        startLiar(ReplicaGroup.NO_LIAR, Adversary.NONE);
+        group.overloadedReplicas.addAll(List.of(0, 2));
+        long batchIndex = group.getProcess(LEADER).getStatus().batchIndex();
+
+        group.runWithLoad(3 * SECOND_NS);
+        assertThat(group.getProcess(LEADER).getStatus().batchIndex()).isLessThanOrEqualTo(batchIndex + 1);
+
+        group.overloadedReplicas.clear();
+        group.runWithLoad(SECOND_NS);
+        group.commitInput(200);
+        assertThat(group.replicas.getChecker().getDepositions()).isEmpty();
+    }
+
     private void starve(Host host) {
         long stallNs = group.scheduler.getRandom().nextLong(400 * MILLISECOND_NS);
         host.setPaused(true);

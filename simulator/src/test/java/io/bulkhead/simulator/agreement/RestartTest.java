@@ -1,5 +1,6 @@
 package io.bulkhead.simulator.agreement;
 
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +109,37 @@ class RestartTest {
         group.replicas.replaceReplica(0);
         List.of(1, 2, 3).forEach(index -> group.replicas.restartReplica(index, DiskFault.KEPT));
         group.retryInputs(3_000);
+    }
+
+    /** One tip may be ahead of the others, and have the revoked key's endorsement. */
+    @Test
+    void groupRecoversAfterPowerLossAndOneReplacement() {
+        for (int seed = 1; seed <= 100; seed++) {
+            TestGroup seeded = new TestGroup(new Scheduler(seed, null), ReplicaGroup.NO_LIAR);
+            seeded.scheduler.runFor(SECOND_NS);
+            for (int count = 0; count < 100; count++) {
+                seeded.sendInput();
+                seeded.scheduler.runFor(seeded.scheduler.getRandom().nextLong(20 * MILLISECOND_NS));
+            }
+            seeded.replicas.getProcesses().forEach(process -> process.getHost().kill());
+
+            seeded.replicas.replaceReplica(3);
+            List.of(0, 1, 2).forEach(index -> seeded.replicas.restartReplica(index, DiskFault.KEPT));
+
+            seeded.retryInputs(5_000);
+        }
+    }
+
+    @Test
+    void replicaWithoutAQuorumIsNeitherLeaderNorReady() {
+        List.of(2, 3).forEach(index -> group.getProcess(index).getHost().setIsolated(true));
+        group.scheduler.runFor(5 * SECOND_NS);
+        assertThat(group.replicas.getProcesses())
+                .map(ReplicaProcess::getStatus)
+                .noneMatch(status -> status.isReady() || status.role() == Role.LEADER);
+
+        List.of(2, 3).forEach(index -> group.getProcess(index).getHost().setIsolated(false));
+        group.waitUntil("the group is ready", 5_000, group.replicas::isReady);
     }
 
     private void waitForRole(int index, Role role) {

@@ -33,6 +33,7 @@ final class TestGroup {
 
     final Scheduler scheduler;
     final ReplicaGroup replicas;
+    final Set<Integer> overloadedReplicas = new HashSet<>();
     private final Map<Long, Set<Integer>> confirmationsById = new HashMap<>();
     private final Set<Integer> laggingReplicas = new HashSet<>();
     private long lastId;
@@ -103,6 +104,26 @@ final class TestGroup {
             sendInput();
             scheduler.runFor(scheduler.drawDuration(MILLISECOND_NS, 100 * MILLISECOND_NS));
         }
+    }
+
+    /** Sends 100 inputs a second, and returns the longest time in which none was committed. */
+    long measureLongestGapMs(long durationMs) {
+        long lastCommittedId = lastId;
+        long gapMs = 0;
+        long longestGapMs = 0;
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+            sendInput();
+            scheduler.runFor(10 * MILLISECOND_NS);
+            gapMs += 10;
+            for (long id = lastCommittedId + 1; id <= lastId; id++) {
+                if (isCommitted(id)) {
+                    lastCommittedId = id;
+                    gapMs = 0;
+                }
+            }
+            longestGapMs = Math.max(longestGapMs, gapMs);
+        }
+        return longestGapMs;
     }
 
     long waitUntil(String condition, long timeoutMs, BooleanSupplier isMet) {
@@ -188,6 +209,11 @@ final class TestGroup {
         @Override
         public boolean isReadyForBatch() {
             return true;
+        }
+
+        @Override
+        public boolean isOverloaded() {
+            return overloadedReplicas.contains(instance.getProcess().getIndex());
         }
 
         @Override
