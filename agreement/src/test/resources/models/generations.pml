@@ -6,7 +6,8 @@
  * the replicas agree on a generation's first batch, so here its base is chosen once.
  *
  * Each of these macros breaks the protocol in one way, and must make the assertion fail:
- * COMMIT_ON_TWO_DISKS, IGNORE_PROMISES, ACKNOWLEDGE_AFTER_PROMISE, RECOVER_FROM_TWO_PEERS, PROMISE_ALONE.
+ * COMMIT_ON_TWO_DISKS, IGNORE_PROMISES, ACKNOWLEDGE_AFTER_PROMISE, RECOVER_FROM_TWO_PEERS, PROMISE_ALONE,
+ * ANY_VOUCHER.
  */
 
 #ifndef GENERATION_COUNT
@@ -43,12 +44,25 @@ byte tip[HONEST_COUNT];
 #define ALL_ANSWERS 6
 bool has_restarted;
 byte answers = ALL_ANSWERS;
+/* Replica 0 may first stop in order. Its record names the liar and, by symmetry, replica 1. */
+#define NO_RECORD 255
+byte recorded_tip = NO_RECORD;
+byte recorded_generation;
+bool has_record;
+bool is_vouched;
+/* A bit for each peer that has heard from no process after the stopped one. */
+byte vouching;
+#ifdef ANY_VOUCHER
+#define is_voucher(r) true
+#else
+#define is_voucher(r) ((r) == 1)
+#endif
 byte committed;
 
 #ifdef RECOVER_FROM_TWO_PEERS
 #define has_recovered(r) ((r) != 0 || answers != 0)
 #else
-#define has_recovered(r) ((r) != 0 || answers == ALL_ANSWERS)
+#define has_recovered(r) ((r) != 0 || answers == ALL_ANSWERS || is_vouched)
 #endif
 
 #define is_certified(entry) ((entry) == 0 || chain[entry] != 0)
@@ -99,11 +113,20 @@ inline take_step(r, entry) {
     :: entry == 0 && generation[r] + 1 < GENERATION_COUNT ->
         generation[r]++
 
+    /* Agreement.shutDown, and the next start. */
+    :: r == 0 && entry == 0 && !has_restarted && recorded_tip == NO_RECORD ->
+        recorded_tip = tip[r];
+        recorded_generation = generation[r];
+        has_record = true;
+        vouching = ALL_ANSWERS;
+        answers = 0
     /* Any earlier tip stands for an old disk. */
     :: r == 0 && !has_restarted && entry <= tip[r] && is_certified(entry) ->
         has_restarted = true;
+        is_vouched = false;
         answers = 0;
-        generation[r] = 0;
+        has_record = (entry == recorded_tip);
+        generation[r] = (has_record -> recorded_generation : 0);
         tip[r] = entry;
         for (index : 0 .. GENERATION_COUNT - 1) {
             stale_acknowledged[index] = acknowledged[at(index, r)];
@@ -113,6 +136,8 @@ inline take_step(r, entry) {
     /* Recovery.java */
     :: entry == 0 && r != 0 && ((answers >> r) & 1) == 0 ->
         answers = answers | (1 << r);
+        is_vouched = is_vouched || (has_record && is_voucher(r) && ((vouching >> r) & 1));
+        vouching = vouching & ~(1 << r);
         generation[0] = (generation[r] > generation[0] -> generation[r] : generation[0]);
         tip[0] = (tip[r] > tip[0] -> tip[r] : tip[0])
 

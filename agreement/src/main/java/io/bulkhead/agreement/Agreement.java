@@ -1,6 +1,7 @@
 package io.bulkhead.agreement;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.ChainRequest;
@@ -19,12 +20,22 @@ import org.jspecify.annotations.Nullable;
  * acts on the events, and makes all calls to the {@link Application} and the {@link Effects}.
  */
 public final class Agreement {
-    /** The chain of entries is not compacted while it is smaller. */
-    public static final long DEFAULT_MIN_CHAIN_BYTES = 256 << 10;
+    /**
+     * What must be the same in all replicas.
+     *
+     * @param version names the application's code; a replica ignores the peers that have another
+     * @param minChainBytes the chain of entries is not compacted while it is smaller
+     */
+    public record Settings(String version, long minChainBytes) {
+        public Settings(String version) {
+            this(version, 256 << 10);
+        }
+    }
 
     /** No honest replica's message has more fields, nested ones included. A full reply has 4,096 entries of 7. */
     public static final int MAX_MESSAGE_FIELD_COUNT = 1 << 15;
 
+    private static final long REVOCATION_CHECK_INTERVAL_NS = SECONDS.toNanos(1);
     private static final long MAX_STEP_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
     /** A status has at most 20 signatures. Parts of it are retained before they are checked. */
@@ -40,20 +51,18 @@ public final class Agreement {
     private final Generations generations;
     private final StatusSender statusSender;
     private final long incarnation;
+    private final GroupMonitor monitor;
+    private final String version;
     private final List<Arrival> arrivals = new ArrayList<>();
     private final List<Consumer<Generation>> calls = new ArrayList<>();
     private @Nullable Long originNs;
+    private long nextRevocationCheckNs;
+    private boolean isShuttingDown;
 
     /**
      * @param self this replica's index, from 0 to 3
      * @param incarnation a random number other than 0, which no earlier process of this replica has used
      */
-    public Agreement(
-            int self, DiskContents disk, Keyring keyring, Effects effects, Application application, long incarnation) {
-        this(self, disk, keyring, effects, application, incarnation, DEFAULT_MIN_CHAIN_BYTES);
-    }
-
-    /** {@code minChainBytes} must be the same in all replicas. */
     public Agreement(
             int self,
             DiskContents disk,
@@ -61,13 +70,15 @@ public final class Agreement {
             Effects effects,
             Application application,
             long incarnation,
-            long minChainBytes) {
+            Settings settings) {
+        version = settings.version();
         this.incarnation = incarnation;
-        replica = Replica.create(self, disk, keyring, effects, minChainBytes);
+        replica = Replica.create(self, disk, keyring, effects, settings.minChainBytes());
         peers = replica.peers();
         store = replica.store();
         recovery = new Recovery(replica, disk);
         generations = new Generations(replica, recovery, application);
+        monitor = new GroupMonitor(replica, recovery);
         statusSender = new StatusSender(peers, replica.clock());
     }
 
@@ -136,6 +147,19 @@ public final class Agreement {
         recovery.force();
     }
 
+    /** Ends this replica's part in the group, and starts a last write that lets its next process recover from two peers. */
+    public void shutDown() {
+        isShuttingDown = true;
+        if (recovery.isComplete()) {
+            store.setShutdown(recovery.createShutdown(incarnation));
+        }
+    }
+
+    /** Returns whether {@link #shutDown} has finished. */
+    public boolean isShutDown() {
+        return isShuttingDown && store.getState().equals(store.getDurableState());
+    }
+
     /** Returns the store with the appends up to the last step, or null if this replica is not executing. */
     public @Nullable StoreContents readContents() {
         Appender appender = findAppender();
@@ -154,7 +178,8 @@ public final class Agreement {
         if (current == null || !current.views.hasJoined()) {
             AgreementStatus.Role role =
                     recovery.isComplete() ? AgreementStatus.Role.WAITING : AgreementStatus.Role.RECOVERING;
-            return new AgreementStatus(role, store.getState().getGeneration(), 0, -1, 0, durableIndex, 0);
+            return new AgreementStatus(
+                    role, store.getState().getGeneration(), 0, -1, 0, durableIndex, 0, monitor.getFaults());
         }
         Views views = current.views;
         return new AgreementStatus(
@@ -164,7 +189,8 @@ public final class Agreement {
                 views.getLeader(),
                 views.getLock().getStatement().getIndex(),
                 durableIndex,
-                current.execution.countUncommittedAppends());
+                current.execution.countUncommittedAppends(),
+                monitor.getFaults());
     }
 
     /**
@@ -178,9 +204,18 @@ public final class Agreement {
             originNs = nowNs;
         }
         peers.advanceTime(nowNs - originNs);
+        // A shutdown record says that its process sent nothing more, so none may be on disk while this one sends.
+        if (isShuttingDown || store.getDurableState().hasShutdown()) {
+            store.startWrite();
+            return MAX_STEP_INTERVAL_NS;
+        }
         replica.clock().step(wallTimeMs);
         arrivals.forEach(this::recordStatus);
         recovery.step();
+        if (recovery.isComplete() && peers.getNowNs() >= nextRevocationCheckNs) {
+            nextRevocationCheckNs = peers.getNowNs() + REVOCATION_CHECK_INTERVAL_NS;
+            store.setRevocationTime(replica.keyring().getRevocationTime());
+        }
         generations.step();
 
         Generation current = generations.getCurrent();
@@ -193,10 +228,11 @@ public final class Agreement {
         arrivals.forEach(arrival -> handleContents(arrival, current));
         arrivals.clear();
         Proposal proposal = current == null ? null : current.step();
+        monitor.step(current);
         Appender appender = findAppender();
         Position copyFloor = appender == null ? Position.START : appender.findLag();
         if (copyFloor != null) {
-            store.followPeers(copyFloor);
+            store.followPeers(copyFloor, recovery.getRevocationTime());
         }
         store.startWrite();
         statusSender.sendStatus(
@@ -211,7 +247,10 @@ public final class Agreement {
         return proposalDelayNs > 0 ? Math.min(proposalDelayNs, MAX_STEP_INTERVAL_NS) : MAX_STEP_INTERVAL_NS;
     }
 
-    private static AgreementStatus.Role getRole(Generation current) {
+    private AgreementStatus.Role getRole(Generation current) {
+        if (!monitor.hasQuorum()) {
+            return AgreementStatus.Role.STALLED;
+        }
         if (current.execution.isStopped()) {
             return AgreementStatus.Role.WITNESS;
         }
@@ -230,6 +269,9 @@ public final class Agreement {
         Peer peer = peers.getPeer(arrival.sender);
         if (arrival.message == null) {
             peer.recordDisconnection();
+        } else if (arrival.message.hasStatus()
+                && !arrival.message.getStatus().getVersion().equals(version)) {
+            peer.recordOtherVersion();
         } else if (arrival.message.hasStatus() && arrival.message.getStatus().getSerializedSize() <= MAX_STATUS_BYTES) {
             if (peer.recordStatus(arrival.message.getStatus(), incarnation, peers.getNowNs())) {
                 statusSender.requestHeartbeat();
@@ -245,7 +287,7 @@ public final class Agreement {
 
     private void handleContents(Arrival arrival, @Nullable Generation current) {
         ReplicaMessage message = arrival.message;
-        if (message == null) {
+        if (message == null || peers.getPeer(arrival.sender).hasOtherVersion()) {
             return;
         }
         if (message.hasEntryRequest() && peers.mayRequest(arrival.sender)) {
@@ -282,6 +324,7 @@ public final class Agreement {
         Appender appender = findAppender();
         Status.Builder status = Status.newBuilder()
                 .setIncarnation(incarnation)
+                .setVersion(version)
                 .setRecovering(!recovery.isComplete())
                 .setDamaged(recovery.isDamaged())
                 .setGeneration(state.getGeneration())

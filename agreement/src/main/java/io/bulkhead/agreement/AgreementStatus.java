@@ -1,5 +1,7 @@
 package io.bulkhead.agreement;
 
+import java.util.Map;
+
 /**
  * A replica's state at one moment, for readiness checks and metrics.
  *
@@ -7,6 +9,7 @@ package io.bulkhead.agreement;
  * @param batchIndex the index of the highest batch that is known to have a quorum of votes
  * @param durableIndex the index of the last store entry on this replica's disk
  * @param uncommittedAppendCount the appends of this replica's application that are not yet committed
+ * @param peerFaults the peers that have added no redundancy for some seconds, by index
  */
 public record AgreementStatus(
         Role role,
@@ -15,21 +18,24 @@ public record AgreementStatus(
         int leader,
         long batchIndex,
         long durableIndex,
-        long uncommittedAppendCount) {
+        long uncommittedAppendCount,
+        Map<Integer, PeerFault> peerFaults) {
     /** What a replica does in its group. */
     public enum Role {
         /** Has not proven since its start that its disk is current. */
         RECOVERING,
         /** Waits for a generation to start. */
         WAITING,
+        /** Reaches fewer than two peers, or has seen no batch commit for some seconds. */
+        STALLED,
         /** Orders batches and stores entries, but does not execute this generation. */
         WITNESS,
         FOLLOWER,
         LEADER
     }
 
-    /** Returns whether the replica counts toward quorums, in a generation that has started. */
+    /** Returns whether the replica counts toward quorums, in a generation that makes progress. */
     public boolean isReady() {
-        return role != Role.RECOVERING && role != Role.WAITING;
+        return role != Role.RECOVERING && role != Role.WAITING && role != Role.STALLED;
     }
 }

@@ -26,7 +26,7 @@ final class Certifier {
     /** The votes of a batch, the endorsement of its entry, and a tip. */
     private static final int CHECKS_PER_BATCH = 6;
 
-    private record SignedStatement(Statement statement, Signature signature) {}
+    private record SignedStatement(Statement statement, Signature signature, long revocationTime) {}
 
     private final Peers peers;
     private final Keyring keyring;
@@ -58,7 +58,7 @@ final class Certifier {
                 .setValue(keyring.sign(Statements.computeDigest(statement, text)))
                 .setReason(text)
                 .build();
-        cacheResult(new SignedStatement(statement, signature), true);
+        cacheResult(new SignedStatement(statement, signature, Long.MAX_VALUE), true);
         return Certificate.newBuilder()
                 .setStatement(statement)
                 .addSignatures(signature)
@@ -72,7 +72,12 @@ final class Certifier {
 
     /** Starts to collect {@code requiredCount} signatures of {@code statement}. */
     Tally startTally(Statement statement, int requiredCount) {
-        return new Tally(statement, requiredCount);
+        return startTally(statement, requiredCount, Long.MAX_VALUE);
+    }
+
+    /** Also accepts the keys that were revoked after {@code revocationTime}. */
+    Tally startTally(Statement statement, int requiredCount, long revocationTime) {
+        return new Tally(statement, requiredCount, revocationTime);
     }
 
     /** Returns {@code certificate} with exactly {@code requiredCount} valid signatures, or null. */
@@ -98,8 +103,8 @@ final class Certifier {
                 .orElse(null);
     }
 
-    private boolean isValid(Statement statement, Signature signature, int sender) {
-        SignedStatement key = new SignedStatement(statement, signature);
+    private boolean isValid(Statement statement, Signature signature, int sender, long revocationTime) {
+        SignedStatement key = new SignedStatement(statement, signature, revocationTime);
         Boolean cached = results.get(key);
         if (cached != null) {
             return cached;
@@ -108,10 +113,11 @@ final class Certifier {
                 || (sender != peers.getSelf() && !checks.get(sender).tryRemoveTokens(1, peers.getNowNs()))) {
             return false;
         }
-        boolean isValid = keyring.isSignedByReplica(
+        boolean isValid = keyring.wasSignedByReplica(
                 signature.getReplica(),
                 Statements.computeDigest(statement, signature.getReason()),
-                signature.getValue());
+                signature.getValue(),
+                revocationTime);
         cacheResult(key, isValid);
         if (!isValid && sender != peers.getSelf()) {
             penaltyEndNs[sender] = peers.getNowNs() + PENALTY_NS;
@@ -130,9 +136,11 @@ final class Certifier {
     final class Tally {
         private final Statement statement;
         private final int requiredCount;
+        private final long revocationTime;
         private final Map<Integer, Signature> signatures = new TreeMap<>();
 
-        private Tally(Statement statement, int requiredCount) {
+        private Tally(Statement statement, int requiredCount, long revocationTime) {
+            this.revocationTime = revocationTime;
             this.statement = statement;
             this.requiredCount = requiredCount;
         }
@@ -161,7 +169,7 @@ final class Certifier {
             if (signatures.size() < requiredCount
                     && !signatures.containsKey(signature.getReplica())
                     && isWellFormed(signature)
-                    && isValid(statement, signature, sender)) {
+                    && isValid(statement, signature, sender, revocationTime)) {
                 signatures.put(signature.getReplica(), signature);
             }
             return this;

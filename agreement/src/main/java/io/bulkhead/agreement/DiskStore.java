@@ -14,12 +14,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -40,9 +42,6 @@ public final class DiskStore implements Closeable {
     private static final String DAMAGED_MARKER = "damaged";
     private static final long SEGMENT_BYTES = 1 << 20;
     private static final int MAX_BACKUP_ATTEMPTS = 10;
-
-    /** More generations than a group has after a backup, so that children accept the restored group. */
-    private static final long RESTORE_GENERATION_INCREMENT = 1_000_000;
 
     private final Path root;
     private final FileChannel lockFile;
@@ -155,7 +154,8 @@ public final class DiskStore implements Closeable {
                 && records.get(records.size() - 1).hasState();
         DiskContents stored = isWhole ? SegmentFile.assemble(records) : null;
         if (stored == null) {
-            throw new IOException("file " + backupFile + " is not an intact backup of a parent replica");
+            throw new IOException(
+                    "file " + backupFile + " is not an intact backup of a parent replica from release 0.2.0 or later");
         }
         Files.createDirectories(directory);
         try (Stream<Path> files = Files.walk(directory)) {
@@ -163,13 +163,19 @@ public final class DiskStore implements Closeable {
                 throw new IOException("directory " + directory + " is not empty");
             }
         }
-        DiskState state = stored.state().toBuilder()
-                .setGeneration(stored.state().getGeneration() + RESTORE_GENERATION_INCREMENT)
-                .clearGenerationProof()
-                .build();
+        DiskState state = createRestoredState(stored.state(), System.currentTimeMillis());
         Files.createDirectories(directory.resolve(SEGMENT_DIRECTORY));
         writeAtomically(getSegmentFile(directory, 1), SegmentFile.encode(stored.entries(), state));
         syncFile(directory);
+    }
+
+    /** Children refuse a generation below the last that they saw. No group has one in each millisecond, so the time exceeds all. */
+    public static DiskState createRestoredState(DiskState backup, long wallTimeMs) {
+        return DiskState.newBuilder()
+                .setGeneration(Math.max(backup.getGeneration(), wallTimeMs))
+                .setTip(backup.getTip())
+                .setRestored(true)
+                .build();
     }
 
     /** Returns null if the replica deleted a segment meanwhile. */
@@ -283,8 +289,10 @@ public final class DiskStore implements Closeable {
         Path partialFile = Path.of(file + ".partial");
         try {
             Files.deleteIfExists(partialFile);
-            try (FileChannel output =
-                    FileChannel.open(partialFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            try (FileChannel output = FileChannel.open(
+                    partialFile,
+                    Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
                 writeFully(output, bytes);
             }
             Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);

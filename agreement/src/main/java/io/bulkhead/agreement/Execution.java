@@ -28,6 +28,7 @@ final class Execution {
     private @Nullable Appender appender;
     private boolean isStopped;
     private boolean isLeader;
+    private boolean hasFailed;
     private long committedAppendCount = -1;
     private long lastDeposedView = -1;
     private long stallNs;
@@ -45,6 +46,10 @@ final class Execution {
 
     boolean isStopped() {
         return isStopped;
+    }
+
+    boolean hasFailed() {
+        return hasFailed;
     }
 
     /** Returns null unless the application is running. */
@@ -96,6 +101,7 @@ final class Execution {
         if (appender != null) {
             LOG.warn("Stopped executing generation {}: {}", views.generation, reason);
             application.endGeneration();
+            hasFailed = true;
         }
         appender = null;
         isLeader = false;

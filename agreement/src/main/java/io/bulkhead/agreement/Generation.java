@@ -15,6 +15,9 @@ final class Generation {
     /** Several views have failed by then, so too few replicas take part in the generation. */
     private static final long MAX_STALL_NS = SECONDS.toNanos(10);
 
+    /** A restarted replica cannot join a generation while a peer is lost, but it can take part in the next. */
+    private static final long MAX_STALL_WITHOUT_QUORUM_NS = SECONDS.toNanos(1);
+
     final Views views;
     final InputPool pool;
     final Execution execution;
@@ -61,7 +64,8 @@ final class Generation {
     }
 
     boolean isStalled() {
-        return stallNs > MAX_STALL_NS;
+        boolean lacksVoters = lastCommittedIndex > 0 && !views.isQuorumInView();
+        return stallNs > (lacksVoters ? peers.extendTimeout(MAX_STALL_WITHOUT_QUORUM_NS) : MAX_STALL_NS);
     }
 
     void onMessage(int sender, ReplicaMessage message) {
@@ -102,6 +106,7 @@ final class Generation {
     }
 
     void addToStatus(Status.Builder status) {
+        status.setFailed(execution.hasFailed());
         if (views.getCommittedIndex() == 0) {
             status.setGenerationPromise(promise);
         }

@@ -62,7 +62,8 @@ final class Generations {
     }
 
     private boolean isRestarted() {
-        return getNumber() <= recovery.getLastPriorGeneration();
+        return getNumber() <= recovery.getLastPriorGeneration()
+                || store.getState().getRestored();
     }
 
     private boolean isDurableOnQuorum() {
@@ -74,7 +75,12 @@ final class Generations {
     private void followPeers() {
         for (Peer peer : peers.getAll()) {
             long claimed = peer.getStatus().getGeneration();
-            if (claimed > getNumber()) {
+            if (claimed > getNumber()
+                    && store.getState().getRestored()
+                    && claimed <= replica.clock().getWallTimeMs() + Voter.MAX_WALL_CLOCK_ERROR_MS) {
+                // Each replica's restore took its generation from the time, so the group follows the last one.
+                enterGeneration(claimed, NONE);
+            } else if (claimed > getNumber()) {
                 enterIfProven(
                         claimed, startTally(claimed - 1).add(peer.getStatus().getGenerationProof(), peer.getIndex()));
             }

@@ -7,9 +7,11 @@ import io.bulkhead.agreement.wire.Digests;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class InputOffers {
     /** Long enough for an input that the leader also received to be ordered without an offer. */
     private static final long DELAY_NS = MILLISECONDS.toNanos(30);
-    /** For this long after the leader has fetched an account's input, that account's inputs are offered at once. */
-    private static final long FORWARDING_DURATION_NS = SECONDS.toNanos(10);
+    /** An account that does not reach the leader has its inputs offered at once, until the leader had this many. */
+    private static final int MAX_UNFETCHED_OFFER_COUNT = 4;
 
     private static final long REPEAT_INTERVAL_NS = MILLISECONDS.toNanos(20);
     /** An input that a leader refuses, as after the revocation of its key, must not count against it for ever. */
@@ -35,9 +37,9 @@ final class InputOffers {
     /** The time of each input's first offer in this view. */
     private final Map<InputSlot, Long> offerTimesNs = new LinkedHashMap<>();
 
+    private final Set<InputQueue> forwardedQueues = new HashSet<>();
     private long view;
     private long repeatedNs;
-    private long forwardingEndNs;
 
     InputOffers(Peers peers, Views views, InputPool pool, BatchLog log) {
         this.peers = peers;
@@ -48,7 +50,7 @@ final class InputOffers {
 
     /** Returns whether an input that arrives now may be due for an offer at once. */
     boolean isForwarding() {
-        return peers.getNowNs() < forwardingEndNs;
+        return !forwardedQueues.isEmpty();
     }
 
     /** Returns the input that was offered first and still waits, if there is one. */
@@ -65,6 +67,7 @@ final class InputOffers {
         if (view != views.getView() || !isExecuting) {
             view = views.getView();
             offerTimesNs.clear();
+            forwardedQueues.clear();
         }
         if (!isExecuting || views.isLeader() || !log.isCurrent(views.getCommittedIndex())) {
             return;
@@ -99,8 +102,13 @@ final class InputOffers {
 
     private void addOffers(InputQueue queue) {
         long nowNs = peers.getNowNs();
-        boolean isForwarded = queue.wasRequestedSince(views.getLeader(), nowNs - FORWARDING_DURATION_NS);
-        forwardingEndNs = isForwarded ? nowNs + FORWARDING_DURATION_NS : forwardingEndNs;
+        boolean isForwarded =
+                queue.wasRequestedSince(views.getLeader(), 0) && queue.unfetchedOfferCount < MAX_UNFETCHED_OFFER_COUNT;
+        if (isForwarded) {
+            forwardedQueues.add(queue);
+        } else {
+            forwardedQueues.remove(queue);
+        }
         long overdueNs = isForwarded ? nowNs : nowNs - peers.extendTimeout(DELAY_NS);
         List<InputSlot> rejected = new ArrayList<>();
         for (InputSlot slot : queue.slots) {
@@ -111,6 +119,7 @@ final class InputOffers {
                 rejected.add(slot);
             } else if (slot.pinnedIndex <= log.getResolvedIndex() && !offerTimesNs.containsKey(slot)) {
                 queue.offers.removeTokens(1, nowNs);
+                queue.unfetchedOfferCount++;
                 queue.bytes.removeTokens(slot.getByteCount(), nowNs);
                 if (pool.checkSignature(slot)) {
                     offerTimesNs.put(slot, nowNs);

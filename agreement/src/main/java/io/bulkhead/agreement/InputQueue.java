@@ -21,12 +21,15 @@ final class InputQueue {
     final TokenBucket offers = new TokenBucket(OFFER_BURST_COUNT, OFFERS_PER_SECOND);
 
     long byteCount;
+    /** The offers since a replica last fetched one of these inputs. */
+    long unfetchedOfferCount;
 
     private final long[] requestedNs = new long[Quorums.REPLICA_COUNT];
 
     /** Records that {@code replica} had to fetch an input of this account, so the account may not reach it. */
     void recordRequest(int replica, long nowNs) {
         requestedNs[replica] = nowNs;
+        unfetchedOfferCount = 0;
     }
 
     boolean wasRequestedSince(int replica, long sinceNs) {

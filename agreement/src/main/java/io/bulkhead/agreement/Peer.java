@@ -26,6 +26,9 @@ final class Peer {
     private final TokenBucket restarts = new TokenBucket(10, 10);
 
     private boolean isConnected;
+    private long incarnation;
+    private long priorIncarnation;
+    private boolean hasOtherVersion;
 
     Peer(int index) {
         this.index = index;
@@ -71,6 +74,11 @@ final class Peer {
             roundTripNs = Math.max(roundTripNs, Math.min(measureRoundTripNs(next, nowNs), MAX_ROUND_TRIP_NS));
         }
         received = next;
+        if (next.getIncarnation() != incarnation) {
+            priorIncarnation = incarnation;
+            incarnation = next.getIncarnation();
+        }
+        hasOtherVersion = false;
         receivedNs = nowNs;
         isConnected = true;
         return isNewProcess && restarts.tryRemoveTokens(1, nowNs);
@@ -85,14 +93,36 @@ final class Peer {
         peakReplyBytes.removeTokens(byteCount, nowNs);
     }
 
-    void recordDisconnection() {
+    long getIncarnation() {
+        return incarnation;
+    }
+
+    /** Records the peer's process that an earlier process of this replica last heard from. */
+    void restoreIncarnation(long lastIncarnation) {
+        incarnation = lastIncarnation;
+    }
+
+    boolean hasOtherVersion() {
+        return hasOtherVersion;
+    }
+
+    void recordOtherVersion() {
+        hasOtherVersion = true;
+        status = Status.getDefaultInstance();
         isConnected = false;
     }
 
-    Timing createTiming(long nowNs, long groupTimeNs) {
+    void recordDisconnection() {
+        hasOtherVersion = false;
+        isConnected = false;
+    }
+
+    Timing createTiming(long nowNs, GroupClock clock) {
         return Timing.newBuilder()
                 .setSentNs(nowNs)
-                .setGroupTimeNs(groupTimeNs)
+                .setGroupTimeNs(clock.getTimeNs())
+                .setWallTimeMs(clock.getWallTimeMs())
+                .setPriorIncarnation(priorIncarnation)
                 .setEchoedIncarnation(received.getIncarnation())
                 .setEchoedSentNs(received.getTiming().getSentNs())
                 .setHeldNs(nowNs - receivedNs)

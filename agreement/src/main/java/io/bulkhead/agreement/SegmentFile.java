@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * the format version (one), a {@link DiskRecord}, and a CRC-32C of the last two (four).
  */
 final class SegmentFile {
-    private static final byte FORMAT_VERSION = 1;
+    /** Raise it whenever an older release would misread the frames, or the controller's records in them. */
+    private static final byte FORMAT_VERSION = 2;
+    /** Of release 0.2.0. */
+    private static final byte OLDEST_FORMAT_VERSION = 1;
+
     private static final int OVERHEAD_BYTES = 2 * Integer.BYTES + 1;
 
     /** The frames that could be read, and whether they are the whole file. */
@@ -46,7 +50,7 @@ final class SegmentFile {
         return output.flip();
     }
 
-    /** Stops at the first frame that is torn or corrupt. Throws if an intact one has another format version. */
+    /** Stops at the first frame that is torn or corrupt. Throws if an intact one has an unknown format version. */
     static Frames read(Path file) throws IOException {
         ByteBuffer input = ByteBuffer.wrap(Files.readAllBytes(file));
         List<DiskRecord> records = new ArrayList<>();
@@ -58,9 +62,10 @@ final class SegmentFile {
                     || input.getInt(offset + length) != computeChecksum(input.array(), offset, length)) {
                 break;
             }
-            if (input.get(offset) != FORMAT_VERSION) {
+            if (input.get(offset) < OLDEST_FORMAT_VERSION || input.get(offset) > FORMAT_VERSION) {
                 throw new IOException("file " + file + " has format version " + input.get(offset)
-                        + ", but this release reads only version " + FORMAT_VERSION);
+                        + ", but this release reads only versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION
+                        + "; use the release that wrote it");
             }
             records.add(DiskRecord.parser().parseFrom(input.array(), offset + 1, length - 1));
             input.position(offset + length + Integer.BYTES);

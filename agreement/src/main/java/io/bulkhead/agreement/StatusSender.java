@@ -41,8 +41,7 @@ final class StatusSender {
         for (Peer peer : peers.getAll()) {
             boolean needsTip = peer.getStatus().getCopying() && !Objects.equals(tip, sentTips.put(peer, tip));
             if (isDue || needsTip) {
-                Status.Builder sent =
-                        status.toBuilder().setTip(tip).setTiming(peer.createTiming(nowNs, clock.getTimeNs()));
+                Status.Builder sent = status.toBuilder().setTip(tip).setTiming(peer.createTiming(nowNs, clock));
                 ReplicaMessage.Builder message = ReplicaMessage.newBuilder()
                         .setGeneration(status.getGeneration())
                         .setStatus(isHeartbeat ? sent : removeKnownCertificates(sent, peer.getStatus()));

@@ -2,6 +2,7 @@ package io.bulkhead.agreement;
 
 import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.DiskState;
+import io.bulkhead.agreement.wire.Shutdown;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
 import io.bulkhead.agreement.wire.StoreEntry;
@@ -31,8 +32,8 @@ final class Store {
         this.peers = peers;
         this.certifier = certifier;
         this.effects = effects;
-        state = disk.state();
-        durableState = state;
+        state = disk.state().toBuilder().clearShutdown().build();
+        durableState = disk.state();
         chain.moveTo(
                 state.getTip().getStatement().getIndex(),
                 disk.entries().stream().map(Entry::of).toList());
@@ -55,14 +56,23 @@ final class Store {
         state = state.toBuilder()
                 .setGeneration(generation)
                 .setGenerationProof(proof)
+                .setRestored(state.getRestored() && !Certifier.isPresent(proof))
                 .build();
+    }
+
+    void setRevocationTime(long revocationTime) {
+        state = state.toBuilder().setRevocationTime(revocationTime).build();
+    }
+
+    void setShutdown(Shutdown shutdown) {
+        state = state.toBuilder().setShutdown(shutdown).build();
     }
 
     /** {@code added} has the entries of the chain of {@code tip} that the present chain lacks. */
     void advanceTip(Certificate tip, List<Entry> added) {
         chain.moveTo(tip.getStatement().getIndex(), added);
         added.forEach(entry -> unwrittenEntries.add(entry.content()));
-        state = state.toBuilder().setTip(tip).build();
+        state = state.toBuilder().setTip(tip).clearRestored().build();
     }
 
     /** Returns this replica's signature of its tip. It lets peers prove a tip whose stored signatures were revoked. */
@@ -77,26 +87,32 @@ final class Store {
     /** Returns a certificate of {@code tip} that verifies now, or null. The empty store needs no signature. */
     @Nullable
     Certificate proveTip(Certificate tip, int sender) {
+        return proveTip(tip, sender, Long.MAX_VALUE);
+    }
+
+    private @Nullable Certificate proveTip(Certificate tip, int sender, long revocationTime) {
         if (!Certifier.isPresent(tip)) {
             return Certificate.getDefaultInstance();
         }
         if (tip.getStatement().getKind() != Kind.ENDORSEMENT) {
             return null;
         }
-        Certifier.Tally tally =
-                certifier.startTally(tip.getStatement(), Quorums.WEAK_QUORUM).add(tip, sender);
+        Certifier.Tally tally = certifier
+                .startTally(tip.getStatement(), Quorums.WEAK_QUORUM, revocationTime)
+                .add(tip, sender);
         peers.getAll().forEach(peer -> tally.add(peer.getStatus().getEndorsement(), peer.getIndex()));
         return tally.add(tipEndorsement, peers.getSelf()).toCertificate();
     }
 
-    /** Copies the entries of the peers whose tips are ahead, and after {@code floor}. */
-    void followPeers(Position floor) {
+    /** Copies the entries of the peers whose tips are ahead, and after {@code floor}. Revocations after {@code revocationTime} are ignored. */
+    void followPeers(Position floor, long revocationTime) {
         if (download.replaceFailedSource()) {
             downloadTarget = null;
         }
         while (!download.isWaiting()) {
-            Certificate target =
-                    downloadTarget != null && isAhead(downloadTarget, floor) ? downloadTarget : findPeerTip(floor);
+            Certificate target = downloadTarget != null && isAhead(downloadTarget, floor)
+                    ? downloadTarget
+                    : findPeerTip(floor, revocationTime);
             downloadTarget = target;
             if (target == null) {
                 return;
@@ -130,11 +146,13 @@ final class Store {
     }
 
     /** Returns a proven tip that is ahead, and makes its holder the source. It prefers the present source. */
-    private @Nullable Certificate findPeerTip(Position floor) {
+    private @Nullable Certificate findPeerTip(Position floor, long revocationTime) {
         Peer peer = download.getSource();
         for (int attempt = 1; attempt < Quorums.REPLICA_COUNT; attempt++) {
             Certificate claimed = peer.getStatus().getTip();
-            Certificate tip = isAhead(claimed, floor) && peers.isLive(peer) ? proveTip(claimed, peer.getIndex()) : null;
+            Certificate tip = isAhead(claimed, floor) && peers.isLive(peer)
+                    ? proveTip(claimed, peer.getIndex(), revocationTime)
+                    : null;
             if (tip != null) {
                 download.setSource(peer);
                 return tip;

@@ -24,7 +24,7 @@ final class Voter {
     static final int MAX_BATCH_BYTES = Application.MAX_LEADER_DATA_BYTES + (128 << 10);
 
     private static final long MAX_CLOCK_LEAD_NS = MILLISECONDS.toNanos(50);
-    private static final long MAX_WALL_CLOCK_ERROR_MS = MINUTES.toMillis(5);
+    static final long MAX_WALL_CLOCK_ERROR_MS = MINUTES.toMillis(5);
 
     private final Replica replica;
     private final Views views;

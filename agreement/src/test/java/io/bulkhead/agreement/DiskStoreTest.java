@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,17 +87,17 @@ class DiskStoreTest {
     void refusesAnotherFormatVersionAndKeepsTheData() throws IOException {
         writeEntries(1, 10);
         CRC32C checksum = new CRC32C();
-        checksum.update(2);
+        checksum.update(3);
         Path segment = listSegments().get(0);
         Files.write(
                 segment,
                 ByteBuffer.allocate(9)
                         .putInt(1)
-                        .put((byte) 2)
+                        .put((byte) 3)
                         .putInt((int) checksum.getValue())
                         .array());
 
-        assertThatThrownBy(this::readContents).hasMessageContaining("format version 2");
+        assertThatThrownBy(this::readContents).hasMessageContaining("format version 3");
         assertThat(segment).exists();
     }
 
@@ -132,11 +133,46 @@ class DiskStoreTest {
         directory = root.resolve("restored");
         DiskStore.restore(backup, directory);
         assertThat(readContents().entries()).isEqualTo(listEntries());
-        assertThat(readContents().state().getGeneration()).isEqualTo(1_000_001);
+        assertThat(readContents().state().getGeneration()).isGreaterThan(1_000_000);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(backup)))
+                .isEqualTo("rw-------");
 
         changeByte(backup, 1_000);
         assertThatThrownBy(() -> DiskStore.restore(backup, root.resolve("other")))
                 .hasMessageContaining("not an intact backup");
+    }
+
+    @Test
+    void secondRestoreOfOneBackupExceedsTheGenerationsOfTheFirst() throws Exception {
+        writeEntries(1, 10);
+        Path backup = root.resolve("backup");
+        DiskStore.backUp(directory, backup);
+        directory = root.resolve("first");
+        DiskStore.restore(backup, directory);
+        long firstGeneration = readContents().state().getGeneration();
+        int generationCount = 5;
+        Thread.sleep(generationCount + 1);
+
+        directory = root.resolve("second");
+        DiskStore.restore(backup, directory);
+
+        assertThat(readContents().state().getGeneration()).isGreaterThan(firstGeneration + generationCount);
+    }
+
+    @Test
+    void opensAndRestoresTheFilesOfRelease020() throws IOException {
+        Path file = Path.of("src/test/resources/segment-0.2.0");
+        Files.copy(file, Files.createDirectories(directory.resolve("segments")).resolve("000000000001"));
+        List<StoreEntry> entries = readContents().entries();
+        assertThat(entries)
+                .singleElement()
+                .satisfies(
+                        entry -> assertThat(entry.getRecords().toStringUtf8()).endsWith("stored by 0.2.0"));
+
+        directory = root.resolve("restored");
+        DiskStore.restore(file, directory);
+
+        assertThat(readContents().entries()).isEqualTo(entries);
     }
 
     /** Like a replica, writes every entry of its chain that the disk lacks. */

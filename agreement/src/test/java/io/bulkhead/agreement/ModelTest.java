@@ -44,7 +44,8 @@ class ModelTest {
                 "IGNORE_PROMISES",
                 "ACKNOWLEDGE_AFTER_PROMISE",
                 "RECOVER_FROM_TWO_PEERS",
-                "PROMISE_ALONE"
+                "PROMISE_ALONE",
+                "ANY_VOUCHER"
             })
     void brokenStoreIsCaught(String defect) throws Exception {
         assertThat(checkModel("generations", "-DENTRY_COUNT=1 -D" + defect, "-O0"))

@@ -11,6 +11,8 @@ import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,6 +116,35 @@ class QuorumRulesTest {
         peers.editStatus(1).setTip(sign(tip, 1, 2));
         peers.exchangeStatuses();
         assertThat(peers.sent).anyMatch(ReplicaMessage::hasEntryRequest);
+    }
+
+    @Test
+    void peerOfAnotherVersionCountsTowardNothing() {
+        enterGeneration();
+        peers.editStatus(1).setVersion("other");
+        peers.exchangeStatuses();
+        peers.sendProposal(1, createStart(0, EMPTY));
+        assertThat(hasVoted()).isFalse();
+
+        peers.editStatus(1).clearVersion();
+        peers.exchangeStatuses();
+        peers.sendProposal(1, createStart(0, EMPTY));
+        assertThat(hasVoted()).isTrue();
+    }
+
+    @Test
+    void statusNamesEachPeerThatAddsNoRedundancy() {
+        enterGeneration();
+        peers.editStatus(1).setVersion("other");
+        peers.editStatus(2).setFailed(true);
+        peers.editStatus(3).getTimingBuilder().setWallTimeMs(180_000);
+        peers.exchangeStatuses();
+        assertThat(peers.getAgreementStatus().peerFaults()).isEmpty();
+
+        IntStream.range(0, 30).forEach(unused -> peers.exchangeStatuses());
+
+        assertThat(peers.getAgreementStatus().peerFaults())
+                .isEqualTo(Map.of(1, PeerFault.OTHER_VERSION, 2, PeerFault.DIVERGED, 3, PeerFault.CLOCK_SKEWED));
     }
 
     /** Replica 0 recovers first, so it is a full member. */

@@ -27,7 +27,8 @@ final class ScriptedPeers implements Keyring, Effects, Application {
     boolean hasStarted;
     long committedAppendCount = -1;
 
-    private final Agreement agreement = new Agreement(0, DiskContents.EMPTY, this, this, this, INCARNATION);
+    private final Agreement agreement =
+            new Agreement(0, DiskContents.EMPTY, this, this, this, INCARNATION, new Agreement.Settings(""));
     private final Map<Integer, Status.Builder> statuses = new TreeMap<>();
     private Status ownStatus = Status.getDefaultInstance();
     private boolean isWriting;
@@ -50,6 +51,10 @@ final class ScriptedPeers implements Keyring, Effects, Application {
 
     Status.Builder editStatus(int peer) {
         return statuses.get(peer);
+    }
+
+    AgreementStatus getAgreementStatus() {
+        return agreement.getStatus();
     }
 
     /** Returns the last status that replica 0 sent. */
@@ -79,7 +84,7 @@ final class ScriptedPeers implements Keyring, Effects, Application {
             statuses.forEach((peer, status) -> agreement.onMessage(
                     peer,
                     ReplicaMessage.newBuilder()
-                            .setStatus(status.setTiming(timing))
+                            .setStatus(status.mergeTiming(timing))
                             .build()));
             if (isWriting) {
                 isWriting = false;
@@ -99,7 +104,12 @@ final class ScriptedPeers implements Keyring, Effects, Application {
     }
 
     @Override
-    public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
+    public long getRevocationTime() {
+        return 0;
+    }
+
+    @Override
+    public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature, long revocationTime) {
         return signature.equals(createSignature(replica, digest));
     }
 

@@ -1,5 +1,6 @@
 package io.bulkhead.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.bulkhead.agreement.Agreement;
 import io.bulkhead.agreement.AgreementStatus;
 import io.bulkhead.agreement.EncodedWrites;
@@ -7,10 +8,13 @@ import io.bulkhead.agreement.HashedInput;
 import io.bulkhead.replay.Ordering;
 import io.bulkhead.replication.Write;
 import io.bulkhead.transport.Transport;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -21,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * message to another thread and back would cost more than the protocol does.
  */
 final class AgreementLoop implements Ordering, Executor {
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+    private final CountDownLatch stopped = new CountDownLatch(1);
     private final Queue<Runnable> calls = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isStepQueued = new AtomicBoolean();
     private final Transport transport;
@@ -31,7 +38,8 @@ final class AgreementLoop implements Ordering, Executor {
     private boolean isTimerSet;
     private volatile boolean needsPromptStep;
     private volatile @Nullable Agreement agreement;
-    private volatile AgreementStatus status = new AgreementStatus(AgreementStatus.Role.RECOVERING, 0, 0, -1, 0, 0, 0);
+    private volatile AgreementStatus status =
+            new AgreementStatus(AgreementStatus.Role.RECOVERING, 0, 0, -1, 0, 0, 0, Map.of());
     private volatile long steppedNs = System.nanoTime();
     private volatile boolean isStopped;
 
@@ -52,7 +60,12 @@ final class AgreementLoop implements Ordering, Executor {
         thread.execute(this::runStep);
     }
 
-    void stop() {
+    /** Waits for the agreement's last write, unless the replica has failed. */
+    void shutDown() {
+        if (agreement != null) {
+            execute(() -> getAgreement().shutDown());
+            Uninterruptibles.awaitUninterruptibly(stopped, SHUTDOWN_TIMEOUT);
+        }
         isStopped = true;
     }
 
@@ -136,12 +149,16 @@ final class AgreementLoop implements Ordering, Executor {
             steppedNs = System.nanoTime();
             setTimer(steppedNs + current.step(steppedNs, System.currentTimeMillis()));
             status = current.getStatus();
+            if (current.isShutDown()) {
+                stopped.countDown();
+            }
             needsPromptStep = current.isWaitingForInput();
             if (needsPromptStep && !calls.isEmpty()) {
                 queueStep();
             }
         } catch (RuntimeException | Error e) {
-            stop();
+            isStopped = true;
+            stopped.countDown();
             onDeath.accept(e);
         }
     }

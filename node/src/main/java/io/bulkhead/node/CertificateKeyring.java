@@ -39,7 +39,12 @@ final class CertificateKeyring implements Keyring {
     }
 
     @Override
-    public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
+    public long getRevocationTime() {
+        return verifier.getRevocationTimeMs();
+    }
+
+    @Override
+    public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature, long revocationTime) {
         int valueOffset = signature.size() < Short.BYTES
                 ? -1
                 : Short.BYTES + signature.asReadOnlyByteBuffer().getShort();
@@ -50,7 +55,7 @@ final class CertificateKeyring implements Keyring {
         return holder != null
                 && holder.identity().isControllerOf(Identity.PARENT_GROUP)
                 && replicaNames.indexOf(holder.identity().name()) == replica
-                && verifier.isCurrent(holder)
+                && verifier.wasCurrent(holder, revocationTime)
                 && holder.hasSigned(digest, signature.substring(valueOffset));
     }
 

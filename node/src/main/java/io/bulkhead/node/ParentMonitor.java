@@ -1,6 +1,7 @@
 package io.bulkhead.node;
 
 import io.bulkhead.agreement.AgreementStatus;
+import io.bulkhead.agreement.PeerFault;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ControllerStatus;
 import io.bulkhead.deployment.MonitoringServer;
@@ -8,6 +9,8 @@ import io.bulkhead.replay.Replay;
 import io.bulkhead.transport.Credentials;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.Collections;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -54,6 +57,12 @@ record ParentMonitor(
         samples.accept("bulkhead_replica_leader" + group, status.role() == AgreementStatus.Role.LEADER ? 1 : 0);
         samples.accept("bulkhead_replica_witness" + group, status.role() == AgreementStatus.Role.WITNESS ? 1 : 0);
         samples.accept("bulkhead_replica_ready" + group, isReady() ? 1 : 0);
+        for (PeerFault fault : PeerFault.values()) {
+            samples.accept(
+                    "bulkhead_replica_faulty_peers{group=\"%s\",fault=\"%s\"}"
+                            .formatted(config.group(), fault.name().toLowerCase(Locale.ROOT)),
+                    Collections.frequency(status.peerFaults().values(), fault));
+        }
         samples.accept("bulkhead_replica_term" + group, (double) status.generation());
         samples.accept("bulkhead_replica_view" + group, (double) status.view());
         samples.accept("bulkhead_replica_batch_index" + group, (double) status.batchIndex());

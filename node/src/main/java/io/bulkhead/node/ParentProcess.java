@@ -28,6 +28,7 @@ public final class ParentProcess extends ReplicaProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ParentProcess.class);
     private static final int MAX_IO_THREAD_COUNT = 4;
     private static final int MAX_HELPER_COUNT = 8;
+    private static final long FAULT_REPORT_INTERVAL_MS = 1_000;
 
     /** Starts the replica in {@code directory}, without waiting for its peers. */
     public ParentProcess(ProcessDirectory directory, ParentDecorator decorator) throws IOException {
@@ -42,6 +43,8 @@ public final class ParentProcess extends ReplicaProcess {
     private void start(ProcessDirectory directory, ControllerConfig config, ParentDecorator decorator)
             throws IOException {
         List<String> names = config.replicas().keySet().stream().sorted().toList();
+        String version = CodeVersion.compute();
+        LOG.info("The code has version {}. The replicas, by index from 0, are {}", version, names);
         Credentials credentials = loadCredentials(directory, config);
         DiskStore disk = DiskStore.open(
                 directory.getDataDirectory(), "group=" + config.group() + " replicas=" + String.join(",", names));
@@ -50,7 +53,7 @@ public final class ParentProcess extends ReplicaProcess {
         AgreementLoop agreement = new AgreementLoop(meshTransport, createThreadPool("encoder", 1), this::fail);
         ReplicaMesh mesh = new ReplicaMesh(names, agreement);
         ReplicaEffects effects = addResource(new ReplicaEffects(mesh, disk, agreement, this::fail));
-        addResource(agreement::stop);
+        addResource(agreement::shutDown);
 
         ControllerLoop loop = new ControllerLoop(this::fail, this::fail);
         addResource(loop::stop);
@@ -80,7 +83,9 @@ public final class ParentProcess extends ReplicaProcess {
                 decorator.wrapKeyring(new CertificateKeyring(credentials, names)),
                 effects,
                 decorator.wrapApplication(replay),
-                new SecureRandom().nextLong()));
+                new SecureRandom().nextLong(),
+                new Agreement.Settings(version)));
+        transport.repeat(FAULT_REPORT_INTERVAL_MS, () -> peers.reportFaults(agreement.getStatus()));
         warmUpParent(inventory, executors.workers());
         // Filling the heap costs a small network more than the collection that it avoids.
         if (inventory.getEndpointsCount() >= MIN_WARM_UP_ENDPOINT_COUNT) {

@@ -1,16 +1,23 @@
 package io.bulkhead.replay;
 
 import io.bulkhead.agreement.Deposition;
+import io.bulkhead.agreement.PeerFault;
+import io.bulkhead.agreement.Quorums;
 import io.bulkhead.attestation.wire.FalseOutput;
+import io.bulkhead.attestation.wire.FaultReport;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.Role;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The alarms about the group's own replicas. Each rests on two witnesses, or on a gateway, so no liar can raise one. */
 final class GroupAlarms {
@@ -21,6 +28,9 @@ final class GroupAlarms {
     private final List<String> replicaNames;
     private final Map<String, Entry> entries = new LinkedHashMap<>();
     private final Map<String, String> firstAccusersByReplica = new HashMap<>();
+
+    private final Map<String, FaultReport> faultReportsByReplica = new TreeMap<>();
+    private final List<Alarm> faultAlarms = new ArrayList<>();
 
     GroupAlarms(List<String> replicaNames) {
         this.replicaNames = replicaNames;
@@ -55,11 +65,35 @@ final class GroupAlarms {
         }
     }
 
+    void setFaultReport(String reporter, FaultReport report) {
+        faultReportsByReplica.put(reporter, report);
+        faultAlarms.clear();
+        for (int index = 0; index < replicaNames.size(); index++) {
+            for (PeerFault fault : PeerFault.values()) {
+                if (countReports(index, fault) >= Quorums.WEAK_QUORUM) {
+                    faultAlarms.add(Alarm.newBuilder()
+                            .setKind("replica_" + fault.name().toLowerCase(Locale.ROOT))
+                            .setSubject(replicaNames.get(index))
+                            .setDetail(fault.getDescription())
+                            .build());
+                }
+            }
+        }
+    }
+
     List<Alarm> listAlarms(long nowNs) {
-        return entries.values().stream()
-                .filter(entry -> nowNs - entry.raisedNs <= DURATION_NS)
-                .map(Entry::alarm)
+        return Stream.concat(
+                        faultAlarms.stream(),
+                        entries.values().stream()
+                                .filter(entry -> nowNs - entry.raisedNs <= DURATION_NS)
+                                .map(Entry::alarm))
                 .toList();
+    }
+
+    private long countReports(int index, PeerFault fault) {
+        return faultReportsByReplica.values().stream()
+                .filter(report -> fault.name().equals(report.getFaultsMap().get(index)))
+                .count();
     }
 
     private void raiseAlarm(String kind, String replica, String detail, long nowNs) {

@@ -1,9 +1,12 @@
 package io.bulkhead.replay;
 
+import io.bulkhead.agreement.AgreementStatus;
 import io.bulkhead.agreement.HashedInput;
+import io.bulkhead.agreement.PeerFault;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.InputSigner;
 import io.bulkhead.attestation.wire.ConnectionLoss;
+import io.bulkhead.attestation.wire.FaultReport;
 import io.bulkhead.attestation.wire.Offer;
 import io.bulkhead.attestation.wire.Output;
 import io.bulkhead.attestation.wire.ReplicaOutput;
@@ -20,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's connections to its children, gateways and administrators. It submits their inputs, and sends them the
@@ -42,7 +46,7 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
 
     private final Ordering ordering;
     private final InputSigner signer;
-    private final long reportSession;
+
     private final Map<Connection<ReplicaOutput>, Link> links = new ConcurrentHashMap<>();
     private final Map<String, Connection<ReplicaOutput>> connectionsByOrigin = new LinkedHashMap<>();
     private final Map<String, Long> lastSessionsByOrigin = new HashMap<>();
@@ -50,6 +54,9 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
     private long offeredGeneration;
     private long reportGeneration;
     private long reportCount;
+    private long reportSession;
+    /** Null unless this replica has been ready since its last report. */
+    private @Nullable Map<Integer, PeerFault> reportedFaults;
 
     /**
      * @param reportSession the session of this replica's own inputs; higher at every start of the process
@@ -103,6 +110,26 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
         });
     }
 
+    /** Tells the group which peers this replica finds faulty, if that has changed. Must be called once a second. */
+    public synchronized void reportFaults(AgreementStatus status) {
+        if (!status.isReady()) {
+            reportedFaults = null;
+            return;
+        }
+        startReports(status.generation());
+        if (reportedFaults == null) {
+            // Earlier reports may have been lost, which blocks their session.
+            reportSession++;
+            reportCount = 0;
+        }
+        if (!status.peerFaults().equals(reportedFaults)) {
+            reportedFaults = status.peerFaults();
+            FaultReport.Builder report = FaultReport.newBuilder();
+            status.peerFaults().forEach((index, fault) -> report.putFaults(index, fault.name()));
+            publishReport(SessionInput.newBuilder().setFaultReport(report).build());
+        }
+    }
+
     public long countConnections(Role role) {
         return links.values().stream().filter(link -> link.peer.role() == role).count();
     }
@@ -137,15 +164,23 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
         }
     }
 
-    private void reportLoss(Link link) {
-        if (link.generation != reportGeneration) {
-            reportGeneration = link.generation;
+    private void startReports(long generation) {
+        if (generation != reportGeneration) {
+            reportGeneration = generation;
             reportCount = 0;
+            reportedFaults = null;
         }
-        SessionInput body = SessionInput.newBuilder()
+    }
+
+    private void reportLoss(Link link) {
+        startReports(link.generation);
+        publishReport(SessionInput.newBuilder()
                 .setConnectionLoss(
                         ConnectionLoss.newBuilder().setOrigin(link.origin).setSession(link.session))
-                .build();
+                .build());
+    }
+
+    private void publishReport(SessionInput body) {
         ordering.publish(new HashedInput(signer.signInput(SignedInput.newBuilder()
                 .setGeneration(reportGeneration)
                 .setSession(reportSession)

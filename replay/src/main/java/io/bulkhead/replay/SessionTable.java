@@ -40,7 +40,7 @@ final class SessionTable {
             Identity peer = identitiesByOrigin.computeIfAbsent(
                     input.getOrigin(), origin -> Identity.fromSubject(new X500Principal(origin)));
             if (peer.isControllerOf(Identity.PARENT_GROUP)) {
-                actions.add(() -> recordConnectionLoss(peer, decodeBody(input).getConnectionLoss(), nowNs));
+                actions.add(() -> recordReport(peer, decodeBody(input), nowNs));
             } else if (input.getSequence() == 0) {
                 prepareOpening(peer, input, nowNs, actions);
             } else {
@@ -108,7 +108,12 @@ final class SessionTable {
         }
     }
 
-    private void recordConnectionLoss(Identity replica, ConnectionLoss loss, long nowNs) {
+    private void recordReport(Identity replica, SessionInput report, long nowNs) {
+        if (report.hasFaultReport()) {
+            alarms.setFaultReport(replica.name(), report.getFaultReport());
+            return;
+        }
+        ConnectionLoss loss = report.getConnectionLoss();
         ReplaySession<?, ?> session = sessionsByOrigin.get(loss.getOrigin());
         if (session != null && session.number == loss.getSession() && openSessions.contains(session)) {
             session.recordConnectionLoss(replica.name(), nowNs);

@@ -7,6 +7,7 @@ import com.google.protobuf.StringValue;
 import io.bulkhead.agreement.Deposition;
 import io.bulkhead.attestation.wire.ConnectionLoss;
 import io.bulkhead.attestation.wire.FalseOutput;
+import io.bulkhead.attestation.wire.FaultReport;
 import io.bulkhead.attestation.wire.SessionInput;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.Connection;
@@ -17,6 +18,7 @@ import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.Role;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,6 +117,21 @@ final class ReplayTest {
         reportLoss("r2");
 
         assertThat(fixture.events).containsExactly("disconnected");
+    }
+
+    @Test
+    void faultOfAReplicaIsAnAlarmWhileTwoOthersReportIt() {
+        reportFaults("r0", Map.of(3, "UNREACHABLE"));
+        reportFaults("r1", Map.of(2, "UNREACHABLE", 3, "unknown"));
+        assertThat(fixture.getGeneration().listReplicaAlarms()).isEmpty();
+
+        reportFaults("r1", Map.of(3, "UNREACHABLE"));
+        assertThat(fixture.getGeneration().listReplicaAlarms())
+                .map(alarm -> alarm.getKind() + " " + alarm.getSubject())
+                .containsExactly("replica_unreachable r3");
+
+        reportFaults("r0", Map.of());
+        assertThat(fixture.getGeneration().listReplicaAlarms()).isEmpty();
     }
 
     @Test
@@ -217,5 +234,13 @@ final class ReplayTest {
                 .addCompletions(Completion.newBuilder().setTask(task).addProposal(link))
                 .build()
                 .toByteString();
+    }
+
+    private void reportFaults(String replica, Map<Integer, String> faults) {
+        fixture.addInput(
+                new Identity(Role.CONTROLLER, Identity.PARENT_GROUP, replica),
+                SessionInput.newBuilder()
+                        .setFaultReport(FaultReport.newBuilder().putAllFaults(faults)));
+        fixture.executeBatch(ByteString.EMPTY);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.StringValue;
+import com.google.protobuf.UnknownFieldSet;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.ControlLink;
 import java.io.IOException;
@@ -89,6 +90,35 @@ final class MessageChannelTest {
 
         await().until(() -> network.server.peers.size() == 2);
         assertThat(network.server.messages).isEmpty();
+    }
+
+    @Test
+    void disconnectsAMessageWithTooManyFields() throws IOException {
+        network.startServer(new PeerLimits(1_000, 1 << 20, 1 << 20, 1_000, 1_000, 1), Runnable::run);
+        UnknownFieldSet second =
+                UnknownFieldSet.newBuilder().mergeVarintField(2, 1).build();
+
+        network.connect(CHILD)
+                .awaitConnection()
+                .send(StringValue.newBuilder()
+                        .setValue("first")
+                        .setUnknownFields(second)
+                        .build());
+
+        await().until(() -> network.server.peers.size() == 2);
+        assertThat(network.server.messages).isEmpty();
+    }
+
+    @Test
+    void keepsTheOrderOfLargeAndSmallMessages() throws IOException {
+        network.startServer(PeerLimits.CHILD, Runnable::run);
+        List<String> texts = List.of("a", MEGABYTE.getValue(), "b", MEGABYTE.getValue() + "c", "d");
+
+        Connection<StringValue> connection = network.connect(CHILD).awaitConnection();
+        texts.forEach(text -> connection.send(StringValue.of(text)));
+
+        await().until(() -> network.server.messages.size() == texts.size());
+        assertThat(List.copyOf(network.server.messages)).isEqualTo(texts);
     }
 
     @Test

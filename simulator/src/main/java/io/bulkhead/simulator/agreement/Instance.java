@@ -51,7 +51,7 @@ public final class Instance implements Ordering, Effects {
                 this,
                 recorder,
                 incarnation,
-                MIN_CHAIN_BYTES);
+                new Agreement.Settings("", MIN_CHAIN_BYTES));
     }
 
     void start(Application application) {

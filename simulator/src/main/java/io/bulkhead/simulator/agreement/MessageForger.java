@@ -1,6 +1,7 @@
 package io.bulkhead.simulator.agreement;
 
 import com.google.protobuf.Message;
+import io.bulkhead.agreement.HashedInput;
 import io.bulkhead.agreement.Statements;
 import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.ReplicaMessage;
@@ -88,6 +89,15 @@ final class MessageForger {
     private Message signParts(Message message) {
         if (message instanceof SignedInput input && input.getOrigin().equals(keys.name())) {
             return keys.signInput(input.toBuilder());
+        }
+        if (message instanceof ReplicaMessage) {
+            ReplicaMessage.Builder relay = ((ReplicaMessage) transformParts(message, this::signParts)).toBuilder();
+            if (relay.getInputsCount() > 0 && scheduler.drawChance(0.5)) {
+                relay.clearInputDigests()
+                        .getInputsList()
+                        .forEach(input -> relay.addInputDigests(HashedInput.computeDigest(input)));
+            }
+            return relay.build();
         }
         if (!(message instanceof Certificate certificate)) {
             return transformParts(message, this::signParts);

@@ -1,6 +1,7 @@
 package io.bulkhead.simulator.agreement;
 
 import io.bulkhead.agreement.DiskContents;
+import io.bulkhead.agreement.DiskStore;
 import io.bulkhead.agreement.DiskWrite;
 import io.bulkhead.agreement.wire.DiskState;
 import io.bulkhead.agreement.wire.StoreEntry;
@@ -18,6 +19,13 @@ final class ReplicaDisk {
         copy.entries.putAll(entries);
         copy.state = state;
         return copy;
+    }
+
+    /** Returns what restoring a backup of this disk writes at {@code wallTimeMs}. */
+    ReplicaDisk restore(long wallTimeMs) {
+        ReplicaDisk restored = copy();
+        restored.state = DiskStore.createRestoredState(state, wallTimeMs);
+        return restored;
     }
 
     DiskContents readContents() {

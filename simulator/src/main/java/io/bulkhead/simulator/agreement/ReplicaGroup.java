@@ -12,7 +12,9 @@ import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.simulator.runtime.Endpoint;
 import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -36,7 +38,9 @@ public final class ReplicaGroup {
     private final ReplicaProcess[] processes = new ReplicaProcess[Quorums.REPLICA_COUNT];
     private final ReplicaDisk[] disks = new ReplicaDisk[Quorums.REPLICA_COUNT];
     private final ReplicaDisk[] oldDisks = new ReplicaDisk[Quorums.REPLICA_COUNT];
-    private final int[] replacementCounts = new int[Quorums.REPLICA_COUNT];
+    /** One element for each revocation, whose time is its position from 1. */
+    private final List<Integer> replacedIndexes = new ArrayList<>();
+
     private final boolean[][] isDropping = new boolean[Quorums.REPLICA_COUNT][Quorums.REPLICA_COUNT];
     private Adversary adversary = Adversary.NONE;
     private int startCount;
@@ -131,19 +135,32 @@ public final class ReplicaGroup {
         Arrays.setAll(oldDisks, index -> disks[index].copy());
     }
 
+    /** Starts the replica from a backup: replica 0's disk at the last call of {@link #copyDisks}. */
+    void restoreReplica(int index) {
+        disks[index] = oldDisks[0].restore(scheduler.getNowNs() / MILLISECOND_NS);
+        restartReplica(index, DiskFault.KEPT);
+    }
+
+    /** Stops the replica in order, as SIGTERM does. */
+    void shutDownReplica(int index) {
+        processes[index].getInstances().forEach(instance -> instance.call(Agreement::shutDown));
+        scheduler.runFor(200 * MILLISECOND_NS);
+        processes[index].getHost().kill();
+    }
+
     public void forceRecovery(int index) {
         processes[index].getInstances().forEach(instance -> instance.call(Agreement::forceRecovery));
     }
 
     /** Revokes the replica's key, and starts it with a new one and an empty disk. */
     public void replaceReplica(int index) {
-        replacementCounts[index]++;
+        replacedIndexes.add(index);
         restartReplica(index, DiskFault.EMPTY);
     }
 
     /** @param onInputCheck runs whenever the signature of an input is checked */
     Keyring createKeyring(int index, Runnable onInputCheck) {
-        SimulatedKeys own = getKeys(index);
+        SimulatedKeys own = getKeys(index, replacedIndexes.size());
         return new Keyring() {
             @Override
             public ByteString sign(ByteString digest) {
@@ -151,8 +168,19 @@ public final class ReplicaGroup {
             }
 
             @Override
-            public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
-                return signature.equals(getKeys(replica).sign(digest));
+            public long getRevocationTime() {
+                return replacedIndexes.size();
+            }
+
+            @Override
+            public boolean wasSignedByReplica(
+                    int replica, ByteString digest, ByteString signature, long revocationTime) {
+                for (long time = Math.min(revocationTime, getRevocationTime()); time <= getRevocationTime(); time++) {
+                    if (signature.equals(getKeys(replica, (int) time).sign(digest))) {
+                        return true;
+                    }
+                }
+                return false;
             }
 
             @Override
@@ -163,8 +191,9 @@ public final class ReplicaGroup {
         };
     }
 
-    private SimulatedKeys getKeys(int index) {
-        return new SimulatedKeys(SimulatedKeys.ofReplica(index).name() + "'".repeat(replacementCounts[index]));
+    private SimulatedKeys getKeys(int index, int revocationTime) {
+        return new SimulatedKeys(SimulatedKeys.ofReplica(index).name()
+                + "'".repeat(Collections.frequency(replacedIndexes.subList(0, revocationTime), index)));
     }
 
     /** Kills the replica if it runs, and starts it again. */

@@ -59,6 +59,7 @@ class FloodTest {
     @Test
     void leaderThatReceivesNoInputsDoesNotDelayThem() {
         startGroup(LEADER);
+        group.hasOneAccount = true;
         long connectedMs = measureMeanCommitMs();
         group.replicas.setAdversary(new Adversary() {
             @Override

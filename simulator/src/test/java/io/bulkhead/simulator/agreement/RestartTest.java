@@ -5,10 +5,12 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.agreement.AgreementStatus.Role;
+import io.bulkhead.agreement.PeerFault;
 import io.bulkhead.agreement.Quorums;
 import io.bulkhead.simulator.agreement.ReplicaGroup.DiskFault;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,58 @@ class RestartTest {
 
         List.of(2, 3).forEach(index -> group.getProcess(index).getHost().setIsolated(false));
         group.waitUntil("the group is ready", 5_000, group.replicas::isReady);
+    }
+
+    @Test
+    void orderlyRestartsNeedNoOperatorWhileAReplicaIsLost() {
+        group.getProcess(3).getHost().kill();
+        group.runWithLoad(SECOND_NS);
+
+        for (int index : List.of(0, 1, 2, 0)) {
+            group.replicas.shutDownReplica(index);
+            group.replicas.restartReplica(index, DiskFault.KEPT);
+            group.retryInputs(3_000);
+        }
+
+        List.of(0, 1, 2).forEach(group.replicas::shutDownReplica);
+        List.of(0, 1, 2).forEach(index -> group.replicas.restartReplica(index, DiskFault.KEPT));
+        group.retryInputs(3_000);
+    }
+
+    @Test
+    void oldDiskOfAnOrderlyStopIsNotVouchedFor() {
+        group.getProcess(3).getHost().kill();
+        group.runWithLoad(SECOND_NS);
+        group.replicas.shutDownReplica(0);
+        group.replicas.copyDisks();
+        group.replicas.restartReplica(0, DiskFault.KEPT);
+        group.retryInputs(3_000);
+
+        group.replicas.restartReplica(0, DiskFault.OLD);
+        group.scheduler.runFor(5 * SECOND_NS);
+
+        assertThat(group.getProcess(0).getStatus().role()).isEqualTo(Role.RECOVERING);
+        assertThat(group.getProcess(1).getStatus().peerFaults())
+                .isEqualTo(Map.of(0, PeerFault.RECOVERING, 3, PeerFault.UNREACHABLE));
+    }
+
+    @Test
+    void eachRestoreOfOneBackupStartsAHigherGeneration() {
+        group.scheduler.runFor(SECOND_NS);
+        group.replicas.copyDisks();
+        for (int count = 0; count < 2; count++) {
+            long generation = group.getProcess(0).getStatus().generation();
+            group.replicas.getProcesses().forEach(process -> process.getHost().kill());
+
+            for (int index = 0; index < Quorums.REPLICA_COUNT; index++) {
+                group.scheduler.runFor(SECOND_NS);
+                group.replicas.restoreReplica(index);
+            }
+
+            group.waitUntil("the group is ready", 3_000, group.replicas::isReady);
+            assertThat(group.getProcess(0).getStatus().generation()).isGreaterThan(generation);
+        }
+        group.retryInputs(1_000);
     }
 
     private void waitForRole(int index, Role role) {

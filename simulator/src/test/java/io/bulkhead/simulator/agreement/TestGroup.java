@@ -37,6 +37,7 @@ final class TestGroup {
     private final Map<Long, Set<Integer>> confirmationsById = new HashMap<>();
     private final Set<Integer> laggingReplicas = new HashSet<>();
     private long lastId;
+    boolean hasOneAccount;
 
     TestGroup(Scheduler scheduler, int liarIndex) {
         this.scheduler = scheduler;
@@ -75,7 +76,9 @@ final class TestGroup {
         process.getHost()
                 .schedule(
                         scheduler.drawDuration(MILLISECOND_NS / 10, 5 * MILLISECOND_NS),
-                        () -> process.getInstances().forEach(instance -> instance.submit(new HashedInput(input))));
+                        () -> process.getInstances()
+                                .forEach(instance -> instance.submit(
+                                        new HashedInput(input, hasOneAccount ? "clients" : input.getOrigin()))));
     }
 
     boolean isCommitted(long id) {
