@@ -44,7 +44,7 @@ byte tip[HONEST_COUNT];
 #define ALL_ANSWERS 6
 bool has_restarted;
 byte answers = ALL_ANSWERS;
-/* Replica 0 may first stop in order. Its record names the liar and, by symmetry, replica 1. */
+/* With ORDERLY_STOP, replica 0 may first stop in order. Its record names the liar and, by symmetry, replica 1. */
 #define NO_RECORD 255
 byte recorded_tip = NO_RECORD;
 byte recorded_generation;
@@ -113,6 +113,7 @@ inline take_step(r, entry) {
     :: entry == 0 && generation[r] + 1 < GENERATION_COUNT ->
         generation[r]++
 
+#ifdef ORDERLY_STOP
     /* Agreement.shutDown, and the next start. */
     :: r == 0 && entry == 0 && !has_restarted && recorded_tip == NO_RECORD ->
         recorded_tip = tip[r];
@@ -120,6 +121,7 @@ inline take_step(r, entry) {
         has_record = true;
         vouching = ALL_ANSWERS;
         answers = 0
+#endif
     /* Any earlier tip stands for an old disk. */
     :: r == 0 && !has_restarted && entry <= tip[r] && is_certified(entry) ->
         has_restarted = true;

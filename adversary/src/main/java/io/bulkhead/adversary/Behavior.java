@@ -11,8 +11,8 @@ public enum Behavior {
     FALSE_ACK,
     STALL,
     LABEL_FLOOD,
-/** Acts below the controller, on the connections to the parent's replicas. */
-INPUT_FLOOD,
+    /** Acts below the controller, on the connections to the parent's replicas. */
+    INPUT_FLOOD,
     PORT_FLAP,
     OWN_FLOW_STALL,
     SESSION_FLAP,

@@ -1,6 +1,7 @@
 package io.bulkhead.agreement;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.bulkhead.agreement.wire.DiskRecord;
 import io.bulkhead.agreement.wire.DiskState;
@@ -169,10 +170,10 @@ public final class DiskStore implements Closeable {
         syncFile(directory);
     }
 
-    /** Children refuse a generation below the last that they saw. No group has one in each millisecond, so the time exceeds all. */
+    /** Children refuse a generation below the last that they saw. No group has one in each microsecond, so the time exceeds all. */
     public static DiskState createRestoredState(DiskState backup, long wallTimeMs) {
         return DiskState.newBuilder()
-                .setGeneration(Math.max(backup.getGeneration(), wallTimeMs))
+                .setGeneration(Math.max(backup.getGeneration(), MILLISECONDS.toMicros(wallTimeMs)))
                 .setTip(backup.getTip())
                 .setRestored(true)
                 .build();

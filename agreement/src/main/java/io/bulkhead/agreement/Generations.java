@@ -1,5 +1,6 @@
 package io.bulkhead.agreement;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.bulkhead.agreement.wire.Certificate;
@@ -77,7 +78,8 @@ final class Generations {
             long claimed = peer.getStatus().getGeneration();
             if (claimed > getNumber()
                     && store.getState().getRestored()
-                    && claimed <= replica.clock().getWallTimeMs() + Voter.MAX_WALL_CLOCK_ERROR_MS) {
+                    && claimed
+                            <= MILLISECONDS.toMicros(replica.clock().getWallTimeMs() + Voter.MAX_WALL_CLOCK_ERROR_MS)) {
                 // Each replica's restore took its generation from the time, so the group follows the last one.
                 enterGeneration(claimed, NONE);
             } else if (claimed > getNumber()) {

@@ -25,7 +25,7 @@ class ModelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"views, -DLAST_BATCH=4", "generations, -DENTRY_COUNT=2"})
+    @CsvSource({"views, -DLAST_BATCH=4", "generations, -DENTRY_COUNT=2", "generations, -DENTRY_COUNT=1 -DORDERLY_STOP"})
     void committedHistoryNeverChanges(String model, String macros) throws Exception {
         assertThat(checkModel(model, macros, "-O1")).contains("errors: 0").doesNotContain("too small", "not completed");
     }
@@ -45,7 +45,7 @@ class ModelTest {
                 "ACKNOWLEDGE_AFTER_PROMISE",
                 "RECOVER_FROM_TWO_PEERS",
                 "PROMISE_ALONE",
-                "ANY_VOUCHER"
+                "ANY_VOUCHER -DORDERLY_STOP"
             })
     void brokenStoreIsCaught(String defect) throws Exception {
         assertThat(checkModel("generations", "-DENTRY_COUNT=1 -D" + defect, "-O0"))

@@ -77,6 +77,10 @@ final class Execution implements Generation, LeaderLog {
         return new Result(sessions.finishBatch(timeNs), commits.getAssumedCount(), hasWork, endReason);
     }
 
+    void recordLag(long lagNs) {
+        searchDelays.recordExecutionLag(lagNs);
+    }
+
     void setLeader(boolean isLeader) {
         tasks.setLeader(isLeader);
     }

@@ -51,7 +51,7 @@ final class GenerationRunner {
     private final AtomicLong backlogBytes = new AtomicLong();
     private volatile boolean hasEnded;
     private volatile boolean hasControllerWork;
-    private long lastBatchTimeNs;
+    private volatile long lastBatchTimeNs;
     private long lastStepTimeNs;
 
     /** Belongs to the controller's thread. */
@@ -146,6 +146,7 @@ final class GenerationRunner {
 
     private void executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep) {
         Execution.Result result = Objects.requireNonNull(execution).executeBatch(batch, data, hasStep);
+        execution.recordLag(lastBatchTimeNs - batch.timeNs());
         hasControllerWork = result.hasWork();
         result.outputs().stream()
                 .collect(Collectors.groupingBy(

@@ -12,8 +12,10 @@ import io.bulkhead.attestation.wire.SessionInput;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.Role;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,13 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
     /** The controller's thread decodes a smaller message faster than it hands it over. */
     private static final int MIN_HELPER_MESSAGE_BYTES = 2 << 10;
 
+    /** A child's larger message is decoded while the controller serves the others. */
+    private static final int MAX_UNDEFERRED_BYTES = 1 << 20;
+    /** Of a message that has an object for every two bytes. */
+    private static final long DECODING_NS_PER_BYTE = 40;
+
+    private record DeferredAction(long dueNs, Runnable action) {}
+
     final Identity peer;
     final long number;
 
@@ -39,6 +48,7 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
     private final Parser<I> parser;
     private final Consumer<PendingOutput> outbox;
     private final Map<String, Long> lossTimesNsByReplica = new HashMap<>();
+    private final Queue<DeferredAction> deferredActions = new ArrayDeque<>();
     private long inputCount = 1;
     private long outputCount;
     private long keptAliveOutputCount;
@@ -117,6 +127,19 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
                 }
             }
         };
+    }
+
+    /** Runs the action of an input of {@code byteCount} bytes after those of the earlier inputs. */
+    void runInOrder(int byteCount, long nowNs, Runnable action) {
+        long deferredBytes = peer.role() == Role.CONTROLLER ? Math.max(0, byteCount - MAX_UNDEFERRED_BYTES) : 0;
+        deferredActions.add(new DeferredAction(nowNs + deferredBytes * DECODING_NS_PER_BYTE, action));
+        runDueActions(nowNs);
+    }
+
+    void runDueActions(long nowNs) {
+        while (!deferredActions.isEmpty() && deferredActions.element().dueNs - nowNs <= 0) {
+            deferredActions.remove().action.run();
+        }
     }
 
     /** One replica may lie, so the session ends only when two have lost their connection to the peer. */

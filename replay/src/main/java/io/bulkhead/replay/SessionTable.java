@@ -35,6 +35,7 @@ final class SessionTable {
 
     /** Makes two passes, so that helpers decode the later messages while the controller handles the first. */
     void executeInputs(List<SignedInput> inputs, long nowNs) {
+        openSessions.forEach(session -> session.runDueActions(nowNs));
         List<Runnable> actions = new ArrayList<>(inputs.size());
         for (SignedInput input : inputs) {
             Identity peer = identitiesByOrigin.computeIfAbsent(
@@ -91,9 +92,10 @@ final class SessionTable {
         actions.add(() -> session.countInput(body));
         if (body.hasMessage()) {
             Runnable delivery = session.prepareDelivery(body.getMessage(), helpers);
-            actions.add(() -> deliverMessage(session.peer, delivery));
+            actions.add(() ->
+                    session.runInOrder(body.getMessage().size(), nowNs, () -> deliverMessage(session.peer, delivery)));
         } else if (body.hasCloseReason()) {
-            actions.add(() -> session.close("the peer closed it"));
+            actions.add(() -> session.runInOrder(0, nowNs, () -> session.close("the peer closed it")));
         } else if (body.hasFalseOutput()) {
             actions.add(() -> alarms.addFalseOutput(session.peer, body.getFalseOutput(), nowNs));
         }

@@ -46,6 +46,7 @@ final class ReplayFixture
     final List<String> replies = new ArrayList<>();
 
     final Replay replay;
+    Executor controller = Runnable::run;
 
     BiConsumer<Connection<StringValue>, String> onRequest = (connection, text) -> {};
 
@@ -58,7 +59,11 @@ final class ReplayFixture
         Executor direct = Runnable::run;
         PeerEndpoint peers = new PeerEndpoint(this, SignedInput.Builder::build, 1, () -> GENERATION);
         replay = new Replay(
-                new ReplayContext(REPLICAS, this, this, new ReplayExecutors(direct, List.of(direct), direct, direct)),
+                new ReplayContext(
+                        REPLICAS,
+                        this,
+                        this,
+                        new ReplayExecutors(task -> controller.execute(task), List.of(direct), direct, direct)),
                 peers);
         peers.onConnected(new GatewayConnection(), GATEWAY);
         Long2ObjectMap<ByteString> table = new Long2ObjectOpenHashMap<>();
@@ -121,7 +126,7 @@ final class ReplayFixture
 
     @Override
     public Endpoint<?, ?> findEndpoint(Identity peer) {
-        return new Endpoint<>(StringValue.parser(), 100, this);
+        return new Endpoint<>(StringValue.parser(), peer.equals(GATEWAY) ? 100 : 8 << 20, this);
     }
 
     @Override

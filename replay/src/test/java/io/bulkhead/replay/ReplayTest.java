@@ -16,6 +16,7 @@ import io.bulkhead.replay.wire.LeaderData;
 import io.bulkhead.replication.Write;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.Role;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +107,44 @@ final class ReplayTest {
 
         assertThat(fixture.events.stream().anyMatch(event -> event.startsWith("suspected 1")))
                 .isEqualTo(isSuspected);
+    }
+
+    @Test
+    void overloadedReplicaDoesNotSuspectALeaderThatIsAsSlow() {
+        fixture.onRequest = this::searchAndReply;
+        List<Runnable> backlog = new ArrayList<>();
+        fixture.controller = backlog::add;
+
+        for (int task = 1; task <= 60; task++) {
+            fixture.addRequest("search");
+            fixture.advanceTime(300);
+            backlog.forEach(Runnable::run);
+            backlog.clear();
+            fixture.executeBatch(createCompletion(task, 11));
+        }
+
+        assertThat(fixture.replies).hasSize(59);
+        assertThat(fixture.events).isEmpty();
+    }
+
+    @Test
+    void largeMessageOfAChildDelaysOnlyItsOwnSession() {
+        List<String> received = new ArrayList<>();
+        fixture.onRequest = (connection, text) -> received.add(text.strip());
+        Identity child = new Identity(Role.CONTROLLER, "north", "north-1");
+        fixture.addInput(child, SessionInput.newBuilder());
+        for (String text : List.of("large" + " ".repeat(7 << 20), "next")) {
+            fixture.addInput(
+                    child,
+                    SessionInput.newBuilder().setMessage(StringValue.of(text).toByteString()));
+        }
+        fixture.addRequest("request");
+
+        fixture.executeBatch(ByteString.EMPTY);
+        assertThat(received).containsExactly("request");
+
+        fixture.advanceTime(300);
+        assertThat(received).containsExactly("request", "large", "next");
     }
 
     @Test

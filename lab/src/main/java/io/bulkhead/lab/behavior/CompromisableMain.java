@@ -1,35 +1,34 @@
 package io.bulkhead.lab.behavior;
 
-import io.bulkhead.node.DomainFactory;
 import io.bulkhead.adversary.Behavior;
-import io.bulkhead.transport.ConnectionListener;
-import io.bulkhead.openflow.DataPlane;
-import io.bulkhead.model.DomainInventory;
-import io.bulkhead.controller.Environment;
-import io.bulkhead.attestation.InputSigner;
-import io.bulkhead.attestation.wire.ReplicaOutput;
-import io.bulkhead.agreement.wire.SignedInput;
-import io.bulkhead.replication.StoreContents;
-import java.util.function.Supplier;
 import io.bulkhead.adversary.Lie;
 import io.bulkhead.adversary.LieTiming;
 import io.bulkhead.adversary.LyingDomain;
 import io.bulkhead.adversary.LyingRegion;
+import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.CertificateSigner;
+import io.bulkhead.attestation.InputSigner;
+import io.bulkhead.attestation.wire.ReplicaOutput;
+import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.domain.DomainController;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.model.DomainInventory;
 import io.bulkhead.node.ControllerProcess;
+import io.bulkhead.node.DomainFactory;
 import io.bulkhead.node.DomainFactory.DomainLeader;
 import io.bulkhead.node.ParentProcess;
 import io.bulkhead.node.RegionFactory.RegionLeader;
-import io.bulkhead.transport.Credentials;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.transport.ConnectionListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /** Runs the replica whose directory is the only argument. It is honest until its {@link LieFile} says otherwise. */
 public final class CompromisableMain {
@@ -47,10 +46,11 @@ public final class CompromisableMain {
         poller.start();
         ProcessDirectory process = new ProcessDirectory(directory);
         // The credentials are in use until the process exits.
-InputSigner signer = new CertificateSigner(process.loadCredentials());
-if (process.readConfig(ControllerConfig.class).isParent()) {
-new ParentProcess(process, new LyingReplica(lie::get, signer)).run();
-return; }
+        InputSigner signer = new CertificateSigner(process.loadCredentials());
+        if (process.readConfig(ControllerConfig.class).isParent()) {
+            new ParentProcess(process, new LyingReplica(lie::get, signer)).run();
+            return;
+        }
         ControllerProcess.run(
                 directory,
                 addInputFlood(lie::get, signer, (inventory, store, environment, dataPlane) -> {
@@ -74,21 +74,27 @@ return; }
                 });
     }
 
-    private static DomainFactory addInputFlood(Supplier<Optional<Lie>> lies, InputSigner signer, DomainFactory factory) {
-return new DomainFactory() {
-@Override
-public DomainLeader createLeader(DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane) {
-return factory.createLeader(inventory, store, environment, dataPlane);
-}
+    private static DomainFactory addInputFlood(
+            Supplier<Optional<Lie>> lies, InputSigner signer, DomainFactory factory) {
+        return new DomainFactory() {
+            @Override
+            public DomainLeader createLeader(
+                    DomainInventory inventory, StoreContents store, Environment environment, DataPlane dataPlane) {
+                return factory.createLeader(inventory, store, environment, dataPlane);
+            }
 
-@Override
-public ConnectionListener<ReplicaOutput, SignedInput> wrapUplink(ConnectionListener<ReplicaOutput, SignedInput> listener) {
-return new DomainInputFlood(listener, signer).start(() -> lies.get().filter(lie -> lie.behavior() == Behavior.INPUT_FLOOD).isPresent());
-}
-};
-}
+            @Override
+            public ConnectionListener<ReplicaOutput, SignedInput> wrapUplink(
+                    ConnectionListener<ReplicaOutput, SignedInput> listener) {
+                return new DomainInputFlood(listener, signer)
+                        .start(() -> lies.get()
+                                .filter(lie -> lie.behavior() == Behavior.INPUT_FLOOD)
+                                .isPresent());
+            }
+        };
+    }
 
-private static void pollFile(LieFile file, AtomicReference<Optional<Lie>> lie) {
+    private static void pollFile(LieFile file, AtomicReference<Optional<Lie>> lie) {
         try {
             while (true) {
                 Thread.sleep(POLL_INTERVAL_MS);
