@@ -24,6 +24,9 @@ final class InputOffers {
     /** An account that does not reach the leader has its inputs offered at once, until the leader had this many. */
     private static final int MAX_UNFETCHED_OFFER_COUNT = 4;
 
+    /** Of one account. More could pile up while the leader stalls, and then exceed this replica's share there. */
+    private static final int MAX_OPEN_OFFER_COUNT = 16;
+
     private static final long REPEAT_INTERVAL_NS = MILLISECONDS.toNanos(20);
     /** An input that a leader refuses, as after the revocation of its key, must not count against it for ever. */
     private static final long MAX_WAIT_NS = SECONDS.toNanos(5);
@@ -111,8 +114,12 @@ final class InputOffers {
         }
         long overdueNs = isForwarded ? nowNs : nowNs - peers.extendTimeout(DELAY_NS);
         List<InputSlot> rejected = new ArrayList<>();
+        int openCount = 0;
         for (InputSlot slot : queue.slots) {
-            if (slot.sinceNs > overdueNs || !queue.offers.hasTokens(nowNs) || !queue.bytes.hasTokens(nowNs)) {
+            if (openCount == MAX_OPEN_OFFER_COUNT
+                    || slot.sinceNs > overdueNs
+                    || !queue.offers.hasTokens(nowNs)
+                    || !queue.bytes.hasTokens(nowNs)) {
                 break;
             }
             if (pool.isObsolete(slot.getInput())) {
@@ -127,6 +134,7 @@ final class InputOffers {
                     rejected.add(slot);
                 }
             }
+            openCount += offerTimesNs.containsKey(slot) ? 1 : 0;
         }
         rejected.forEach(pool::dequeueSlot);
     }

@@ -27,6 +27,9 @@ final class InputRelay {
     /** For this long after a follower has fetched an account's input, it gets that account's small ones unasked. */
     private static final long PUSH_DURATION_NS = SECONDS.toNanos(1);
 
+    /** A request is repeated long before a large input has arrived, and a second copy would delay the votes. */
+    private static final long TRANSIT_NS_PER_BYTE = 40;
+
     /** The signature checks that one peer may cause. */
     private static final class Share {
         /** Twice what a flood of one account makes an honest follower offer. */
@@ -183,7 +186,11 @@ final class InputRelay {
         long byteCount = 0;
         for (ByteString digest : new LinkedHashSet<>(request.getDigestsList())) {
             InputSlot slot = pool.findSlot(digest);
-            if (slot != null && slot.input != null && byteCount < EntryDownload.MAX_REPLY_BYTES) {
+            if (slot != null
+                    && slot.input != null
+                    && byteCount < EntryDownload.MAX_REPLY_BYTES
+                    && peers.getNowNs() >= slot.transitEndNs[requester]) {
+                slot.transitEndNs[requester] = peers.getNowNs() + slot.getByteCount() * TRANSIT_NS_PER_BYTE;
                 reply.addInputDigests(digest).addInputs(slot.input);
                 byteCount += slot.getByteCount();
                 if (slot.queue != null) {

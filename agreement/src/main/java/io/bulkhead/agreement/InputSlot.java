@@ -20,6 +20,9 @@ final class InputSlot {
     @Nullable
     InputQueue queue;
 
+    /** By replica: until when the copy that it was sent may still be in transit. */
+    final long[] transitEndNs = new long[Quorums.REPLICA_COUNT];
+
     long sinceNs;
     long proposedView = -1;
     /** The last committed batch that has the input, or 0. */

@@ -22,8 +22,10 @@ final class ReplicaMesh implements ConnectionListener<ReplicaMessage, ReplicaMes
      * The size covers a store entry with all flows, and the byte rate exceeds that of an honest replica's replies. Each
      * message to a peer adds to its allowance, so the message rate limits only what no message of this replica causes.
      */
-    static final PeerLimits LIMITS =
+    private static final PeerLimits LIMITS =
             new PeerLimits(72 << 20, 128 << 20, 72 << 20, 4_000, 1_000, Agreement.MAX_MESSAGE_FIELD_COUNT);
+
+    private static final int MAX_UNDROPPED_BYTES = 128 << 10;
 
     private final List<String> replicaNames;
     private final AgreementLoop loop;
@@ -50,8 +52,9 @@ final class ReplicaMesh implements ConnectionListener<ReplicaMessage, ReplicaMes
 
     void send(int replica, ReplicaMessage message) {
         Connection<ReplicaMessage> connection = connections.get(replica);
-        // The protocol repeats what a slow replica has missed.
-        if (connection != null && connection.isWritable()) {
+        // The protocol repeats what a slow replica has missed. One large reply must not cost the votes behind it,
+        // though.
+        if (connection != null && (connection.isWritable() || message.getSerializedSize() <= MAX_UNDROPPED_BYTES)) {
             connection.send(message);
         }
     }
