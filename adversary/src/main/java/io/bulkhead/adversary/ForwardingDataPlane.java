@@ -1,7 +1,6 @@
 package io.bulkhead.adversary;
 
 import io.bulkhead.openflow.DataPlane;
-import io.bulkhead.openflow.wire.PortCounters;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.Consumer;

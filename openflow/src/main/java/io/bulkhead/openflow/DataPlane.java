@@ -1,7 +1,6 @@
 package io.bulkhead.openflow;
 
 import io.bulkhead.model.IpProtocol;
-import io.bulkhead.openflow.wire.PortCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -113,6 +112,9 @@ public interface DataPlane {
 
     /** Passes the counters of a switch's ports to {@code onRead}; never, if the switch does not provide them. */
     void readPortCounters(int switchNumber, Consumer<List<PortCounters>> onRead);
+
+    /** The packet counts of one port. A count that the switch does not keep is negative. */
+    record PortCounters(int port, long receivedCount, long sentCount) {}
 
     /**
      * How a synchronized switch differed from the desired state.

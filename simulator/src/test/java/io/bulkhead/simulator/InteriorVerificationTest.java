@@ -20,6 +20,7 @@ import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
@@ -46,6 +47,7 @@ class InteriorVerificationTest {
     private static final FlowSpec REGIONAL = createFlow(2, "host-a0", "host-b3");
     private static final FlowSpec REMOTE = createFlow(3, "host-a0", "host-e3");
     private static final FlowSpec BYSTANDER = createFlow(4, "host-a2", "host-b2");
+    private static final List<FlowSpec> FLOWS_FROM_A0 = List.of(LOCAL, REGIONAL, REMOTE);
 
     private final Scheduler scheduler = new Scheduler(1, null);
     private final List<FlowSpec> flows = new ArrayList<>();
@@ -107,6 +109,144 @@ class InteriorVerificationTest {
             assertNoAlarms();
         }
         assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    @Test
+    void flowIsDownWhileItsEntryIsDeletedAgainAfterEachRepair() {
+        startCluster(false);
+        Host tool = new Host(scheduler, "tool");
+        tool.repeat(20 * MILLISECOND_NS, this::deleteIngressEntries);
+        runSeconds(35);
+        FLOWS_FROM_A0.forEach(flow -> assertHealth(flow, Level.DOWN, Cause.RULE_MISSING));
+
+        tool.kill();
+        runSeconds(65);
+        assertAllFlowsAreHealthy();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a0, false", "a3, false", "e3, false", "a0, true", "b3, true", "e3, true"})
+    void accessPortThatIsDownMakesItsFlowsDownAndMovesNone(String switchName, boolean hasRegions) {
+        startCluster(hasRegions);
+        String endpoint = "host-" + switchName;
+        List<List<PathRecord>> paths = listPaths();
+        fabric.setAccessPortUp(endpoint, false);
+        runSeconds(3);
+        assertOnlyFlowsOfEndpointAreDown(endpoint);
+        assertAlarm(switchName.substring(0, 1), "access_port_down", endpoint);
+
+        failOverAllGroups();
+        assertOnlyFlowsOfEndpointAreDown(endpoint);
+
+        fabric.setAccessPortUp(endpoint, true);
+        failOverAllGroups();
+        assertAllFlowsAreHealthy();
+        assertThat(listPaths()).isEqualTo(paths);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void disconnectedIngressSwitchMakesItsFlowsUnknown(boolean hasRegions) {
+        startCluster(hasRegions);
+        Host ingress = fabric.getEndpointSwitch("host-a0").getHost();
+        ingress.closeConnections();
+        scheduler.runFor(MILLISECOND_NS);
+        ingress.setIsolated(true);
+        runSeconds(20);
+        FLOWS_FROM_A0.forEach(flow -> assertHealth(flow, Level.UNKNOWN, Cause.INGRESS_SWITCH_DISCONNECTED));
+        assertHealth(BYSTANDER, Level.OK, Cause.NONE);
+        assertThat(lostPacketCount).isZero();
+
+        fabric.setLinkCut(getWire("a1", "a3").link().id(), true, 0);
+        runSeconds(20);
+        FLOWS_FROM_A0.forEach(
+                flow -> assertThat(getRecord(flow).getHealth().getLevel()).isIn(Level.UNKNOWN, Level.DOWN));
+
+        ingress.setIsolated(false);
+        runSeconds(20);
+        assertAllFlowsAreHealthy();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, false, 0", "a, false, 40", "a, true, 0"})
+    void flowsLeaveASlowLinkWithoutLossUnlessTheyMeetTheirBound(String domain, boolean hasRegions, long roundTripMs) {
+        setConditions(1, 40, roundTripMs, 0);
+        startCluster(hasRegions);
+        FlowSpec tolerant = createFlow(5, "host-" + domain + "0", "host-" + domain + "3").toBuilder()
+                .setMaxLatencyUs(500_000)
+                .build();
+        addFlow(tolerant);
+        Wire slow = getWire(domain + "0", domain + "1");
+        fabric.setExtraLatency(slow, 100 * MILLISECOND_NS);
+        runSeconds(40);
+
+        assertThat(listFlowsOn(slow)).containsExactly(tolerant);
+        assertThat(lostPacketCount).isZero();
+        assertAllFlowsAreHealthy();
+        assertAlarm(domain, "interior_link_slow", slow.link().id());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, 90, false", "1, 30, false", "0.1, 90, true"})
+    void firstLegsAndLocalFlowsLeaveALossyLink(double lossRate, int deadlineSeconds, boolean hasRegions) {
+        startCluster(hasRegions);
+        Wire lossy = getWire("a0", "a1");
+        fabric.setFrameFilter((wire, frame) -> !wire.equals(lossy) || !scheduler.drawChance(lossRate));
+        runSeconds(deadlineSeconds);
+
+        assertThat(listFlowsOn(lossy)).isEmpty();
+        assertThat(lostPacketCount).isZero();
+        assertAllFlowsAreHealthy();
+        assertAlarm("a", "interior_link_lossy", lossy.link().id());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LATENCY_EXCEEDED, false", "PACKET_LOSS, false", "LATENCY_EXCEEDED, true", "PACKET_LOSS, true"})
+    void flowWithNothingBetterKeepsItsPathAndIsDegraded(Cause cause, boolean hasRegions) {
+        startCluster(hasRegions);
+        fabric.setLinkCut(getWire("a0", "a2").link().id(), true, 0);
+        fabric.setLinkCut(getWire("a0", "a3").link().id(), true, 0);
+        Wire impaired = getWire("a0", "a1");
+        List<List<PathRecord>> paths = listPaths();
+        if (cause == Cause.PACKET_LOSS) {
+            fabric.setFrameFilter((wire, frame) -> !wire.equals(impaired) || !scheduler.drawChance(0.1));
+        } else {
+            fabric.setExtraLatency(impaired, 100 * MILLISECOND_NS);
+        }
+        runSeconds(100);
+        FLOWS_FROM_A0.forEach(flow -> assertHealth(flow, Level.DEGRADED, cause));
+        assertHealth(BYSTANDER, Level.OK, Cause.NONE);
+        assertThat(listPaths()).isEqualTo(paths);
+
+        FlowSpec added = createFlow(5, "host-a0", "host-e3");
+        addFlow(added);
+        assertThat(getRecord(added).getState()).isEqualTo(FlowState.INSTALLED);
+        assertHealth(added, Level.DEGRADED, cause);
+
+        fabric.setFrameFilter((wire, frame) -> true);
+        fabric.setExtraLatency(impaired, 0);
+        runSeconds(70);
+        assertThat(lostPacketCount).isZero();
+        assertAllFlowsAreHealthy();
+    }
+
+    private void failOverAllGroups() {
+        cluster.getGroups().forEach(group -> group.injectFault(Fault.KILL, SECOND_NS, false));
+        runSeconds(10);
+    }
+
+    private void assertOnlyFlowsOfEndpointAreDown(String endpoint) {
+        for (FlowSpec flow : flows) {
+            boolean isDown =
+                    flow.getSource().equals(endpoint) || flow.getDestination().equals(endpoint);
+            assertHealth(flow, isDown ? Level.DOWN : Level.OK, isDown ? Cause.ACCESS_PORT_DOWN : Cause.NONE);
+        }
+    }
+
+    private List<FlowSpec> listFlowsOn(Wire wire) {
+        return flows.stream()
+                .filter(flow -> latestDeliveries.get(flow).contains(wire))
+                .toList();
     }
 
     private void setConditions(long jitterMs, long spikeMs, long roundTripMs, int counterAgeMs) {

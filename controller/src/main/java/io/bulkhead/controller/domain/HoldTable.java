@@ -108,7 +108,7 @@ final class HoldTable {
                             flow == null ? null : flow.getReservations(),
                             reverse == null ? null : reverse.getReservations(),
                             legFinder),
-                    offer -> reserve.getRequest().getExcludesImpairedLinks()
+                    offer -> reserve.getExcludesImpairedLinks()
                             || !(offer.legs().isEmpty() || offer.answer().hasCorrection()));
         } catch (RuntimeException e) {
             // A search changes no state, so the other flows of the batch can go on.

@@ -2,7 +2,7 @@ package io.bulkhead.controller.domain;
 
 import io.bulkhead.controller.Environment;
 import io.bulkhead.openflow.DataPlane;
-import io.bulkhead.openflow.wire.PortCounters;
+import io.bulkhead.openflow.DataPlane.PortCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;

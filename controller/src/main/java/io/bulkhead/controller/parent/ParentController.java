@@ -13,6 +13,7 @@ import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LatencyAuditor;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
@@ -65,6 +66,7 @@ public final class ParentController implements Controller {
     private final RouteMonitor monitor;
     private final LatencyAuditor auditor;
 
+    private final FindingTracker findings;
     private final Operations operations;
     private final ReportHandler reports;
     private final ChildSessions childSessions;
@@ -100,7 +102,8 @@ public final class ParentController implements Controller {
         auditor = new LatencyAuditor(environment, routes, children, deadlines, engine.failures, trust);
         RequestHandler requests = new RequestHandler(context, engine);
         operations = new Operations(context, store, engine, requests);
-        reports = new ReportHandler(context, engine, monitor, operations, auditor);
+        findings = new FindingTracker(context, engine);
+        reports = new ReportHandler(context, engine, monitor, operations, findings, auditor);
         childSessions = new ChildSessions(context, engine, reports, nowNs);
         quarantines = new Quarantines(topology, store, batch, counters, children, trust, childSessions);
         overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger);
@@ -133,6 +136,7 @@ public final class ParentController implements Controller {
                         store,
                         monitor,
                         attribution,
+                        findings,
                         overviews,
                         operations,
                         quarantines,
@@ -144,6 +148,7 @@ public final class ParentController implements Controller {
     private void restoreFlows(StoreContents store, long nowNs) {
         List<FlowRecord> records = FlowRecords.readRecords(store);
         engine.restoreFlows(records, nowNs);
+        findings.restoreFindings();
         feed.append(
                 records.stream()
                         .filter(record -> !record.getSuperseded() && !record.hasInheritance())
@@ -215,6 +220,7 @@ public final class ParentController implements Controller {
         childSessions.checkLags(context.deadlines(), nowNs);
         context.trust().refresh(nowNs);
         engine.checkTimeouts(nowNs);
+        findings.applyFindings(nowNs);
         operations.runTick(nowNs);
         quarantines.sendRequests();
     }

@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LatencyAuditor;
 import io.bulkhead.controller.parent.detection.LiarEvacuator;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
@@ -40,6 +41,7 @@ public final class ReportHandler {
     private final FailureHandler failures;
     private final RouteMonitor monitor;
     private final Operations operations;
+    private final FindingTracker findings;
 
     private final LatencyAuditor auditor;
     private final LiarEvacuator liarEvacuator;
@@ -51,9 +53,11 @@ public final class ReportHandler {
             UpdateEngine engine,
             RouteMonitor monitor,
             Operations operations,
+            FindingTracker findings,
             LatencyAuditor auditor) {
         this.context = context;
         this.engine = engine;
+        this.findings = findings;
         flows = context.flows();
         routes = context.routes();
         network = context.network();
@@ -112,6 +116,9 @@ public final class ReportHandler {
         context.changes().onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
         if (report.hasMembers() && child.isRegion) {
             child.setMembers(report.getMembers().getMembersList());
+        }
+        if (report.hasFindings()) {
+            findings.onFindings(child, report.getFindings(), nowNs);
         }
         if (report.hasAlarms()) {
             child.setAlarms(report.getAlarms().getAlarmsList().stream()

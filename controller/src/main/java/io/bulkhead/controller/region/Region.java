@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.ReportHandler;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.TokenBucket;
+import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
 import io.bulkhead.controller.parent.operations.Operations;
@@ -48,6 +49,7 @@ public final class Region implements Uplink.Child {
     private final ObservationRelay relay;
     private final RegionAdvertiser advertiser;
     private final OperationRelay operationRelay;
+    private final FindingRelay findingRelay;
     private final Acknowledgements acknowledgements;
     private final TokenBucket reportLimit;
     private final Uplink uplink;
@@ -57,6 +59,7 @@ public final class Region implements Uplink.Child {
             StoreContents store,
             RouteMonitor monitor,
             LossAttribution attribution,
+            FindingTracker findings,
             OverviewBuilder overviews,
             Operations operations,
             Quarantines quarantines,
@@ -70,6 +73,7 @@ public final class Region implements Uplink.Child {
         losses = new InheritedLosses(context, routes, attribution);
         relay = new ObservationRelay(context, routes, monitor, report);
         advertiser = new RegionAdvertiser(context, overviews, report);
+        findingRelay = new FindingRelay(context, findings, report);
         operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
         acknowledgements = new Acknowledgements(context, report);
         reportLimit = new TokenBucket(
@@ -130,6 +134,7 @@ public final class Region implements Uplink.Child {
             acknowledgements.advance(session, nowNs);
             advertiser.addChanges(nowNs);
             operationRelay.addDrainedLegs(false, nowNs);
+            findingRelay.addFindings(false, nowNs);
             sendReportIfDue(session, nowNs);
             return;
         }
@@ -174,6 +179,7 @@ public final class Region implements Uplink.Child {
         relay.addPorts();
         advertiser.addAll(nowNs);
         operationRelay.addDrainedLegs(true, nowNs);
+        findingRelay.addFindings(true, nowNs);
         hello.setReport(report.takeReport());
     }
 

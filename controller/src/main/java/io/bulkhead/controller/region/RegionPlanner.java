@@ -395,6 +395,7 @@ final class RegionPlanner {
                             .setReverseFlowKey(request.reserve.getReverseFlowKey())
                             .setRequestId(request.requestId)
                             .setDryRun(isDryRun)
+                            .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks())
                             .setRequest(childRequest.request()));
         }
     }

@@ -11,7 +11,6 @@ import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
-import io.bulkhead.openflow.wire.PortCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;

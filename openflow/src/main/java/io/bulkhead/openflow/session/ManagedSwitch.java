@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.AuditResult;
+import io.bulkhead.openflow.DataPlane.PortCounters;
 import io.bulkhead.openflow.pipeline.ChangeSet;
 import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Difference;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
-import io.bulkhead.openflow.wire.PortCounters;
 import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntSet;

@@ -2,11 +2,12 @@ package io.bulkhead.openflow.session;
 
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.DataPlane.PortCounters;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.PacketMessages;
-import io.bulkhead.openflow.wire.PortCounters;
 import io.bulkhead.openflow.wire.PortState;
+import io.bulkhead.openflow.wire.PortStatistics;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class SwitchMonitor {
         List<PortCounters> counters = new ArrayList<>();
         session.sendQuery(Requests.PORT_COUNTER_READ, reply -> {
             if (Wire.getType(reply) == Wire.MULTIPART_REPLY && counters.size() <= TableRead.MAX_ITEM_COUNT) {
-                PortCounters.readCounters(reply, counters::add);
+                PortStatistics.readCounters(reply, counters::add);
                 if (Wire.isLastPart(reply)) {
                     onRead.accept(counters);
                 }

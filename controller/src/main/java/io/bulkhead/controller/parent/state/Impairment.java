@@ -7,6 +7,17 @@ import io.bulkhead.protocol.FlowHealth;
  *
  * @param health what its flows show until they have left it
  * @param fromIndex the index in {@link Route#domains} of the first domain that may be at fault
- * @param toIndex the same for the last. If they are equal, that domain has found the fault, and avoids it by itself.
+ * @param toIndex the same for the last.
  */
-public record Impairment(FlowHealth health, int fromIndex, int toIndex) {}
+public record Impairment(FlowHealth health, int fromIndex, int toIndex) {
+    private static final int NO_INDEX = -1;
+
+    /** For a fault that a child has found inside itself. That child avoids it, so searches need not avoid the child. */
+    public static Impairment fromFinding(FlowHealth health) {
+        return new Impairment(health, NO_INDEX, NO_INDEX);
+    }
+
+    public boolean isFoundByChild() {
+        return fromIndex == NO_INDEX;
+    }
+}

@@ -25,6 +25,9 @@ public abstract class Attempt {
     /** The domains answer, and nothing is held. */
     protected boolean isDryRun;
 
+    /** The domains offer no leg over a link that they have found lossy or slow. */
+    protected boolean excludesImpairedLinks;
+
     @Nullable
     Negotiation negotiation;
 

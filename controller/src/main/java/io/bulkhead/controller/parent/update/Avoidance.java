@@ -59,7 +59,7 @@ final class Avoidance {
 
     private void avoidImpairment(Path path) {
         Impairment impairment = path.findImpairment();
-        if (impairment == null || path.route == null) {
+        if (impairment == null || impairment.isFoundByChild() || path.route == null) {
             return;
         }
         for (int index = impairment.fromIndex(); index <= impairment.toIndex(); index++) {

@@ -127,7 +127,8 @@ public final class Negotiator<T extends Attempt> {
         Reserve.Builder template = Reserve.newBuilder()
                 .setFlowKey(attempt.flowKey)
                 .setReverseFlowKey(attempt.reverseKey)
-                .setDryRun(attempt.isDryRun);
+                .setDryRun(attempt.isDryRun)
+                .setExcludesImpairedLinks(attempt.excludesImpairedLinks);
         attempt.roundStartNs = nowNs;
         attempt.round = parent.rounds()
                 .beginRound(

@@ -87,6 +87,7 @@ final class Planner implements Negotiator.Listener<Update> {
             negotiation.replayRefusal(update.earlierShortage);
         }
         update.lastPathVersion = context.parent.counters().getLastVersion();
+        update.excludesImpairedLinks = move == null && flow.isCompliant();
         negotiator.beginNegotiation(update, negotiation);
     }
 

@@ -1,13 +1,16 @@
 package io.bulkhead.openflow.wire;
 
+import io.bulkhead.openflow.DataPlane.PortCounters;
 import java.util.function.Consumer;
 
-/** The packet counts of one port. A count that the switch does not keep is negative. */
-public record PortCounters(int port, long receivedCount, long sentCount) {
+/** Reads replies with port statistics. */
+public final class PortStatistics {
     // The layout of an ofp_port_stats.
     private static final int RECEIVED_OFFSET = 8;
     private static final int SENT_OFFSET = 16;
     private static final int ITEM_LENGTH = 112;
+
+    private PortStatistics() {}
 
     /** Passes the items in one part of a port statistics reply to {@code consumer}. */
     public static void readCounters(byte[] reply, Consumer<PortCounters> consumer) {

@@ -1,0 +1,109 @@
+package io.bulkhead.controller.parent.detection;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.protocol.Findings;
+import io.bulkhead.protocol.FlowFinding;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowHealth.Cause;
+import io.bulkhead.protocol.FlowHealth.Level;
+import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One child's findings, indexed, without the endpoints of other children and the values that are not defined. */
+public final class ChildFindings {
+    private static final FlowHealth PORT_DOWN = createHealth(Level.DOWN, Cause.ACCESS_PORT_DOWN);
+    private static final FlowHealth DISCONNECTED = createHealth(Level.UNKNOWN, Cause.INGRESS_SWITCH_DISCONNECTED);
+
+    private final int domain;
+    private final IntSet downEndpoints;
+    private final IntSet disconnectedEndpoints;
+
+    // The child chooses these keys, and HashMap stays fast when they collide.
+    private final Map<Long, ImpairedLeg> legsById = new HashMap<>();
+    private final Map<Long, FlowHealth> healthByFlowKey = new HashMap<>();
+
+    ChildFindings(BoundaryTopology topology, int domain, Findings findings) {
+        this.domain = domain;
+        downEndpoints = selectOwnEndpoints(topology, findings.getDownEndpointsList());
+        disconnectedEndpoints = selectOwnEndpoints(topology, findings.getDisconnectedEndpointsList());
+        for (ImpairedLeg leg : findings.getLegsList()) {
+            if (leg.getLegId() != 0 && isDefined(leg.getCause())) {
+                legsById.put(leg.getLegId(), leg);
+            }
+        }
+        for (FlowFinding finding : findings.getFlowsList()) {
+            Level level = finding.getHealth().getLevel();
+            if (level != Level.OK
+                    && level != Level.UNRECOGNIZED
+                    && isDefined(finding.getHealth().getCause())) {
+                // A copy has no unknown fields, which would reach the log.
+                FlowHealth health = createHealth(level, finding.getHealth().getCause());
+                finding.getFlowKeysList().forEach(key -> healthByFlowKey.put(key, health));
+            }
+        }
+    }
+
+    static FlowHealth createHealth(Level level, Cause cause) {
+        return FlowHealth.newBuilder().setLevel(level).setCause(cause).build();
+    }
+
+    private static boolean isDefined(Cause cause) {
+        return cause != Cause.NONE && cause != Cause.UNRECOGNIZED;
+    }
+
+    private IntSet selectOwnEndpoints(BoundaryTopology topology, List<Integer> numbers) {
+        IntSet selected = new IntLinkedOpenHashSet();
+        for (int number : numbers) {
+            EndpointEntry endpoint = topology.findEndpoint(number);
+            if (endpoint != null && endpoint.getDomain() == domain) {
+                selected.add(number);
+            }
+        }
+        return selected;
+    }
+
+    boolean isEmpty() {
+        return !concernsRoutes() && disconnectedEndpoints.isEmpty() && healthByFlowKey.isEmpty();
+    }
+
+    /** Returns whether it may concern flows that start in another child. */
+    boolean concernsRoutes() {
+        return hasImpairedLegs() || !downEndpoints.isEmpty();
+    }
+
+    public boolean hasImpairedLegs() {
+        return !legsById.isEmpty();
+    }
+
+    boolean isEndpointDown(int number) {
+        return downEndpoints.contains(number);
+    }
+
+    @Nullable
+    ImpairedLeg findLeg(long legId) {
+        return legsById.isEmpty() ? null : legsById.get(legId);
+    }
+
+    /** Returns what the child has found about {@code direction}, apart from its legs. */
+    @Nullable
+    FlowHealth findHealth(Flow direction) {
+        if (isEndpointDown(direction.source.getNumber()) || isEndpointDown(direction.destination.getNumber())) {
+            return PORT_DOWN;
+        }
+        if (disconnectedEndpoints.contains(direction.source.getNumber())) {
+            return DISCONNECTED;
+        }
+        return direction.source.getDomain() == domain ? healthByFlowKey.get(direction.key) : null;
+    }
+
+    public void addEndpoints(Findings.Builder target) {
+        target.addAllDownEndpoints(downEndpoints).addAllDisconnectedEndpoints(disconnectedEndpoints);
+    }
+}

@@ -1,0 +1,203 @@
+package io.bulkhead.controller.parent.detection;
+
+import com.google.common.math.IntMath;
+import com.google.common.primitives.UnsignedInts;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.TokenBucket;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Impairment;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.UpdateEngine;
+import io.bulkhead.protocol.Findings;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowHealth.Cause;
+import io.bulkhead.protocol.FlowHealth.Level;
+import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.protocol.RouteRecord;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Arrays;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the children's findings into the health of flows and the impairments of paths. It scans periodically while there
+ * are any, so a flow or path that is newer than a finding needs no special case.
+ */
+public final class FindingTracker {
+    private static final long SCAN_INTERVAL_NS = 500 * Timing.MS;
+
+    // Each change can rewrite the record of every flow that crosses the child.
+    private static final int CHANGE_BURST_COUNT = 10;
+    private static final long CHANGE_INTERVAL_NS = 2_000 * Timing.MS;
+
+    private final ParentContext context;
+    private final UpdateEngine engine;
+
+    /** Null until the child's first Hello. They outlast its session, since silence changes nothing. */
+    private final @Nullable ChildFindings[] findingsByDomain;
+
+    private final @Nullable Findings[] pendingByDomain;
+    private final TokenBucket[] changeLimits;
+
+    /** The directions that had a finding in the latest scan. */
+    private final Set<Flow> affectedFlows = new ObjectLinkedOpenHashSet<>();
+
+    private long nextScanNs;
+
+    public FindingTracker(ParentContext context, UpdateEngine engine) {
+        this.context = context;
+        this.engine = engine;
+        int domainCount = context.topology().getDomainCount();
+        findingsByDomain = new ChildFindings[domainCount];
+        pendingByDomain = new Findings[domainCount];
+        changeLimits = new TokenBucket[domainCount];
+        nextScanNs = context.getTimeNs();
+        Arrays.setAll(changeLimits, unused -> new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nextScanNs));
+    }
+
+    /** Keeps the restored flows' access ports down until their domains have reported to this controller. */
+    public void restoreFindings() {
+        for (Child child : context.children().getAll()) {
+            for (Flow flow : child.ingressFlows) {
+                FlowHealth health = flow.getHealth();
+                int domain = flow.destination.getDomain();
+                if (health != null
+                        && health.getCause() == Cause.ACCESS_PORT_DOWN
+                        && domain != context.topology().getOutsideDomain()) {
+                    engine.reportHealth(flow, domain, health);
+                    affectedFlows.add(flow);
+                }
+            }
+        }
+    }
+
+    /** A child's first findings apply at once, before its Hello makes the restored flows healthy. */
+    public void onFindings(Child child, Findings findings, long nowNs) {
+        pendingByDomain[child.number] = findings;
+        if (findingsByDomain[child.number] == null) {
+            applyFindings(nowNs);
+        }
+    }
+
+    public void applyFindings(long nowNs) {
+        for (int domain = 0; domain < pendingByDomain.length; domain++) {
+            Findings pending = pendingByDomain[domain];
+            if (pending != null && changeLimits[domain].tryAcquire(nowNs)) {
+                pendingByDomain[domain] = null;
+                findingsByDomain[domain] = new ChildFindings(context.topology(), domain, pending);
+                nextScanNs = nowNs;
+            }
+        }
+        if (nowNs - nextScanNs >= 0) {
+            nextScanNs = nowNs + SCAN_INTERVAL_NS;
+            addAffectedFlows();
+            affectedFlows.removeIf(direction -> !submitFindings(direction));
+        }
+    }
+
+    public @Nullable ChildFindings findChildFindings(int domain) {
+        return findingsByDomain[domain];
+    }
+
+    private void addAffectedFlows() {
+        boolean concernsRoutes = false;
+        for (Child child : context.children().getAll()) {
+            ChildFindings findings = findingsByDomain[child.number];
+            if (findings != null && !findings.isEmpty()) {
+                concernsRoutes |= findings.concernsRoutes();
+                for (Flow direction : child.ingressFlows) {
+                    if (findings.findHealth(direction) != null || hasImpairedFirstLeg(direction, findings)) {
+                        affectedFlows.add(direction);
+                    }
+                }
+            }
+        }
+        if (concernsRoutes) {
+            for (Route route : context.routes().getRoutes()) {
+                ChildFindings last = findingsByDomain[route.domains[route.domains.length - 1]];
+                if ((last != null && last.isEndpointDown(route.record.getEndpoint()))
+                        || combineLegs(route.getSourceDomain(), 0, route.record) != null) {
+                    route.paths.forEach(path -> affectedFlows.add(path.direction));
+                }
+            }
+        }
+    }
+
+    private static boolean hasImpairedFirstLeg(Flow direction, ChildFindings findings) {
+        return findings.hasImpairedLegs()
+                && direction.getPaths().stream()
+                        .anyMatch(path -> findings.findLeg(path.record.getFirstLegId()) != null);
+    }
+
+    /** Returns whether the direction still has a finding. */
+    private boolean submitFindings(Flow direction) {
+        if (direction.isRemoved()) {
+            return false;
+        }
+        boolean hasFinding = false;
+        for (Path path : direction.getPaths()) {
+            Impairment impairment = findImpairment(path);
+            engine.failures.impairPath(path, impairment);
+            hasFinding |= impairment != null;
+        }
+        hasFinding |= submitHealth(direction, direction.source.getDomain());
+        hasFinding |= submitHealth(direction, direction.destination.getDomain());
+        return hasFinding;
+    }
+
+    private boolean submitHealth(Flow direction, int domain) {
+        ChildFindings findings = findingsByDomain[domain];
+        if (findings == null) {
+            return domain != context.topology().getOutsideDomain();
+        }
+        FlowHealth health = findings.findHealth(direction);
+        engine.reportHealth(direction, domain, health);
+        return health != null;
+    }
+
+    /** A region leaves the paths of the group above to that group, which knows their latency. */
+    private @Nullable Impairment findImpairment(Path path) {
+        ImpairedLeg total = path.isPlacedHere() || path.isPlacedByChild()
+                ? combineLegs(path.direction.source.getDomain(), path.record.getFirstLegId(), path.record.getRoute())
+                : null;
+        if (total == null) {
+            return null;
+        }
+        long latencyUs = Integer.toUnsignedLong(path.record.getLatencyUs()) + total.getExcessLatencyUs();
+        if (total.getCause() == Cause.LATENCY_EXCEEDED
+                && latencyUs <= Integer.toUnsignedLong(path.flow.getSpec().getMaxLatencyUs())) {
+            return null;
+        }
+        Level level = total.getDeliversNothing() ? Level.DOWN : Level.DEGRADED;
+        return Impairment.fromFinding(ChildFindings.createHealth(level, total.getCause()));
+    }
+
+    /** Returns the total impairment of a first leg, which may be 0, and a route or a part of one; null if there is none. */
+    public @Nullable ImpairedLeg combineLegs(int sourceDomain, long firstLegId, RouteRecord route) {
+        ImpairedLeg total = addLeg(addLeg(null, sourceDomain, firstLegId), sourceDomain, route.getPrefixId());
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            total = addLeg(total, context.topology().getToDomain(route.getLinks(index)), route.getLegIds(index));
+        }
+        return total;
+    }
+
+    /** A leg ID counts only in {@code domain}, so that no child can name a path that does not cross it. */
+    private @Nullable ImpairedLeg addLeg(@Nullable ImpairedLeg total, int domain, long legId) {
+        ChildFindings findings = findingsByDomain[domain];
+        ImpairedLeg leg = findings == null ? null : findings.findLeg(legId);
+        if (leg == null) {
+            return total;
+        }
+        ImpairedLeg.Builder sum = total == null ? ImpairedLeg.newBuilder() : total.toBuilder();
+        if (total == null || total.getCause() == Cause.LATENCY_EXCEEDED) {
+            sum.setCause(leg.getCause());
+        }
+        int excessUs = UnsignedInts.min(leg.getExcessLatencyUs(), Integer.MAX_VALUE);
+        return sum.setExcessLatencyUs(IntMath.saturatedAdd(sum.getExcessLatencyUs(), excessUs))
+                .setDeliversNothing(sum.getDeliversNothing() || leg.getDeliversNothing())
+                .build();
+    }
+}

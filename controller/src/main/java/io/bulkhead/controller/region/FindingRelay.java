@@ -1,0 +1,105 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.detection.ChildFindings;
+import io.bulkhead.controller.parent.detection.FindingTracker;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Findings;
+import io.bulkhead.protocol.FlowFinding;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.ImpairedLeg;
+import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.routing.RegionLeg;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a region's parent its children's findings, under the parent's leg IDs, and the health of its flows. */
+final class FindingRelay {
+    private static final long SCAN_INTERVAL_NS = 500 * Timing.MS;
+
+    private final RegionContext context;
+    private final FindingTracker tracker;
+    private final UpwardReport report;
+    private Findings reportedFindings = Findings.getDefaultInstance();
+    private long scannedNs;
+
+    FindingRelay(RegionContext context, FindingTracker tracker, UpwardReport report) {
+        this.context = context;
+        this.tracker = tracker;
+        this.report = report;
+    }
+
+    /** Adds the findings to a Hello, or to another report if they have changed. */
+    void addFindings(boolean isHello, long nowNs) {
+        if (!isHello && nowNs - scannedNs < SCAN_INTERVAL_NS) {
+            return;
+        }
+        scannedNs = nowNs;
+        Findings findings = collectFindings();
+        if (isHello || !findings.equals(reportedFindings)) {
+            reportedFindings = findings;
+            report.editBackground().setFindings(findings);
+        }
+    }
+
+    private Findings collectFindings() {
+        Findings.Builder findings = Findings.newBuilder();
+        Map<FlowHealth, FlowFinding.Builder> flowsByHealth = new LinkedHashMap<>();
+        Map<Long, ImpairedLeg> legsById = new TreeMap<>();
+        boolean hasImpairedLegs = false;
+        for (Child child : context.children().getAll()) {
+            ChildFindings childFindings = tracker.findChildFindings(child.number);
+            if (childFindings != null) {
+                childFindings.addEndpoints(findings);
+                if (childFindings.hasImpairedLegs()) {
+                    hasImpairedLegs = true;
+                    addFirstLegs(child, legsById);
+                }
+            }
+            for (Flow flow : child.ingressFlows) {
+                if (flow.getHealth() != null) {
+                    flowsByHealth
+                            .computeIfAbsent(
+                                    flow.getHealth(),
+                                    health -> FlowFinding.newBuilder().setHealth(health))
+                            .addFlowKeys(flow.key);
+                }
+            }
+        }
+        if (hasImpairedLegs) {
+            addRegionLegs(legsById);
+        }
+        flowsByHealth.values().forEach(findings::addFlows);
+        return findings.addAllLegs(legsById.values()).build();
+    }
+
+    private void addFirstLegs(Child child, Map<Long, ImpairedLeg> legsById) {
+        for (Flow flow : child.ingressFlows) {
+            for (Path path : flow.getPaths()) {
+                long legId = path.record.getFirstLegId();
+                addLeg(legId, tracker.combineLegs(child.number, legId, RouteRecord.getDefaultInstance()), legsById);
+            }
+        }
+    }
+
+    private void addRegionLegs(Map<Long, ImpairedLeg> legsById) {
+        for (Route route : context.routes().getRoutes()) {
+            if (route.isInherited && tracker.combineLegs(route.getSourceDomain(), 0, route.record) != null) {
+                for (RegionLeg leg : RegionLeg.splitRoute(context.topology(), route.record)) {
+                    addLeg(leg.id(), tracker.combineLegs(route.getSourceDomain(), 0, leg.route()), legsById);
+                }
+            }
+        }
+    }
+
+    private static void addLeg(long legId, @Nullable ImpairedLeg impairment, Map<Long, ImpairedLeg> legsById) {
+        if (impairment != null) {
+            legsById.put(legId, impairment.toBuilder().setLegId(legId).build());
+        }
+    }
+}
