@@ -44,6 +44,9 @@ failover: the new leader parses the whole store, with a cold JIT compiler.
 
 ## Model
 
-`controller/src/test/resources/models/update.pml` has two leaders, an ingress, a transit domain and packets. Spin finds no error in
-27,583 states, and finds one for each of four deliberate defects: commit before prepare, retire before the drain, no fencing, and a
-leader elected from an old disk.
+`controller/src/test/resources/models/update.pml` has two leaders, an ingress with an active and a standby path, a transit domain, a
+link failure and packets. Spin finds no error in 434,814 states, with one update for each leader, and finds one for each of nine deliberate
+defects. `REMOVE_DURING_COMMIT` is the fault of 0.2.0, whose model had no link failure and so could not show it.
+
+Two transit domains did not finish in a minute, nor did one until the model dropped the state of a leader that both domains have fenced.
+One draft passed with every defect, because a wrong count kept its leaders from ever starting an update. The defects are the model's own test.

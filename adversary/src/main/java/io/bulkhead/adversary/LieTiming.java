@@ -1,11 +1,12 @@
 package io.bulkhead.adversary;
 
+import io.bulkhead.controller.Settings;
+
 /** How long a liar that knows the parent's deadlines waits, as a transit domain and as the domain of an endpoint. */
-public record LieTiming(long transitDelayNs, long endpointDelayNs) {
-    public static final LieTiming DEFAULT = fromDeadlines(1_000_000_000L, 3_000_000_000L);
+record LieTiming(long transitDelayNs, long endpointDelayNs) {
 
     /** Leaves a margin for the two messages' way through the parent's agreement. */
-    public static LieTiming fromDeadlines(long transitDeadlineNs, long endpointDeadlineNs) {
-        return new LieTiming(transitDeadlineNs * 8 / 10, endpointDeadlineNs * 9 / 10);
+    static LieTiming fromSettings(Settings settings) {
+        return new LieTiming(settings.deadlineNs() * 8 / 10, settings.endpointTimeoutNs() * 9 / 10);
     }
 }

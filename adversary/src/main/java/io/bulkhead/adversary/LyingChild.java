@@ -42,13 +42,12 @@ final class LyingChild implements Controller {
             Controller controller,
             Map<Integer, String> linkIdsByPort,
             Environment environment,
-            Supplier<Optional<Lie>> lies,
-            LieTiming timing) {
+            Supplier<Optional<Lie>> lies) {
         this.controller = controller;
         this.linkIdsByPort = linkIdsByPort;
         this.environment = environment;
         this.lies = lies;
-        this.timing = timing;
+        timing = LieTiming.fromSettings(environment.getSettings());
         nextRepeatNs = environment.getTimeNs();
     }
 

@@ -31,14 +31,13 @@ public final class LyingDomain implements Controller {
             DataPlane realDataPlane,
             Function<DataPlane, DomainController> controllerFactory,
             Environment environment,
-            Supplier<Optional<Lie>> lies,
-            LieTiming timing) {
+            Supplier<Optional<Lie>> lies) {
         dataPlane = new WithholdingDataPlane(
                 realDataPlane, () -> lies.get().filter(Lie::withholdsRules).isPresent());
         controller = controllerFactory.apply(dataPlane);
         Map<Integer, String> linkIds = inventory.getPortsList().stream()
                 .collect(Collectors.toMap(BoundaryPort::getNumber, BoundaryPort::getLinkId));
-        child = new LyingChild(controller, linkIds, environment, lies, timing);
+        child = new LyingChild(controller, linkIds, environment, lies);
         parentHandler = child.wrapParentHandler(controller.getParentHandler());
     }
 

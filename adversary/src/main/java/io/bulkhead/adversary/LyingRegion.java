@@ -36,13 +36,12 @@ public final class LyingRegion implements Controller {
             ParentInventory inventory,
             ParentController controller,
             Environment environment,
-            Supplier<Optional<Lie>> lies,
-            LieTiming timing) {
+            Supplier<Optional<Lie>> lies) {
         this.lies = lies;
         random = environment.getRandom();
         Map<Integer, String> linkIds = inventory.getBoundaryLinksList().stream()
                 .collect(Collectors.toMap(BoundaryLink::getNumber, BoundaryLink::getId));
-        child = new LyingChild(controller, linkIds, environment, lies, timing);
+        child = new LyingChild(controller, linkIds, environment, lies);
         parentHandler = child.wrapParentHandler(RewritingHandler.of(
                 controller.getParentHandler(), this::rewriteMessageFromParent, this::rewriteMessageToParent));
         childHandler = RewritingHandler.of(

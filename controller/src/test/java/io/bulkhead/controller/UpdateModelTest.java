@@ -33,14 +33,25 @@ class UpdateModelTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"COMMIT_BEFORE_PREPARE", "RETIRE_BEFORE_DRAIN", "NO_FENCING", "NO_VOTE_GATE"})
+    @ValueSource(
+            strings = {
+                "GO_BEFORE_READY",
+                "READY_BEFORE_LOG",
+                "GO_BEFORE_LOG",
+                "RETIRE_BEFORE_DRAIN",
+                "NO_FENCING",
+                "NO_VOTE_GATE",
+                "REMOVE_DURING_COMMIT",
+                "RESELECT_FAILED",
+                "IGNORE_STATUS_EPOCH"
+            })
     void brokenProtocolIsCaught(String defect) throws Exception {
-        assertThat(checkModel(defect)).contains("assertion violated has_hop[packet_version]");
+        assertThat(checkModel(defect)).containsPattern("assertion violated is_(selection_whole|packet_delivered)");
     }
 
     /** A deposed leader blocks for ever, so -E accepts blocked processes in an end state. */
     private String checkModel(String macro) throws IOException, InterruptedException {
-        return runShell("spin -D" + macro + " -a '" + MODEL + "' && gcc -DSAFETY -w -o pan pan.c && ./pan -E");
+        return runShell("spin -D" + macro + " -a '" + MODEL + "' && gcc -O1 -DSAFETY -w -o pan pan.c && ./pan -E");
     }
 
     private String runShell(String command) throws IOException, InterruptedException {

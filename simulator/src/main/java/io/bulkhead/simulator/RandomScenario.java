@@ -12,7 +12,6 @@ import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Wire;
-import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +96,7 @@ public final class RandomScenario {
         try {
             boolean isFull = options.profile() == Profile.FULL;
             if (isFull) {
-                scheduler.setConditions(Conditions.draw(scheduler));
+                scheduler.setConditions(new RandomConditions(scheduler).drawConditions());
             }
             int scale = isFull && scheduler.drawChance(STORM_PROBABILITY) ? STORM_SCALE : 1;
             Network network = RandomNetwork.generate(scheduler, options.tierCount(), scale);
@@ -229,8 +228,9 @@ public final class RandomScenario {
         requests.createFlow();
         // A lying replica of the parent adds delays of its own, which the agreement's tests bound.
         if (options.mode() == ParentMode.MODEL) {
-            containment.waitUntilRerouted(liarCount * 1_000 * MILLISECOND_NS
-                    + REROUTE_STEP_COUNT * scheduler.getConditions().getMaxStepNs());
+            containment.waitUntilRerouted(
+                    liarCount * scheduler.getConditions().settings().deadlineNs()
+                            + REROUTE_STEP_COUNT * scheduler.getConditions().getMaxStepNs());
         }
     }
 }

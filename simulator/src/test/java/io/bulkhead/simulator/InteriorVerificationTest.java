@@ -256,7 +256,8 @@ class InteriorVerificationTest {
                 Conditions.FAST.maxCommitNs(),
                 Conditions.FAST.maxWorkerDelayNs(),
                 roundTripMs * MILLISECOND_NS,
-                counterAgeMs));
+                counterAgeMs,
+                Conditions.FAST.settings()));
     }
 
     private void startCluster(boolean hasRegions) {

@@ -2,7 +2,6 @@ package io.bulkhead.lab.behavior;
 
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.adversary.Lie;
-import io.bulkhead.adversary.LieTiming;
 import io.bulkhead.adversary.LyingDomain;
 import io.bulkhead.adversary.LyingRegion;
 import io.bulkhead.agreement.wire.SignedInput;
@@ -59,17 +58,12 @@ public final class CompromisableMain {
                             dataPlane,
                             wrapped -> new DomainController(inventory, store, environment, wrapped),
                             environment,
-                            lie::get,
-                            LieTiming.DEFAULT);
+                            lie::get);
                     return new DomainLeader(domain, domain.getParentHandler(), domain.getGatewayHandler());
                 }),
                 (inventory, store, environment) -> {
                     LyingRegion region = new LyingRegion(
-                            inventory,
-                            new ParentController(inventory, store, environment),
-                            environment,
-                            lie::get,
-                            LieTiming.DEFAULT);
+                            inventory, new ParentController(inventory, store, environment), environment, lie::get);
                     return new RegionLeader(region, region.getParentHandler(), region.getChildHandler());
                 });
     }

@@ -5,7 +5,6 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.bulkhead.adversary.Lie;
-import io.bulkhead.adversary.LieTiming;
 import io.bulkhead.adversary.LyingDomain;
 import io.bulkhead.adversary.LyingRegion;
 import io.bulkhead.controller.Controller;
@@ -177,7 +176,7 @@ public final class Cluster {
     private Controller createParent(String id, ParentInventory inventory, Leader leader, StoreContents store) {
         ParentController controller = new ParentController(inventory, store, leader);
         if (inventory.hasOutsideDomain()) {
-            LyingRegion region = new LyingRegion(inventory, controller, leader, () -> findLie(id), LieTiming.DEFAULT);
+            LyingRegion region = new LyingRegion(inventory, controller, leader, () -> findLie(id));
             addParentLeader(new Peer<>(leader.host, id, region.getChildHandler()));
             addChildLeader(leader.host, id, region.getParentHandler());
             return region;
@@ -223,8 +222,7 @@ public final class Cluster {
                     dataPlane,
                     wrapped -> new DomainController(inventory, store, leader, wrapped),
                     leader,
-                    () -> findLie(id),
-                    LieTiming.DEFAULT);
+                    () -> findLie(id));
 
             gatewayHandlers.put(id, new Peer<>(host, id, controller.getGatewayHandler()));
             addChildLeader(host, id, controller.getParentHandler());

@@ -5,6 +5,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.Settings;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.Scheduler;
@@ -62,6 +63,11 @@ final class Leader implements Environment {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    @Override
+    public Settings getSettings() {
+        return scheduler.getConditions().settings();
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.bulkhead.simulator.cluster;
 
+import com.google.common.reflect.Reflection;
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.ChildMessage;
@@ -16,16 +19,24 @@ import java.util.function.ObjDoubleConsumer;
 record ParentMachine(ParentController controller) implements StateMachine {
     private static final int MAX_MESSAGE_BYTES = 8 << 20;
 
-    static StateMachine.Factory createFactory(ParentInventory inventory) {
+    static StateMachine.Factory createFactory(ParentInventory inventory, Settings settings) {
         return new StateMachine.Factory() {
             @Override
             public StateMachine createMachine(StoreContents store, Generation generation) {
-                return new ParentMachine(new ParentController(inventory, store, generation));
+                return new ParentMachine(
+                        new ParentController(inventory, store, overrideSettings(generation, settings)));
             }
 
             @Override
             public void onPeerFailure(Identity peer) {}
         };
+    }
+
+    private static Environment overrideSettings(Environment environment, Settings settings) {
+        return Reflection.newProxy(
+                Environment.class,
+                (proxy, method, arguments) ->
+                        method.getName().equals("getSettings") ? settings : method.invoke(environment, arguments));
     }
 
     @Override

@@ -67,7 +67,8 @@ public final class ReplicatedParent {
         this.scheduler = scheduler;
         this.mode = mode;
         this.inputListener = inputListener;
-        machines = ParentMachine.createFactory(inventory);
+        machines =
+                ParentMachine.createFactory(inventory, scheduler.getConditions().settings());
         // Replica 1 leads the first view.
         int liarIndex =
                 mode == ParentMode.REPLICAS ? ReplicaGroup.NO_LIAR : scheduler.drawElement(List.of(0, 1, 1, 2, 3));

@@ -2,8 +2,10 @@ package io.bulkhead.simulator.runtime;
 
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
+import io.bulkhead.controller.Settings;
+
 /**
- * How slow the machines and the control network of a run are. None of this is a fault, so it excuses nothing.
+ * How slow the machines and the control network of a run are, and the parents' settings. None of this is a fault, so it excuses nothing.
  *
  * @param maxMessageDelayNs of most control messages
  * @param maxDelaySpikeNs of the other control messages
@@ -18,28 +20,10 @@ public record Conditions(
         long maxCommitNs,
         long maxWorkerDelayNs,
         long switchRoundTripNs,
-        int counterAgeMs) {
-    public static final Conditions FAST =
-            new Conditions(MILLISECOND_NS, 40 * MILLISECOND_NS, 5 * MILLISECOND_NS, 3 * MILLISECOND_NS, 0, 0);
-
-    private static final double SLOW_PROBABILITY = 0.3;
-
-    /** Draws each value separately, so that one slow part does not hide the races of the others. */
-    public static Conditions draw(Scheduler scheduler) {
-        return new Conditions(
-                drawDuration(scheduler, FAST.maxMessageDelayNs, 20),
-                drawDuration(scheduler, FAST.maxDelaySpikeNs, 300),
-                drawDuration(scheduler, FAST.maxCommitNs, 60),
-                drawDuration(scheduler, FAST.maxWorkerDelayNs, 50),
-                drawDuration(scheduler, 0, 80),
-                scheduler.drawChance(SLOW_PROBABILITY) ? scheduler.getRandom().nextInt(100, 2_001) : 0);
-    }
-
-    private static long drawDuration(Scheduler scheduler, long fastNs, long maxMs) {
-        return scheduler.drawChance(SLOW_PROBABILITY)
-                ? scheduler.drawDuration(Math.max(fastNs, 2 * MILLISECOND_NS), maxMs * MILLISECOND_NS)
-                : fastNs;
-    }
+        int counterAgeMs,
+        Settings settings) {
+    public static final Conditions FAST = new Conditions(
+            MILLISECOND_NS, 40 * MILLISECOND_NS, 5 * MILLISECOND_NS, 3 * MILLISECOND_NS, 0, 0, Settings.DEFAULTS);
 
     long getMaxSlowCommitNs() {
         return Math.max(60 * MILLISECOND_NS, 4 * maxCommitNs);
