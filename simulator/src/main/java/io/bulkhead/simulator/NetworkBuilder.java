@@ -30,10 +30,14 @@ final class NetworkBuilder {
         for (int index = 0; index < switchCount; index++) {
             Switch element = new Switch(INTERIOR_MARKER + domainId + index, domainId);
             added.add(element);
-            endpoints.add(new Endpoint(getEndpointId(domainId, index), element.id(), FIRST_IP + endpoints.size()));
+            addEndpoint(getEndpointId(domainId, index), element);
         }
         switches.addAll(added);
         return added;
+    }
+
+    void addEndpoint(String id, Switch element) {
+        endpoints.add(new Endpoint(id, element.id(), FIRST_IP + endpoints.size()));
     }
 
     /** Returns the link's ID, which names its ends. */

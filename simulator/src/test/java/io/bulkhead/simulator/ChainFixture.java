@@ -26,6 +26,9 @@ import java.util.function.BooleanSupplier;
 final class ChainFixture {
     static final long MS = 1_000_000;
 
+    /** A second endpoint on the first switch of the first domain. */
+    static final String TWIN_ENDPOINT = "twin";
+
     final ScriptedLiar liar = new ScriptedLiar();
     final Scheduler scheduler = new Scheduler(2, null);
     final Fabric fabric;
@@ -50,6 +53,8 @@ final class ChainFixture {
                                 from, to, Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), List.of()));
             }
         }
+        builder.addEndpoint(
+                TWIN_ENDPOINT, switchesByDomain.values().iterator().next().get(0));
         fabric = new Fabric(scheduler, builder.build());
         cluster = new Cluster(scheduler, fabric, Map.of(), liar, ParentMode.MODEL);
         runForMs(4_000);

@@ -8,9 +8,12 @@ import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Host;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Races between an update and a failure or a request, and what clients see meanwhile. */
@@ -87,6 +90,56 @@ class UpdateEngineTest {
 
         assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow.build())))
                 .isLessThan(1_000);
+    }
+
+    /** The cut lasts 300 ms, and all that b says of it arrives after the repair. */
+    @Test
+    void lateReportLeavesARepairedPath() {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("c"), 500);
+        int label = fixture.getRouteLabel(flow);
+        ScriptedLiar.Script transit = fixture.liar.getScript("b");
+        List<Report> reports = new ArrayList<>();
+        transit.reportFilter = report -> {
+            reports.add(report);
+            return Report.getDefaultInstance();
+        };
+        Map<byte[], Wire> frames = new LinkedHashMap<>();
+        fixture.fabric.setFrameFilter((wire, frame) -> !wire.to().getDomain().equals("a")
+                || !wire.from().getDomain().equals("b")
+                || frames.put(frame.toByteArray(), wire) != null);
+        fixture.cutLink("b");
+        fixture.runForMs(300);
+        fixture.fabric.setLinkCut(fixture.getWire("b").link().id(), false, ChainFixture.MS);
+        fixture.runForMs(2_000);
+
+        transit.reportFilter = report -> report;
+        fixture.fabric.setFrameFilter((wire, frame) -> true);
+        reports.forEach(report -> transit.sendReport(report.toBuilder()));
+        frames.forEach((bytes, wire) -> fixture.fabric.injectFrame(wire, bytes));
+
+        fixture.repeatTask(1, () -> assertThat(fixture.isForwarding(flow)).isTrue());
+        fixture.runForMs(3_000);
+        assertThat(fixture.getRouteLabel(flow)).isEqualTo(label);
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+    }
+
+    @Test
+    void flowWithinACutOffSwitchKeepsItsEntryAtATakeover() {
+        FlowSpec.Builder request = fixture.createFlow("a", "a");
+        FlowSpec flow = fixture.putFlow(request.setDestination(ChainFixture.TWIN_ENDPOINT), 500);
+        Host ingress = fixture.fabric.getEndpointSwitch(flow.getSource()).getHost();
+        ingress.setIsolated(true);
+        fixture.cutLink("a");
+        fixture.runForMs(10_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 1_000 * ChainFixture.MS, false);
+        fixture.runForMs(3_000);
+
+        ingress.setIsolated(false);
+
+        fixture.repeatTask(1, () -> assertThat(fixture.isForwarding(flow)).isTrue());
+        fixture.runForMs(10_000);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
     private double countHops(String domain) {

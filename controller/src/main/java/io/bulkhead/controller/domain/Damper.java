@@ -46,4 +46,8 @@ final class Damper {
     boolean isRecovering() {
         return isDown && !isReportedDown;
     }
+
+    boolean isReportedDown() {
+        return isReportedDown;
+    }
 }

@@ -117,6 +117,9 @@ public final class DomainController implements Controller {
         if (isNetworkChanged) {
             fences.updateFences();
         }
+        if (network.takeNewRepair()) {
+            hops.repairRoutes();
+        }
         boolean hasNetworkFailure = network.takeNewFailure();
         if (hasNetworkFailure) {
             context.legs.markBrokenLegs();

@@ -11,6 +11,8 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -258,9 +260,19 @@ final class HopTable {
         for (InstalledHop installed : hops.values()) {
             boolean isBroken = installed.installedLeg.isBroken || interior.network.isPortDown(installed.entryPort);
             if (isBroken && !installed.route.isFailed()) {
-                routes.failRoute(installed.route.label, nowNs);
+                routes.failRepairableRoute(installed.route, nowNs);
             }
         }
+    }
+
+    void repairRoutes() {
+        IntSet brokenLabels = new IntOpenHashSet();
+        for (InstalledHop installed : hops.values()) {
+            if (installed.route.isFailed() && isBroken(installed.hop, installed.getLeg())) {
+                brokenLabels.add(installed.route.label);
+            }
+        }
+        routes.repairRoutes(brokenLabels);
     }
 
     void addHops(Hello.Builder hello) {

@@ -139,6 +139,9 @@ final class IngressFlow {
         for (FlowPath path : paths) {
             stored.addPaths(path.createRecord());
         }
+        if (paths.isEmpty() && isWithinOneSwitch() && !programmedPaths.isEmpty()) {
+            stored.setRetainedPath(programmedPaths.get(0).createRecord());
+        }
         for (FlowPath path : replacedPaths) {
             if (!path.isRouteFailed()) {
                 stored.addReplacedPaths(path.createRecord()).setReplacedRevision(replacedRevision);

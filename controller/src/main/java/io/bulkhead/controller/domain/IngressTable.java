@@ -13,6 +13,7 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -89,8 +90,20 @@ final class IngressTable {
             flow.programmedRevision = flow.pathsRevision;
             flow.loggedStatus = flow.createStatus();
             programEntries(flow, flow.paths);
+            if (stored.hasRetainedPath()) {
+                restoreRetainedEntry(flow, stored.getRetainedPath());
+            }
             changeListener.accept(flow);
         }
+    }
+
+    private void restoreRetainedEntry(IngressFlow flow, StoredPath stored) {
+        Leg leg = interior.graph.createLeg(flow.getIngressSwitch(), new int[0], Leg.NO_EXIT_PORT);
+        FlowPath path =
+                resources.createPath(flow, stored.getVersion(), leg, DataPlane.NO_LABEL, stored.getBandwidthKbps());
+        programEntries(flow, List.of(path));
+        path.isBroken = true;
+        resources.discardPath(path);
     }
 
     @Nullable

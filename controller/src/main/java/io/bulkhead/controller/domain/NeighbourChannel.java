@@ -24,6 +24,9 @@ final class NeighbourChannel {
     /** Keeps a neighbour that changes its token in every frame from making this domain's reports look like churn. */
     private static final long MIN_TOKEN_REPORT_INTERVAL_NS = 50_000_000;
 
+    /** An older notice may name a route that has been repaired since. */
+    private static final long MAX_NOTICE_AGE_NS = 750_000_000;
+
     private static final long FRAME_COST_NS = 500_000;
     private static final int MAX_FRAME_BURST = 1000;
 
@@ -37,6 +40,12 @@ final class NeighbourChannel {
     private boolean isDown;
     private long sentToken;
     private long receivedToken;
+
+    // Lower bounds on the neighbour's time less this domain's, from its last two tokens. A delayed frame lowers only
+    // one.
+    private long clockOffsetNs;
+    private long earlierClockOffsetNs;
+
     private boolean isReplyDue;
     private long tokenIntervalNs;
     private long nextTokenAtNs;
@@ -63,7 +72,7 @@ final class NeighbourChannel {
         restartHandshake(nowNs);
     }
 
-    /** Returns the message, or null if it is over the rate limit or malformed. */
+    /** Returns the message, an empty one if it is late, or null if it is over the rate limit or malformed. */
     @Nullable
     NeighbourMessage receiveFrame(byte[] payload, long nowNs) {
         if (!frameLimiter.hasToken(nowNs) || payload.length > MAX_FRAME_BYTES) {
@@ -79,11 +88,16 @@ final class NeighbourChannel {
         if (sentToken != 0 && message.getToken() != 0) {
             acceptToken(message, nowNs);
         }
-        return message;
+        boolean isCurrent =
+                message.getReceivedToken() == sentToken && nowNs - message.getReceiverTimeNs() <= MAX_NOTICE_AGE_NS;
+        return isCurrent ? message : NeighbourMessage.getDefaultInstance();
     }
 
     private void acceptToken(NeighbourMessage message, long nowNs) {
         isReplyDue |= message.getReplyRequested();
+        long offsetNs = message.getTimeNs() - nowNs;
+        earlierClockOffsetNs = message.getToken() == receivedToken ? clockOffsetNs : offsetNs;
+        clockOffsetNs = offsetNs;
         if (message.getToken() != receivedToken) {
             // The frame may be a delayed copy with an old token; the reply to the handshake corrects that.
             receivedToken = message.getToken();
@@ -105,7 +119,7 @@ final class NeighbourChannel {
 
     void sendDueFrames(long nowNs) {
         if (!unsentRoutes.isEmpty()) {
-            sendFailedRoutes(unsentRoutes);
+            sendFailedRoutes(unsentRoutes, nowNs);
             if (routesSentOnce.isEmpty() && routesSentTwice.isEmpty()) {
                 nextRepeatAtNs = nowNs + REPEAT_INTERVAL_NS;
             }
@@ -113,7 +127,7 @@ final class NeighbourChannel {
             unsentRoutes.clear();
         } else if (!(routesSentOnce.isEmpty() && routesSentTwice.isEmpty()) && nowNs - nextRepeatAtNs >= 0) {
             routesSentTwice.addAll(routesSentOnce);
-            sendFailedRoutes(routesSentTwice);
+            sendFailedRoutes(routesSentTwice, nowNs);
             routesSentTwice = routesSentOnce;
             routesSentOnce = new IntArrayList();
             nextRepeatAtNs = nowNs + REPEAT_INTERVAL_NS;
@@ -121,6 +135,7 @@ final class NeighbourChannel {
         boolean isHandshakeDue = nowNs - nextTokenAtNs >= 0;
         if (sentToken != 0 && (isReplyDue || isHandshakeDue)) {
             sendFrame(NeighbourMessage.newBuilder()
+                    .setTimeNs(nowNs)
                     .setToken(sentToken)
                     .setReceivedToken(receivedToken)
                     .setReplyRequested(isHandshakeDue));
@@ -132,13 +147,16 @@ final class NeighbourChannel {
         }
     }
 
-    private void sendFailedRoutes(IntArrayList routeLabels) {
+    private void sendFailedRoutes(IntArrayList routeLabels, long nowNs) {
         if (isDown) {
             return;
         }
         for (int from = 0; from < routeLabels.size(); from += MAX_ROUTES_PER_FRAME) {
             int to = Math.min(routeLabels.size(), from + MAX_ROUTES_PER_FRAME);
-            sendFrame(NeighbourMessage.newBuilder().addAllFailedRoutes(routeLabels.subList(from, to)));
+            sendFrame(NeighbourMessage.newBuilder()
+                    .setReceivedToken(receivedToken)
+                    .setReceiverTimeNs(nowNs + Math.max(clockOffsetNs, earlierClockOffsetNs))
+                    .addAllFailedRoutes(routeLabels.subList(from, to)));
         }
     }
 

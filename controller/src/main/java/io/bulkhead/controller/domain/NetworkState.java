@@ -145,6 +145,7 @@ final class NetworkState {
     private long connectDeadlineNs;
     private boolean isChanged = true;
     private boolean hasNewFailure;
+    private boolean hasNewRepair;
 
     NetworkState(DomainInventory inventory, int linkCount) {
         for (SwitchEntry entry : inventory.getSwitchesList()) {
@@ -256,7 +257,8 @@ final class NetworkState {
         LinkEnd first = link.ends.get(0);
         LinkEnd last = link.ends.get(link.ends.size() - 1);
         boolean isDown = first.isDown || last.isDown || link.isMiscabled;
-        hasNewFailure |= isDown && !link.damper.isDown();
+        hasNewFailure |= isDown && !link.damper.isReportedDown();
+        hasNewRepair |= !isDown && link.damper.isReportedDown();
         link.damper.setReport(isDown, first.isUp && last.isUp, nowNs);
         if (link.damper.isRecovering()) {
             recoveringDampers.add(link.damper);
@@ -314,6 +316,13 @@ final class NetworkState {
     boolean takeNewFailure() {
         boolean result = hasNewFailure;
         hasNewFailure = false;
+        return result;
+    }
+
+    /** Returns whether a link or a port has regained its signal since the last call. */
+    boolean takeNewRepair() {
+        boolean result = hasNewRepair;
+        hasNewRepair = false;
         return result;
     }
 
@@ -382,7 +391,7 @@ final class NetworkState {
     }
 
     boolean isLinkDown(int linkNumber) {
-        return Objects.requireNonNull(links[linkNumber]).damper.isDown();
+        return Objects.requireNonNull(links[linkNumber]).damper.isReportedDown();
     }
 
     boolean isLinkUsable(int linkNumber) {
@@ -408,7 +417,7 @@ final class NetworkState {
     }
 
     boolean isPortDown(int portNumber) {
-        return get(ports, portNumber).damper.isDown();
+        return get(ports, portNumber).damper.isReportedDown();
     }
 
     boolean isPortUsable(int portNumber) {

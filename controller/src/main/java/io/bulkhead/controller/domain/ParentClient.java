@@ -28,6 +28,7 @@ final class ParentClient implements Uplink.Child {
     private final Pacer probeReportPacer;
     private final Uplink uplink;
     private boolean isNetworkChanged;
+    private boolean repeatsFailures;
     private @Nullable CostAdvertisement reportedCosts;
 
     ParentClient(DomainContext context, HopTable hops, IngressTable flows, CommandProcessor processor) {
@@ -68,6 +69,7 @@ final class ParentClient implements Uplink.Child {
 
     @Override
     public void onCommandsReceived(Commands commands) {
+        repeatsFailures |= commands.getRepeatsFailures();
         // A switchover must not wait behind queued searches.
         long nowNs = context.environment.getTimeNs();
         for (int index = 0; index < commands.getFailedRoutesCount(); index++) {
@@ -122,7 +124,7 @@ final class ParentClient implements Uplink.Child {
 
     private void sendChanges(ParentSession current, long nowNs, boolean hasMoreCommands) {
 
-        boolean isAwaited = current.isAcknowledgementAwaited() || context.reports.hasAwaitedEvents();
+        boolean isAwaited = repeatsFailures || current.isAcknowledgementAwaited() || context.reports.hasAwaitedEvents();
         if (!isAwaited && context.reports.hasProbes() && probeReportPacer.hasToken(nowNs)) {
             probeReportPacer.takeToken(nowNs);
             isAwaited = true;
@@ -134,7 +136,11 @@ final class ParentClient implements Uplink.Child {
             return;
         }
         Report.Builder report = Report.newBuilder();
-        context.neighbours.addPortStatuses(report, false, nowNs);
+        context.neighbours.addPortStatuses(report, repeatsFailures, nowNs);
+        if (repeatsFailures) {
+            repeatsFailures = false;
+            context.routes.addFailedRoutes(report);
+        }
         context.drains.addDrainedLegs(report, false, nowNs);
         if (isNetworkChanged) {
             addNetworkChanges(report);

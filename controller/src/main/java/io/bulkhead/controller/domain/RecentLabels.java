@@ -29,4 +29,8 @@ final class RecentLabels {
             expiryTimesNs.removeFirstLong();
         }
     }
+
+    void remove(int label) {
+        expiryTimesNs.remove(label);
+    }
 }

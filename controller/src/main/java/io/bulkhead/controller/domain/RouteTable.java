@@ -30,6 +30,11 @@ final class RouteTable {
         private int referenceCount;
         private boolean isFailed;
 
+        /** Its only known fault is a loss of signal on a hop in this domain. */
+        private boolean isRepairable;
+
+        private long relayedAtNs = Long.MIN_VALUE;
+
         private Route(int label) {
             this.label = label;
         }
@@ -37,7 +42,14 @@ final class RouteTable {
         boolean isFailed() {
             return isFailed;
         }
+
+        private boolean isTransit() {
+            return !entryPorts.isEmpty() && paths.isEmpty() && replacedPaths.isEmpty();
+        }
     }
+
+    /** Each notice is sent three times within this interval. */
+    private static final long MIN_RELAY_INTERVAL_NS = 100_000_000;
 
     private final Neighbours neighbours;
     private final ReportBuffer reports;
@@ -91,6 +103,23 @@ final class RouteTable {
         recordFailure(label, nowNs);
     }
 
+    /** As {@link #failRoute}, until {@link #repairRoutes}. A source never selects a failed route again. */
+    void failRepairableRoute(Route route, long nowNs) {
+        failRoute(route.label, nowNs);
+        route.isRepairable = route.isTransit();
+    }
+
+    /** Stops reporting the routes whose hops have their signal again. Their sources may never have heard of the failure. */
+    void repairRoutes(IntSet brokenLabels) {
+        for (Route route : routes.values()) {
+            if (route.isRepairable && !brokenLabels.contains(route.label)) {
+                route.isRepairable = false;
+                route.isFailed = false;
+                recentFailures.remove(route.label);
+            }
+        }
+    }
+
     /** Tells the upstream neighbours of every failed route again. One that had no leader has missed the news. */
     void repeatNotifications() {
         for (Route route : routes.values()) {
@@ -115,6 +144,9 @@ final class RouteTable {
     private void recordFailure(int label, long nowNs) {
         recentFailures.add(label, nowNs);
         Route route = routes.get(label);
+        if (route != null) {
+            route.isRepairable = false;
+        }
         if (route != null && !route.isFailed) {
             route.isFailed = true;
             newFailures.add(route);
@@ -127,8 +159,12 @@ final class RouteTable {
         Route route = routes.get(label);
         if (route == null || !route.exitPorts.contains(port)) {
             neighbourClaims.computeIfAbsent(port, unused -> new RecentLabels()).add(label, nowNs);
-        } else if (!route.isFailed) {
+        } else if (!route.isFailed && !route.isTransit()) {
             failRoute(label, nowNs);
+        } else if (nowNs > route.relayedAtNs + MIN_RELAY_INTERVAL_NS) {
+            // Only the domain that sees the failure knows how long it lasts, so a transit domain keeps no record of it.
+            route.relayedAtNs = nowNs;
+            route.entryPorts.forEach(entryPort -> neighbours.notifyUpstream(entryPort, label));
         }
     }
 

@@ -33,6 +33,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private static final class Peer {
         final Child child;
         boolean isWelcomed;
+        long welcomedNs;
         boolean hasSaidHello;
 
         Peer(Child child) {
@@ -113,7 +114,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         }
         endSession(child, "term " + hello.getChildTerm() + " replaces it");
         long nowNs = environment.getTimeNs();
-        Session session = new Session(connection, hello.getChildTerm(), nowNs);
+        Session session = new Session(connection, hello.getChildTerm(), peer.welcomedNs, nowNs);
         peer.hasSaidHello = true;
         child.setSession(session);
         // A child that stays away may delay the others' flows by one deadline at most.
@@ -179,6 +180,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private void sendWelcome(Connection<ParentMessage> connection, Peer peer, long nowNs) {
         if (!peer.isWelcomed && peer.child.welcomeLimit.tryAcquire(nowNs)) {
             peer.isWelcomed = true;
+            peer.welcomedNs = nowNs;
             Welcome welcome = Welcome.newBuilder()
                     .setParentTerm(environment.getLog().getTerm())
                     .build();

@@ -81,11 +81,12 @@ public final class ReportHandler {
 
     void handleReport(Child child, Session session, Report report, long nowNs) {
         listener.accept(child, report);
-        report.getPortsList().forEach(status -> handlePortStatus(child, status, nowNs));
+        boolean isCurrent = session.isCurrent(report, context.deadlines().getCongestionNs(), nowNs);
+        report.getPortsList().forEach(status -> handlePortStatus(child, status, isCurrent, nowNs));
         if (report.hasCosts()) {
             network.onAdvertisement(child, report.getCosts(), nowNs);
         }
-        handleFailedRoutes(child, report, nowNs);
+        handleFailedRoutes(child, report, isCurrent, nowNs);
         // Each label costs time in proportion to its route's paths.
         report.getUnconfirmedRoutesList().stream()
                 .distinct()
@@ -129,7 +130,7 @@ public final class ReportHandler {
         session.onApplied(report.getAppliedSequence());
     }
 
-    private void handleFailedRoutes(Child child, Report report, long nowNs) {
+    private void handleFailedRoutes(Child child, Report report, boolean isCurrent, long nowNs) {
         List<Route> reported = new ArrayList<>();
         for (int index = 0; index < report.getFailedRoutesCount(); index++) {
             Route route = routes.findRoute(report.getFailedRoutes(index));
@@ -139,7 +140,7 @@ public final class ReportHandler {
                 ignoredClaimCount++;
             }
         }
-        reported.forEach(route -> failures.failReportedRoute(child, route, nowNs));
+        reported.forEach(route -> engine.failureReports.onRouteFailed(child, route, isCurrent, nowNs));
         if (!reported.isEmpty()) {
             liarEvacuator.onFailuresReported(child, nowNs);
         }
@@ -165,7 +166,7 @@ public final class ReportHandler {
         }
     }
 
-    private void handlePortStatus(Child child, PortStatus status, long nowNs) {
+    private void handlePortStatus(Child child, PortStatus status, boolean isCurrent, long nowNs) {
         try {
             network.onPortStatus(child, status);
         } catch (InvalidClaimException e) {
@@ -173,7 +174,7 @@ public final class ReportHandler {
             return;
         }
         if (status.getDown()) {
-            failures.failLink(status.getPort(), nowNs);
+            engine.failureReports.onLinkDown(child, status.getPort(), isCurrent, nowNs);
         }
     }
 

@@ -38,6 +38,7 @@ public final class ParentSession {
     final long parentTerm;
     State state = State.WELCOMED;
     long reportedAtNs;
+    long receivedSequence;
 
     private final ArrayDeque<Commands> queuedCommands = new ArrayDeque<>();
     private final ArrayDeque<PendingCommands> unconfirmedCommands = new ArrayDeque<>();
@@ -95,7 +96,7 @@ public final class ParentSession {
         reportedAtNs = nowNs;
         isAcknowledgementAwaited = false;
         connection.send(ChildMessage.newBuilder()
-                .setReport(report.setAppliedSequence(appliedSequence))
+                .setReport(report.setAppliedSequence(appliedSequence).setReceivedSequence(receivedSequence))
                 .build());
     }
 

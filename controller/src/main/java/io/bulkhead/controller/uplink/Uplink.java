@@ -98,6 +98,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
             open.connection.close("more than " + MAX_BACKLOG + " Commands are unacknowledged");
             return;
         }
+        open.receivedSequence = commands.getSequence();
         child.onCommandsReceived(commands);
         open.getQueuedCommands().add(commands);
     }
@@ -122,6 +123,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());
         child.describeState(hello, nowNs);
+        hello.getReportBuilder().setReceivedSequence(0);
         current.connection.send(ChildMessage.newBuilder().setHello(hello).build());
         LOGGER.info("Opened a session with parent term {}", current.parentTerm);
     }

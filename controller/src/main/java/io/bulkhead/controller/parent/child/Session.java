@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** The ordered stream of commands to one leader of a child, from its Hello until the connection closes. */
 public final class Session {
     private static final long HEARTBEAT_INTERVAL_NS = 250 * Timing.MS;
+
+    /** A report that echoes an older Commands than this may describe a failure that has been repaired since. */
+    private static final long MAX_ECHO_AGE_NS = 3 * HEARTBEAT_INTERVAL_NS;
 
     private record Waiter(long sequence, Runnable action) {}
 
@@ -20,10 +24,15 @@ public final class Session {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private final LongArrayFIFOQueue unappliedSendTimesNs = new LongArrayFIFOQueue();
     private Commands.@Nullable Builder outbox;
+
+    /** The send times of the latest Commands. The Welcome counts as sequence 0. */
+    private final LongArrayFIFOQueue recentSendTimesNs = new LongArrayFIFOQueue();
+
     private long sentSequence;
     private long lastSentNs;
 
-    public Session(Connection<ParentMessage> connection, long childTerm, long nowNs) {
+    public Session(Connection<ParentMessage> connection, long childTerm, long welcomedNs, long nowNs) {
+        recentSendTimesNs.enqueue(welcomedNs);
         this.connection = connection;
         this.childTerm = childTerm;
         lastSentNs = nowNs;
@@ -67,5 +76,14 @@ public final class Session {
         sentSequence++;
         lastSentNs = nowNs;
         unappliedSendTimesNs.enqueue(nowNs);
+        recentSendTimesNs.enqueue(nowNs);
+    }
+
+    /** Returns whether {@code report} is known to be recent, which needs no synchronized clocks. */
+    public boolean isCurrent(Report report, long congestionNs, long nowNs) {
+        while (!recentSendTimesNs.isEmpty() && nowNs - recentSendTimesNs.firstLong() > MAX_ECHO_AGE_NS + congestionNs) {
+            recentSendTimesNs.dequeueLong();
+        }
+        return !report.hasReceivedSequence() || report.getReceivedSequence() > sentSequence - recentSendTimesNs.size();
     }
 }

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
@@ -55,21 +54,9 @@ public final class FailureHandler {
         return nowNs < coalesceUntilNs;
     }
 
-    /** Either end can cause the loss of signal that the other reports, so both are charged. */
-    public void failLink(int link, long nowNs) {
-        for (int directedLink = 2 * link; directedLink < 2 * link + 2; directedLink++) {
-            for (Route route : context.parent.routes().copyRoutesOnLink(directedLink)) {
-                int index = route.findLinkIndex(directedLink);
-                chargeDomains(route, index, index + 1, nowNs);
-                failRoute(route, nowNs);
-            }
-        }
-    }
-
-    /** {@code route} must cross {@code child}, whose word counts for no other. */
-    public void failReportedRoute(Child child, Route route, long nowNs) {
-        // The child may only be passing on what a domain downstream said.
-        chargeDomains(route, route.findDomainIndex(child.number), route.links.length, nowNs);
+    /** Fails a route on the word of a domain on it. Any of {@code domains[fromIndex]} to {@code domains[toIndex]} may be the cause. */
+    void failReportedRoute(Route route, int fromIndex, int toIndex, long nowNs) {
+        chargeDomains(route, fromIndex, toIndex, nowNs);
         failRoute(route, nowNs);
     }
 

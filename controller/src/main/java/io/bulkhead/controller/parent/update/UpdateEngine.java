@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class UpdateEngine {
     public final Requests requests;
     public final FailureHandler failures;
+    public final FailureReports failureReports;
     public final Mover mover;
 
     private final EngineContext context;
@@ -49,6 +50,7 @@ public final class UpdateEngine {
         committer = new Committer(context);
         requests = new Requests(context, committer);
         failures = new FailureHandler(context, updates, lossListener);
+        failureReports = new FailureReports(parent, failures);
         refusals = new Refusals(context, updates);
         installer = new Installer(context, updates, committer, failures, refusals);
         planner = new Planner(context, updates, installer, refusals);
@@ -153,6 +155,7 @@ public final class UpdateEngine {
         refusals.expireUpdates(nowNs);
         installer.verifier.repeatProbes(nowNs);
         failures.publishSlowRepairs(nowNs);
+        failureReports.impairUnansweredRoutes(nowNs);
         damper.applyDeferredStatuses(nowNs);
         health.checkChildren(nowNs);
         reconciler.enforceDeletes();

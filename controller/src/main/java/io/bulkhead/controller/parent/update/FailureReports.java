@@ -1,0 +1,128 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.DelayQueue;
+import io.bulkhead.controller.parent.state.Impairment;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.protocol.FlowHealth;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Acts on a child's word that a route or a link has failed. Only a current report shuts a path that traffic may use. After
+ * a late one the child is asked again, and unless it answers soon, the route's flows move make-before-break.
+ */
+public final class FailureReports {
+    private static final Impairment LATE_REPORT = new Impairment(
+            FlowHealth.newBuilder()
+                    .setLevel(FlowHealth.Level.UNKNOWN)
+                    .setCause(FlowHealth.Cause.PATH_FAILED)
+                    .build(),
+            0,
+            0);
+
+    /** One request to repeat the failures, and the routes in doubt. */
+    private static final class Query {
+        final Session session;
+        final long sequence;
+        final List<Route> routes = new ArrayList<>();
+
+        Query(Session session, long sequence) {
+            this.session = session;
+            this.sequence = sequence;
+        }
+    }
+
+    private final RouteTable routes;
+    private final FailureHandler failures;
+    private final DelayQueue<Route> unansweredRoutes;
+    private final Map<Route, Query> queriesByRoute = new HashMap<>();
+    private @Nullable Query lastQuery;
+
+    FailureReports(ParentContext parent, FailureHandler failures) {
+        this.failures = failures;
+        routes = parent.routes();
+        unansweredRoutes = new DelayQueue<>(parent.getSettings().deadlineNs() / 4);
+        routes.addListener(new RouteTable.Listener() {
+            @Override
+            public void onRouteRemoved(Route route) {
+                queriesByRoute.remove(route);
+            }
+        });
+    }
+
+    /** Either end can cause the loss of signal that the other reports, so both are charged. */
+    public void onLinkDown(Child child, int link, boolean isCurrent, long nowNs) {
+        for (int directedLink = 2 * link; directedLink < 2 * link + 2; directedLink++) {
+            for (Route route : routes.copyRoutesOnLink(directedLink)) {
+                int index = route.findLinkIndex(directedLink);
+                applyReport(child, route, index, index + 1, isCurrent, nowNs);
+            }
+        }
+    }
+
+    /** {@code route} must cross {@code child}, whose word counts for no other. */
+    public void onRouteFailed(Child child, Route route, boolean isCurrent, long nowNs) {
+        // A source has given the route up for good. It may only be passing on what a domain downstream said.
+        int index = route.findDomainIndex(child.number);
+        applyReport(
+                child,
+                route,
+                index,
+                index == 0 ? route.links.length : Math.min(index + 1, route.links.length),
+                isCurrent || index == 0,
+                nowNs);
+    }
+
+    private void applyReport(Child child, Route route, int fromIndex, int toIndex, boolean isCertain, long nowNs) {
+        if (isCertain || !route.isVerified()) {
+            failures.failReportedRoute(route, fromIndex, toIndex, nowNs);
+        } else if (child.isRegion) {
+            // A region does not know whether the failure lasts.
+            failures.impairRoute(route, LATE_REPORT);
+        } else if (route.isInUse()) {
+            Query query = getQuery(Objects.requireNonNull(child.getSession()));
+            Query previous = queriesByRoute.put(route, query);
+            if (previous != query) {
+                query.routes.add(route);
+            }
+            if (previous == null) {
+                unansweredRoutes.add(route, nowNs);
+            }
+        }
+    }
+
+    private Query getQuery(Session session) {
+        long sequence = session.getOutbox().setRepeatsFailures(true).getSequence();
+        if (lastQuery == null || lastQuery.session != session || lastQuery.sequence != sequence) {
+            Query query = new Query(session, sequence);
+            session.runWhenApplied(() -> clearIntactRoutes(query));
+            lastQuery = query;
+        }
+        return lastQuery;
+    }
+
+    /** The answer precedes the acknowledgement, so a route that it has not named works. */
+    private void clearIntactRoutes(Query query) {
+        for (Route route : query.routes) {
+            if (queriesByRoute.remove(route, query) && LATE_REPORT.equals(route.getImpairment())) {
+                failures.clearImpairment(route);
+            }
+        }
+    }
+
+    void impairUnansweredRoutes(long nowNs) {
+        unansweredRoutes.drainDue(nowNs, route -> {
+            if (queriesByRoute.containsKey(route) && route.getImpairment() == null) {
+                failures.impairRoute(route, LATE_REPORT);
+            }
+        });
+    }
+}
