@@ -164,6 +164,19 @@ class BehaviorTest {
         assertThat(fixture.isRoutedThrough(FLOW, hasAudits ? "c" : "b")).isTrue();
     }
 
+    /** The bound is 4 ms, and the path through c takes 3.2 ms. */
+    @ParameterizedTest
+    @ValueSource(ints = {12_000, 20_000})
+    void falseLatencyIsDetected(int realLatencyUs) {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(realLatencyUs, 1));
+        fixture.ignoreLatencyLimits("b");
+        fixture.falsifyCosts("b");
+        FlowSpec flow = FLOW.toBuilder().setMaxLatencyUs(4_000).build();
+        fixture.putFlow(flow, 60_000);
+
+        assertThat(fixture.isRoutedThrough(flow, "c")).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void blackholeAttractsFlowOnlyWithoutProbes(boolean hasProbes) {

@@ -128,7 +128,7 @@ class BlackholeTest {
     }
 
     @Test
-    void lossesInUnrelatedDomainsAreTakenForAStall() {
+    void lossesInUnrelatedDomainsAreEachAttributed() {
         ContainmentFixture fixture = createFixture(createHubs());
         for (int index = 0; index < SIDE_COUNT; index++) {
             busyFlows.add(installFlow(fixture, index, index));
@@ -140,13 +140,26 @@ class BlackholeTest {
         }
         runTraffic(fixture, 1_000);
 
+        List.of("b", "c").forEach(fixture::compromiseDomain);
         fixture.dropData(wire -> Set.of("b", "c").contains(wire.from().getDomain()));
         runTraffic(fixture, 2_000);
-        fixture.dropData(wire -> false);
-        runTraffic(fixture, 3_000);
 
-        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
-        assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isZero();
+        assertThat(List.of("b", "c")).allMatch(id -> fixture.getDomainStatus(id).getState() == TrustState.SUSPECT);
+        assertThat(fixture.getParentMetric("bulkhead_domains_suspect")).isEqualTo(2);
+    }
+
+    @Test
+    void domainThatWithholdsItsCountersAndForwardsProbesIsEvacuatedAtOnce() {
+        ContainmentFixture fixture = createFixture(createHubs());
+        IntStream.range(0, SIDE_COUNT).forEach(index -> busyFlows.add(installFlow(fixture, index, index)));
+        runTraffic(fixture, 1_000);
+
+        fixture.compromiseDomain("b").reportFilter =
+                report -> report.toBuilder().clearCounters().build();
+        fixture.dropData(wire -> wire.from().getDomain().equals("b"));
+        runTraffic(fixture, 900);
+
+        assertThat(busyFlows).allMatch(flow -> fixture.isRoutedThrough(flow, "c"));
     }
 
     @Test
@@ -157,7 +170,9 @@ class BlackholeTest {
 
         fixture.compromiseDomain("b").reportFilter =
                 report -> report.toBuilder().clearCounters().build();
-        fixture.dropData(wire -> wire.from().getDomain().equals("b"));
+        fixture.simulation
+                .fabric()
+                .setFrameFilter((wire, frame) -> !wire.from().getDomain().equals("b"));
         runTraffic(fixture, 2_500);
         assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isZero();
 

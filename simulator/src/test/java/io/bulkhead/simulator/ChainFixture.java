@@ -6,18 +6,25 @@ import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.SetQuarantine;
+import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Packet;
 import io.bulkhead.simulator.network.Walk;
 import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.softswitch.pipeline.Frame;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Domains of two switches, without the checker, whose time is quadratic in the number of flows. Links enter a domain at
@@ -40,6 +47,11 @@ final class ChainFixture {
 
     /** A chain is a latency in microseconds, an optional capacity in kbit/s, and the domains that such links join: "200/5000 a b e". */
     ChainFixture(String... chains) {
+        this(Conditions.FAST, chains);
+    }
+
+    ChainFixture(Conditions conditions, String... chains) {
+        scheduler.setConditions(conditions);
         NetworkBuilder builder = new NetworkBuilder();
         for (String chain : chains) {
             String[] words = chain.split(" ", -1);
@@ -132,6 +144,44 @@ final class ChainFixture {
 
     int getRouteLabel(FlowSpec flow) {
         return getRecord(flow).getPaths(0).getRoute().getLabel();
+    }
+
+    static boolean isProbe(Frame frame) {
+        return (frame.toByteArray()[ContainmentFixture.TRAFFIC_CLASS_OFFSET] & ContainmentFixture.PROBE_BIT) != 0;
+    }
+
+    void dropPackets(boolean passesProbes, Predicate<Wire> isLossy) {
+        fabric.setFrameFilter((wire, frame) -> !isLossy.test(wire) || (passesProbes && isProbe(frame)));
+    }
+
+    /** Installs a flow that sends 50 packets a second. */
+    FlowSpec startFlow(String sourceDomain, String destinationDomain) {
+        FlowSpec flow = putFlow(createFlow(sourceDomain, destinationDomain), 300);
+        startTraffic(flow);
+        return flow;
+    }
+
+    /** Sends 50 packets a second, and returns the count of those that are delivered. */
+    AtomicInteger startTraffic(FlowSpec flow) {
+        AtomicInteger deliveredCount = new AtomicInteger();
+        repeatTask(
+                20,
+                () -> fabric.sendPacket(
+                        FlowKey.of(flow),
+                        (wires, outcome) -> deliveredCount.addAndGet(outcome.equals(Packet.DELIVERED) ? 1 : 0)));
+        return deliveredCount;
+    }
+
+    boolean isRoutedThrough(FlowSpec flow, String domainId) {
+        Walk walk = fabric.walkTables(FlowKey.of(flow), false);
+        return walk != null
+                && walk.wires().stream().anyMatch(wire -> wire.to().getDomain().equals(domainId));
+    }
+
+    TrustState getTrustState(String domainId) {
+        return Objects.requireNonNull(cluster.getOperator().findOverview())
+                .getDomains(List.copyOf(switchesByDomain.keySet()).indexOf(domainId))
+                .getState();
     }
 
     long getParentMetric(String name) {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
@@ -17,14 +18,13 @@ import java.util.List;
 /** Events for the next report. Repeats are merged, so that a parent that does not read cannot make it grow. */
 final class ReportBuffer {
     private static final int MAX_PROBE_COUNT = 1 << 16;
-    private static final int MAX_UNSENT_ROUND_COUNT = 16;
 
     private final List<ReserveReply> replies = new ArrayList<>();
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
     private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
     private final LongArrayList probeTimesNs = new LongArrayList();
-    private final List<RouteCounters.Builder> counters = new ArrayList<>();
+    private final CounterBuffer counters = new CounterBuffer();
     private long urgentRound;
     private boolean hasUrgentCounters;
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
@@ -63,15 +63,7 @@ final class ReportBuffer {
 
     private RouteCounters.Builder getOrAddCounters(long round, long asOfRound) {
         hasUrgentCounters |= round == urgentRound;
-        for (RouteCounters.Builder builder : counters) {
-            if (builder.getRound() == round && builder.getAsOfRound() == asOfRound) {
-                return builder;
-            }
-        }
-        counters.removeIf(builder -> Math.abs(round - builder.getRound()) > MAX_UNSENT_ROUND_COUNT);
-        RouteCounters.Builder added = RouteCounters.newBuilder().setRound(round).setAsOfRound(asOfRound);
-        counters.add(added);
-        return added;
+        return counters.getOrAddGroup(round, asOfRound);
     }
 
     void addRemovedFlow(long flowKey) {
@@ -123,7 +115,7 @@ final class ReportBuffer {
                 .addAllBrokenPaths(brokenPaths)
                 .addAllIngresses(statuses.values())
                 .setUnblockedBandwidths(unblockedBandwidths);
-        counters.forEach(report::addCounters);
+        counters.addTo(report);
         removedFlows.forEach(report::addRemovedFlows);
         probeNonces.forEach(report::addReceivedProbes);
         probeTimesNs.forEach(report::addProbeTimesNs);

@@ -96,10 +96,9 @@ public final class ParentController implements Controller {
         feed = new ChangeFeed(counters.getSequence());
         LossAttribution attribution = new LossAttribution(trust, children);
         engine = new UpdateEngine(context, attribution);
-        monitor = new RouteMonitor(
-                environment, topology, children, routes, trust, deadlines, engine.failures, attribution);
+        monitor = new RouteMonitor(environment, topology, children, routes, trust, engine.failures, attribution);
         routes.addListener(monitor);
-        auditor = new LatencyAuditor(environment, routes, children, deadlines, engine.failures, trust);
+        auditor = new LatencyAuditor(environment, routes, children, engine.failures, trust);
         RequestHandler requests = new RequestHandler(context, engine);
         operations = new Operations(context, store, engine, requests);
         findings = new FindingTracker(context, engine);
@@ -185,8 +184,8 @@ public final class ParentController implements Controller {
         if (region != null) {
             region.applyCommands(nowNs);
         }
-        monitor.advanceRound(isBusy, nowNs);
-        auditor.advanceAudits(isBusy, nowNs);
+        monitor.advanceRound(nowNs);
+        auditor.advanceAudits(nowNs);
         boolean hasMore = engine.advanceFlows(!childSessions.isWarmingUp(nowNs), nowNs);
         if (region != null) {
             region.serveParent(childSessions.isWarmingUp(nowNs), nowNs);
@@ -258,6 +257,7 @@ public final class ParentController implements Controller {
         collector.accept(
                 "bulkhead_leg_requests_total", (double) context.rounds().getRequestCount());
         collector.accept("bulkhead_lossy_routes_total", (double) monitor.getLossyRouteCount());
+        collector.accept("bulkhead_route_checks_total", (double) monitor.getCheckCount());
         collector.accept("bulkhead_slow_routes_total", (double) auditor.getSlowRouteCount());
         collector.accept("bulkhead_ignored_claims_total", (double) reports.getIgnoredClaimCount());
     }

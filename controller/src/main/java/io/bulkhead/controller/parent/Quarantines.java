@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies operators' quarantines and releases. One for a domain in a region is logged until the region has it. */
 public final class Quarantines {
-    public static final String EVIDENCE_KIND = "operator";
-
     private static final class Delivery {
         final SetQuarantine request;
 
@@ -65,7 +63,7 @@ public final class Quarantines {
         if (child == null) {
             addDelivery(request);
         } else if (request.getQuarantined()) {
-            trust.quarantine(child.getNumber(), EVIDENCE_KIND, request.getReason());
+            trust.quarantine(child.getNumber(), TrustRegistry.OPERATOR_EVIDENCE, request.getReason());
         } else {
             trust.release(child.getNumber());
             // What the domain claimed meanwhile may be false or damped; a new session replaces all of it.

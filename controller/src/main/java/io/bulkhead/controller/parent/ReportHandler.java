@@ -7,7 +7,6 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LatencyAuditor;
-import io.bulkhead.controller.parent.detection.LiarEvacuator;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.Flow;
@@ -44,7 +43,6 @@ public final class ReportHandler {
     private final FindingTracker findings;
 
     private final LatencyAuditor auditor;
-    private final LiarEvacuator liarEvacuator;
     private long ignoredClaimCount;
     private BiConsumer<Child, Report> listener = (child, report) -> {};
 
@@ -63,7 +61,6 @@ public final class ReportHandler {
         network = context.network();
         trust = context.trust();
         failures = engine.failures;
-        liarEvacuator = new LiarEvacuator(routes, trust, failures);
         this.monitor = monitor;
         this.operations = operations;
 
@@ -112,7 +109,7 @@ public final class ReportHandler {
             }
         }
         report.getLostHoldsList().forEach(flowKey -> handleLostHold(child, flowKey, nowNs));
-        report.getCountersList().forEach(counters -> monitor.onCounters(child, counters));
+        monitor.handleReport(child, report, nowNs);
         operations.handleReport(child, report);
         context.changes().onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
         if (report.hasMembers() && child.isRegion) {
@@ -135,15 +132,14 @@ public final class ReportHandler {
         for (int index = 0; index < report.getFailedRoutesCount(); index++) {
             Route route = routes.findRoute(report.getFailedRoutes(index));
             if (route != null && route.findDomainIndex(child.number) >= 0) {
-                reported.add(route);
+                if (monitor.acceptFailureReport(child, route, nowNs)) {
+                    reported.add(route);
+                }
             } else if (route != null) {
                 ignoredClaimCount++;
             }
         }
         reported.forEach(route -> engine.failureReports.onRouteFailed(child, route, isCurrent, nowNs));
-        if (!reported.isEmpty()) {
-            liarEvacuator.onFailuresReported(child, nowNs);
-        }
     }
 
     private void handleIngressStatus(Child child, IngressStatus status, long nowNs) {

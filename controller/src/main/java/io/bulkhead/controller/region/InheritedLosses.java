@@ -28,6 +28,7 @@ final class InheritedLosses {
     private final @Nullable Route[] lossyRoutes;
 
     private long windowStartNs;
+    private boolean hasPartialLoss;
 
     InheritedLosses(RegionContext context, InheritedRoutes routes, LossAttribution attribution) {
         this.context = context;
@@ -42,7 +43,7 @@ final class InheritedLosses {
         for (LossNotice notice : commands.getLossesList()) {
             Route route = routes.findRoute(notice.getRouteLabel());
             if (route != null) {
-                recordLoss(route, findObserverIndex(route, notice), nowNs);
+                recordLoss(route, findObserverIndex(route, notice), notice.getIsPartial(), nowNs);
             }
         }
         if (commands.getIsAccused()) {
@@ -64,11 +65,13 @@ final class InheritedLosses {
     }
 
     /** The flow's next legs avoid the children on both sides of the loss if they can, as its strikes would have it. */
-    private void recordLoss(Route route, int observerIndex, long nowNs) {
+    private void recordLoss(Route route, int observerIndex, boolean isPartial, long nowNs) {
         if (nowNs - windowStartNs >= WINDOW_NS) {
             windowStartNs = nowNs;
             Arrays.fill(lossCounts, 0);
+            hasPartialLoss = false;
         }
+        hasPartialLoss |= isPartial;
         int outside = context.topology().getOutsideDomain();
         int lastIndex = observerIndex < 0 ? route.links.length : observerIndex;
         Arrays.stream(route.domains, 0, lastIndex + 1)
@@ -83,7 +86,7 @@ final class InheritedLosses {
                 context.trust().markSlow(route.domains[index], nowNs);
             }
         }
-        attribution.reportToRegions(route, Math.max(0, observerIndex - 1), lastIndex);
+        attribution.reportToRegions(route, Math.max(0, observerIndex - 1), lastIndex, isPartial);
     }
 
     /**
@@ -97,11 +100,17 @@ final class InheritedLosses {
                 .toList();
         List<Child> known = culprits.stream()
                 .filter(child -> child.getSession() == null
+                        || context.trust().isSuspect(child.number)
                         || context.trust().getBarred().get(child.number))
                 .toList();
         String detail = "the group above saw " + maxCount + " routes through it lose packets";
         for (Child child : known.isEmpty() ? culprits : known) {
             if (child.getSession() != null) {
+                // The parent chooses the ports, so it would go on using a last resort, and then suspect the whole
+                // region.
+                if (culprits.size() == 1 && !hasPartialLoss && !child.isRegion) {
+                    context.trust().exclude(child.number, true, nowNs);
+                }
                 // Not a weak suspicion, which would lapse while the parent still remembers its accusation.
                 attribution.blameDomain(
                         child.number, Objects.requireNonNull(lossyRoutes[child.number]), detail, false, nowNs);

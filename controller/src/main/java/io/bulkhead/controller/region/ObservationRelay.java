@@ -6,6 +6,8 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.ClockMarker;
+import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.Report;
@@ -13,7 +15,12 @@ import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +34,12 @@ final class ObservationRelay {
     /** The second wave of failures is usually a race with the first. */
     private static final int MAX_WAVE_COUNT = 2;
 
+    /** Of rounds, and of markers. */
+    private static final int MAX_RELAYED_COUNT = 1_024;
+
+    /** At least two seconds. */
+    private static final int MAX_OPEN_ROUND_COUNT = 80;
+
     private final RegionContext context;
     private final BoundaryTopology topology;
     private final InheritedRoutes routes;
@@ -39,10 +52,14 @@ final class ObservationRelay {
 
     private final int[] waveCounts;
 
-    /** The region's own round of counters that answers {@link #parentRound}; 0 for none. */
-    private long ownRound;
+    /** The parent's round that each of the region's own recent rounds answers. */
+    private final TreeMap<Long, Long> parentRounds = new TreeMap<>();
 
-    private long parentRound;
+    /** By own round: the route labels (high 32 bits) and ports whose counters have been passed up. */
+    private final TreeMap<Long, LongSet> relayedCounters = new TreeMap<>();
+
+    /** The nonces of the parent's recent clock markers for the source of a route. */
+    private final LongLinkedOpenHashSet sourceMarkers = new LongLinkedOpenHashSet();
 
     ObservationRelay(RegionContext context, InheritedRoutes routes, RouteMonitor monitor, UpwardReport report) {
         this.context = context;
@@ -65,14 +82,33 @@ final class ObservationRelay {
         }
     }
 
-    void reportProbe(long nonce) {
-        report.addProbe(nonce, context.environment().getTimeNs());
+    void sendMarker(ClockMarker marker) {
+        Route route = routes.findRoute(Route.getLabel(marker.getNonce()));
+        Session session = route == null
+                ? null
+                : context.children().findSession(route.domains[marker.hasExitPort() ? 0 : route.links.length]);
+        if (route == null || session == null) {
+            return;
+        }
+        ClockMarker.Builder relayed =
+                session.getOutbox().addClockMarkersBuilder().mergeFrom(marker);
+        if (marker.hasExitPort()) {
+            relayed.setExitPort(route.links.length == 0 ? Route.NO_PORT : route.getPort(0));
+            if (sourceMarkers.add(marker.getNonce()) && sourceMarkers.size() > MAX_RELAYED_COUNT) {
+                sourceMarkers.removeFirstLong();
+            }
+        }
     }
 
     /** One reading of the switches serves both tiers. */
-    void requestCounters(long round) {
-        parentRound = round;
-        ownRound = monitor.expediteRound();
+    void requestCounters(CounterRequest request) {
+        long ownRound = monitor.relayRequest(request);
+        parentRounds.put(ownRound, request.getRound());
+        relayedCounters.put(ownRound, new LongOpenHashSet());
+        relayedCounters.headMap(ownRound - MAX_OPEN_ROUND_COUNT).clear();
+        if (parentRounds.size() > MAX_RELAYED_COUNT) {
+            parentRounds.pollFirstEntry();
+        }
     }
 
     /** Adds the last known status of every port, for a Hello. */
@@ -89,17 +125,19 @@ final class ObservationRelay {
                 report.addUnconfirmedRoute(label);
             }
         }
-        for (long nonce : childReport.getReceivedProbesList()) {
+        // A probe and its marker at the destination are timed by the same child, so its times are passed on as they
+        // are.
+        for (int index = 0;
+                index < Math.min(childReport.getReceivedProbesCount(), childReport.getProbeTimesNsCount());
+                index++) {
+            long nonce = childReport.getReceivedProbes(index);
             Route route = routes.findRoute(Route.getLabel(nonce));
-            if (route != null && route.domains[route.links.length] == child.number) {
-                reportProbe(nonce);
+            if (route != null
+                    && route.domains[sourceMarkers.contains(nonce) ? 0 : route.links.length] == child.number) {
+                report.addProbe(nonce, childReport.getProbeTimesNs(index));
             }
         }
-        for (RouteCounters counters : childReport.getCountersList()) {
-            if (ownRound != 0 && counters.getRound() == ownRound) {
-                relayCounters(child, counters);
-            }
-        }
+        childReport.getCountersList().forEach(counters -> relayCounters(child, counters));
     }
 
     private @Nullable Route findRouteIn(Child child, int label) {
@@ -131,13 +169,21 @@ final class ObservationRelay {
     }
 
     private void relayCounters(Child child, RouteCounters counters) {
+        Long parentRound = parentRounds.get(counters.getRound());
+        Map.Entry<Long, Long> asOfRounds =
+                parentRounds.floorEntry(Math.min(counters.getRound(), counters.getAsOfRound()));
+        LongSet relayedKeys = relayedCounters.get(counters.getRound());
+        if (relayedKeys == null || parentRound == null || asOfRounds == null) {
+            return;
+        }
         int count = Ints.min(counters.getRouteLabelsCount(), counters.getPortsCount(), counters.getPacketCountsCount());
         for (int index = 0; index < count; index++) {
             Route route = routes.findRoute(counters.getRouteLabels(index));
             int exit = topology.findExit(child.number, counters.getPorts(index));
             int port = route == null || exit < 0 ? Route.NO_PORT : findReportedPort(route, exit);
-            if (route != null && port != Route.NO_PORT) {
-                report.addCounter(parentRound, route.label, port, counters.getPacketCounts(index));
+            if (route != null && port != Route.NO_PORT && relayedKeys.add((long) route.label << Integer.SIZE | port)) {
+                report.addCounter(
+                        parentRound, asOfRounds.getValue(), route.label, port, counters.getPacketCounts(index));
             }
         }
     }
@@ -163,6 +209,7 @@ final class ObservationRelay {
 
     private boolean isTrusted(int domain) {
         return context.children().findSession(domain) != null
+                && !context.trust().isSuspect(domain)
                 && !context.trust().getBarred().get(domain);
     }
 

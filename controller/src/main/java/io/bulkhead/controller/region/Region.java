@@ -47,6 +47,7 @@ public final class Region implements Uplink.Child {
     private final InheritedFlows flows;
     private final InheritedLosses losses;
     private final ObservationRelay relay;
+    private final ImpairmentRelay impairments;
     private final RegionAdvertiser advertiser;
     private final OperationRelay operationRelay;
     private final FindingRelay findingRelay;
@@ -72,6 +73,8 @@ public final class Region implements Uplink.Child {
         flows = new InheritedFlows(context, routes, planner, report);
         losses = new InheritedLosses(context, routes, attribution);
         relay = new ObservationRelay(context, routes, monitor, report);
+        impairments = new ImpairmentRelay(context, report);
+        context.routes().addListener(impairments);
         advertiser = new RegionAdvertiser(context, overviews, report);
         findingRelay = new FindingRelay(context, findings, report);
         operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
@@ -118,10 +121,10 @@ public final class Region implements Uplink.Child {
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
         commands.getReservesList().forEach(reserve -> planner.addRequest(reserve, nowNs));
         commands.getProbesList().forEach(relay::sendProbe);
-        commands.getClockMarkersList().forEach(marker -> relay.reportProbe(marker.getNonce()));
+        commands.getClockMarkersList().forEach(relay::sendMarker);
         operationRelay.applyCommands(commands, () -> uplink.findOpenSession() == session);
         if (commands.hasCounterRequest()) {
-            relay.requestCounters(commands.getCounterRequest().getRound());
+            relay.requestCounters(commands.getCounterRequest());
         }
     }
 
@@ -133,6 +136,7 @@ public final class Region implements Uplink.Child {
         if (session != null) {
             acknowledgements.advance(session, nowNs);
             advertiser.addChanges(nowNs);
+            impairments.repeatReports(nowNs);
             operationRelay.addDrainedLegs(false, nowNs);
             findingRelay.addFindings(false, nowNs);
             sendReportIfDue(session, nowNs);

@@ -1,15 +1,13 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.protocol.RouteCounters;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 
@@ -22,11 +20,7 @@ final class UpwardReport {
     private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
     private Int2ObjectMap<PortStatus> ports = new Int2ObjectLinkedOpenHashMap<>();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
-
-    /** By route label (high 32 bits) and port. */
-    private Long2LongMap packetCounts = new Long2LongLinkedOpenHashMap();
-
-    private long counterRound;
+    private final CounterBuffer counters = new CounterBuffer();
     private boolean isEmpty = true;
     private boolean isAwaited;
 
@@ -82,14 +76,12 @@ final class UpwardReport {
         }
     }
 
-    /** Unsent counters of an earlier round are obsolete. */
-    void addCounter(long round, int label, int port, long packetCount) {
+    void addCounter(long round, long asOfRound, int label, int port, long packetCount) {
         editBackground();
-        if (round != counterRound) {
-            counterRound = round;
-            packetCounts.clear();
-        }
-        packetCounts.put((long) label << Integer.SIZE | port, packetCount);
+        counters.getOrAddGroup(round, asOfRound)
+                .addRouteLabels(label)
+                .addPorts(port)
+                .addPacketCounts(packetCount);
     }
 
     /** Returns the report and starts the next. */
@@ -98,14 +90,7 @@ final class UpwardReport {
                 .addAllUnconfirmedRoutes(unconfirmedRoutes)
                 .addAllPorts(ports.values())
                 .addAllIngresses(statuses.values());
-        if (!packetCounts.isEmpty()) {
-            RouteCounters.Builder counters = taken.addCountersBuilder().setRound(counterRound);
-            for (Long2LongMap.Entry entry : packetCounts.long2LongEntrySet()) {
-                counters.addRouteLabels((int) (entry.getLongKey() >>> Integer.SIZE))
-                        .addPorts((int) entry.getLongKey())
-                        .addPacketCounts(entry.getLongValue());
-            }
-        }
+        counters.addTo(taken);
         clear();
         return taken;
     }
@@ -120,7 +105,7 @@ final class UpwardReport {
         unconfirmedRoutes = new IntLinkedOpenHashSet();
         ports = new Int2ObjectLinkedOpenHashMap<>();
         statuses = new Long2ObjectLinkedOpenHashMap<>();
-        packetCounts = new Long2LongLinkedOpenHashMap();
+        counters.clear();
         isEmpty = true;
         isAwaited = false;
     }

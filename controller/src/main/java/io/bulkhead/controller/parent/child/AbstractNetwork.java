@@ -26,6 +26,11 @@ public final class AbstractNetwork {
 
     private static final long CHURN_INTERVAL_NS = 10 * Timing.MS;
 
+    /** Churn freezes the last costs that had stood for this long, until an operator releases the domain. */
+    private static final long STABLE_COSTS_NS = 100 * Timing.MS;
+
+    private static final String CHURN_EVIDENCE = "churn";
+
     /** One domain's claims that have not reached the view yet. */
     private static final class Claims {
         final TokenBucket changeLimit;
@@ -35,7 +40,11 @@ public final class AbstractNetwork {
 
         final TokenBucket churnLimit;
         long appliedNs;
+        long advertisedNs;
         boolean hasPortChanges;
+
+        @Nullable
+        DomainCosts stableCosts;
 
         @Nullable
         CostAdvertisement advertisement;
@@ -44,6 +53,7 @@ public final class AbstractNetwork {
             changeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nowNs);
             portChangeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nowNs);
             churnLimit = new TokenBucket(CHURN_BURST_COUNT, CHURN_INTERVAL_NS, nowNs);
+            advertisedNs = nowNs;
             appliedNs = nowNs - QUARANTINED_CHANGE_INTERVAL_NS;
         }
     }
@@ -162,12 +172,25 @@ public final class AbstractNetwork {
     }
 
     public void onAdvertisement(Child child, CostAdvertisement advertisement, long nowNs) {
-        claims[child.number].advertisement = advertisement;
-        if (!claims[child.number].churnLimit.tryAcquire(nowNs)) {
+        Claims pending = claims[child.number];
+        if (trust.hasEvidence(child.number, CHURN_EVIDENCE) && costs[child.number] != null) {
+            return;
+        }
+        if (nowNs - pending.advertisedNs >= STABLE_COSTS_NS && costs[child.number] != null) {
+            pending.stableCosts = costs[child.number];
+        }
+        pending.advertisedNs = nowNs;
+        pending.advertisement = advertisement;
+        if (!pending.churnLimit.tryAcquire(nowNs)) {
             trust.quarantine(
                     child.number,
-                    "churn",
+                    CHURN_EVIDENCE,
                     "sent more than " + 1_000 * Timing.MS / CHURN_INTERVAL_NS + " advertisements a second");
+            if (pending.stableCosts != null) {
+                costs[child.number] = pending.stableCosts;
+                pending.advertisement = null;
+                view = null;
+            }
         }
     }
 

@@ -1,9 +1,8 @@
 package io.bulkhead.controller.parent.child;
 
+import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.Environment;
-import io.bulkhead.controller.parent.Quarantines;
-import io.bulkhead.controller.parent.detection.Explanations;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.DomainStatus;
@@ -20,10 +19,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How far each domain is trusted with new transit paths. No trust state moves a path that works. Suspicion and
- * quarantine are logged, so they survive a failover.
+ * How far each domain is trusted with new transit paths. No trust state moves a path that works. All but slowness are
+ * logged, so they survive a failover.
  */
 public final class TrustRegistry {
+    public static final String OPERATOR_EVIDENCE = "operator";
+    public static final String PACKET_LOSS_EVIDENCE = "packet_loss";
+    public static final String EXCESS_LATENCY_EVIDENCE = "excess_latency";
+
+    private static final String NO_DELIVERY_EVIDENCE = "no_transit_delivery";
+    private static final String BLACKHOLE_EVIDENCE = "blackhole";
+
+    /** The evidence that is not the domain's own authenticated misbehavior. */
+    private static final ImmutableList<String> EXTERNAL_EVIDENCE_KINDS = ImmutableList.of(
+            OPERATOR_EVIDENCE, PACKET_LOSS_EVIDENCE, EXCESS_LATENCY_EVIDENCE, NO_DELIVERY_EVIDENCE, BLACKHOLE_EVIDENCE);
+
     private static final Logger LOG = LoggerFactory.getLogger(TrustRegistry.class);
     private static final long SUSPICION_NS = 60_000 * Timing.MS;
 
@@ -32,14 +42,30 @@ public final class TrustRegistry {
     /** Each new suspicion of a domain lasts twice as long as the last, up to about half an hour. */
     private static final int MAX_DOUBLING_COUNT = 5;
 
+    /** Only real flows can show that a domain that forwarded probes and dropped data has recovered. */
+    private static final long EXCLUSION_NS = 30_000 * Timing.MS;
+
+    /** The first exclusion of a domain that dropped probes too, since a probe then tests each new route. */
+    private static final long SHORT_EXCLUSION_NS = 5_000 * Timing.MS;
+
     private static final long SLOWNESS_NS = 3_000 * Timing.MS;
     private static final int MAX_DETAIL_LENGTH = 300;
 
-    private static final class Standing {
+    private static final class DomainTrustState {
         boolean isQuarantined;
         boolean isSuspect;
         long suspectUntilNs;
         int lapsedSuspicionCount;
+
+        /** No transit data was delivered when that was last seen. Suspicion does not lapse meanwhile. */
+        boolean isSilent;
+
+        boolean isBlackhole;
+        long excludedUntilNs;
+
+        /** Above 0 from an exclusion until the domain delivers again. */
+        int exclusionCount;
+
         long slowUntilNs = Long.MIN_VALUE;
 
         /** The first evidence of each kind, so that a liar cannot fill the log. */
@@ -50,10 +76,10 @@ public final class TrustRegistry {
     private final LogBatch batch;
     private final Children children;
     private final NetworkChanges changes;
-    private final Standing[] standings;
+    private final DomainTrustState[] states;
 
     // Replaced, never changed: searches read them on worker threads.
-    private BitSet barred = new BitSet();
+    private BitSet excludedDomains = new BitSet();
     private BitSet lastResorts = new BitSet();
 
     public TrustRegistry(
@@ -67,40 +93,53 @@ public final class TrustRegistry {
         this.batch = batch;
         this.children = children;
         this.changes = changes;
-        standings = new Standing[domainCount];
+        states = new DomainTrustState[domainCount];
         Arrays.setAll(
-                standings,
-                domain -> restoreStanding(store.getTable(LogBatch.TRUST_TABLE).get(domain)));
+                states,
+                domain -> restoreState(store.getTable(LogBatch.TRUST_TABLE).get(domain)));
         refresh(environment.getTimeNs());
     }
 
-    private Standing restoreStanding(@Nullable ByteString stored) {
-        Standing standing = new Standing();
+    private DomainTrustState restoreState(@Nullable ByteString stored) {
+        DomainTrustState state = new DomainTrustState();
         if (stored != null) {
             TrustRecord record = LogBatch.parseValue(TrustRecord.parser(), stored);
-            standing.isQuarantined = record.getQuarantined();
-            standing.isSuspect = record.getSuspect();
-            standing.suspectUntilNs = environment.getTimeNs() + SUSPICION_NS;
-            record.getEvidenceList().forEach(evidence -> standing.evidence.put(evidence.getKind(), evidence));
+            state.isQuarantined = record.getQuarantined();
+            state.isSuspect = record.getSuspect();
+            state.isSilent = record.getSilent();
+            state.isBlackhole = record.getBlackhole();
+            state.exclusionCount = record.getExclusionCount();
+            state.excludedUntilNs = environment.getTimeNs() + (state.isBlackhole ? EXCLUSION_NS : 0);
+            state.suspectUntilNs = environment.getTimeNs() + SUSPICION_NS;
+            record.getEvidenceList().forEach(evidence -> state.evidence.put(evidence.getKind(), evidence));
         }
-        return standing;
+        return state;
     }
 
-    /**
-     * Returns the domains that get no new transit. That includes suspects: a flow placed in one would be reported as
-     * installed while its packets are dropped.
-     */
+    /** Returns the domains that get no new transit: the quarantined ones, and the blackholes. */
     public BitSet getBarred() {
-        return barred;
+        return excludedDomains;
     }
 
     /** Returns whether the domain is quarantined for its own authenticated misbehavior, not only on an operator's word. */
     public boolean hasMisbehaved(int domain) {
-        return standings[domain].isQuarantined && !standings[domain].evidence.containsKey(Quarantines.EVIDENCE_KIND);
+        return states[domain].isQuarantined && !EXTERNAL_EVIDENCE_KINDS.containsAll(states[domain].evidence.keySet());
+    }
+
+    boolean hasEvidence(int domain, String kind) {
+        return states[domain].evidence.containsKey(kind);
+    }
+
+    public boolean isSilent(int domain) {
+        return states[domain].isSilent;
+    }
+
+    public boolean isBlackhole(int domain) {
+        return states[domain].isBlackhole;
     }
 
     public boolean isQuarantined(int domain) {
-        return standings[domain].isQuarantined;
+        return states[domain].isQuarantined;
     }
 
     /** Returns the domains that get new transit only for flows that have no other path. */
@@ -109,33 +148,33 @@ public final class TrustRegistry {
     }
 
     public boolean isSuspect(int domain) {
-        return standings[domain].isSuspect;
+        return states[domain].isSuspect;
     }
 
     public boolean isSlow(int domain, long nowNs) {
-        return nowNs < standings[domain].slowUntilNs;
+        return nowNs < states[domain].slowUntilNs;
     }
 
     public DomainStatus getStatus(Child child) {
-        Standing standing = standings[child.number];
-        TrustState state = child.getSession() == null ? TrustState.UNREACHABLE : TrustState.HEALTHY;
-        if (standing.isQuarantined) {
-            state = TrustState.QUARANTINED;
-        } else if (standing.isSuspect && child.getSession() != null) {
-            state = TrustState.SUSPECT;
+        DomainTrustState state = states[child.number];
+        TrustState publicState = child.getSession() == null ? TrustState.UNREACHABLE : TrustState.HEALTHY;
+        if (state.isQuarantined) {
+            publicState = TrustState.QUARANTINED;
+        } else if ((state.isSuspect || state.isSilent) && child.getSession() != null) {
+            publicState = TrustState.SUSPECT;
         }
         return DomainStatus.newBuilder()
                 .setNumber(child.number)
-                .setState(state)
-                .addAllEvidence(standing.evidence.values())
+                .setState(publicState)
+                .addAllEvidence(state.evidence.values())
                 .build();
     }
 
     /** Only for the domain's own authenticated misbehavior, or on an operator's word. */
     public void quarantine(int domain, String kind, String detail) {
-        Standing standing = standings[domain];
-        if (addEvidence(domain, kind, detail) || !standing.isQuarantined) {
-            standing.isQuarantined = true;
+        DomainTrustState state = states[domain];
+        if (addEvidence(domain, kind, detail) || !state.isQuarantined) {
+            state.isQuarantined = true;
             write(domain);
         }
     }
@@ -146,21 +185,67 @@ public final class TrustRegistry {
             // Losses between two visits of an inherited route point at the outside domain.
             return;
         }
-        Standing standing = standings[domain];
-        long durationNs = isWeak && standing.lapsedSuspicionCount == 0
+        DomainTrustState state = states[domain];
+        long durationNs = isWeak && state.lapsedSuspicionCount == 0
                 ? WEAK_SUSPICION_NS
-                : SUSPICION_NS << Math.min(standing.lapsedSuspicionCount, MAX_DOUBLING_COUNT);
-        standing.suspectUntilNs =
-                standing.isSuspect ? Math.max(standing.suspectUntilNs, nowNs + durationNs) : nowNs + durationNs;
-        if (addEvidence(domain, kind, detail) || !standing.isSuspect) {
-            standing.isSuspect = true;
+                : SUSPICION_NS << Math.min(state.lapsedSuspicionCount, MAX_DOUBLING_COUNT);
+        state.suspectUntilNs =
+                state.isSuspect ? Math.max(state.suspectUntilNs, nowNs + durationNs) : nowNs + durationNs;
+        if (addEvidence(domain, kind, detail) || !state.isSuspect) {
+            state.isSuspect = true;
             write(domain);
+        }
+    }
+
+    /** Shows the domain as suspect until {@link #clearSilence}. That alone changes no path. */
+    public void markSilent(int domain) {
+        if (!states[domain].isSilent) {
+            states[domain].isSilent = true;
+            addEvidence(domain, NO_DELIVERY_EVIDENCE, "nearly all of its transit routes deliver no data");
+            write(domain);
+        }
+    }
+
+    public void clearSilence(int domain) {
+        DomainTrustState state = states[domain];
+        if (state.isSilent && !state.isBlackhole) {
+            state.isSilent = false;
+            state.exclusionCount = 0;
+            state.evidence.remove(NO_DELIVERY_EVIDENCE);
+            state.evidence.remove(BLACKHOLE_EVIDENCE);
+            write(domain);
+        }
+    }
+
+    /** Gives a blackhole no transit for a time. It is then on trial: a last resort, until it delivers or loses again. */
+    public void exclude(int domain, boolean passesProbes, long nowNs) {
+        DomainTrustState state = states[domain];
+        if (state.isBlackhole) {
+            return;
+        }
+        int repeatCount = state.exclusionCount++ + state.lapsedSuspicionCount;
+        state.excludedUntilNs = nowNs
+                + (passesProbes || repeatCount > 0
+                        ? EXCLUSION_NS << Math.min(repeatCount, MAX_DOUBLING_COUNT)
+                        : SHORT_EXCLUSION_NS);
+        state.suspectUntilNs = Math.max(state.suspectUntilNs, state.excludedUntilNs);
+        state.isBlackhole = true;
+        state.isSilent = true;
+        state.isSuspect = true;
+        addEvidence(domain, BLACKHOLE_EVIDENCE, "independent neighbours saw it deliver no transit data");
+        write(domain);
+    }
+
+    /** Takes a loss in or next to the domain, on a transit route that was created at {@code routeCreatedNs}. */
+    public void excludeIfOnTrial(int domain, long routeCreatedNs, long nowNs) {
+        if (states[domain].exclusionCount > 0 && routeCreatedNs > states[domain].excludedUntilNs) {
+            exclude(domain, true, nowNs);
         }
     }
 
     public void markSlow(int domain, long nowNs) {
         boolean wasSlow = isSlow(domain, nowNs);
-        standings[domain].slowUntilNs = nowNs + SLOWNESS_NS;
+        states[domain].slowUntilNs = nowNs + SLOWNESS_NS;
         if (!wasSlow) {
             LOG.warn("Domain {} missed a deadline, and is a last resort", children.getChild(domain).id);
             refresh(nowNs);
@@ -168,44 +253,40 @@ public final class TrustRegistry {
     }
 
     public void release(int domain) {
-        standings[domain] = new Standing();
+        states[domain] = new DomainTrustState();
         write(domain);
     }
 
-    /** Lets suspicion and slowness lapse. */
+    /** Lets exclusion, suspicion and slowness lapse. */
     public void refresh(long nowNs) {
-        BitSet newBarred = new BitSet();
+        BitSet newExcluded = new BitSet();
         BitSet newLastResorts = new BitSet();
-        BitSet suspects = new BitSet();
         for (Child child : children.getAll()) {
-            Standing standing = standings[child.number];
-            if (standing.isSuspect && nowNs > standing.suspectUntilNs) {
-                standing.isSuspect = false;
-                standing.lapsedSuspicionCount++;
-                if (!standing.isQuarantined) {
-                    standing.evidence.clear();
-                }
-                batch.put(LogBatch.TRUST_TABLE, child.number, toRecord(standing));
+            DomainTrustState state = states[child.number];
+            if (state.isBlackhole && nowNs > state.excludedUntilNs) {
+                state.isBlackhole = false;
+                batch.put(LogBatch.TRUST_TABLE, child.number, toRecord(state));
             }
-            newBarred.set(child.number, standing.isQuarantined);
-            newLastResorts.set(child.number, isSlow(child.number, nowNs));
-            suspects.set(child.number, standing.isSuspect);
+            if (state.isSuspect && !state.isSilent && nowNs > state.suspectUntilNs) {
+                state.isSuspect = false;
+                state.lapsedSuspicionCount++;
+                if (!state.isQuarantined) {
+                    state.evidence.clear();
+                }
+                batch.put(LogBatch.TRUST_TABLE, child.number, toRecord(state));
+            }
+            newExcluded.set(child.number, state.isQuarantined || state.isBlackhole);
+            newLastResorts.set(child.number, (state.isSuspect && !state.isBlackhole) || isSlow(child.number, nowNs));
         }
-        // More suspects than there can be liars point at a common cause. Those that were barred before stay barred.
-        if (suspects.cardinality() > Explanations.MAX_LIAR_COUNT) {
-            newLastResorts.or(suspects);
-            suspects.and(barred);
-        }
-        newBarred.or(suspects);
-        if (barred.stream().anyMatch(domain -> !newBarred.get(domain))) {
+        if (excludedDomains.stream().anyMatch(domain -> !newExcluded.get(domain))) {
             changes.onTopologyChanged();
         }
-        barred = newBarred;
+        excludedDomains = newExcluded;
         lastResorts = newLastResorts;
     }
 
     private boolean addEvidence(int domain, String kind, String detail) {
-        if (standings[domain].evidence.containsKey(kind)) {
+        if (states[domain].evidence.containsKey(kind)) {
             return false;
         }
         Evidence evidence = Evidence.newBuilder()
@@ -213,21 +294,24 @@ public final class TrustRegistry {
                 .setDetail(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)))
                 .setObservedAtMs(environment.getWallTimeMs())
                 .build();
-        standings[domain].evidence.put(kind, evidence);
+        states[domain].evidence.put(kind, evidence);
         LOG.warn("Evidence against domain {}: {}: {}", children.getChild(domain).id, kind, evidence.getDetail());
         return true;
     }
 
     private void write(int domain) {
-        batch.put(LogBatch.TRUST_TABLE, domain, toRecord(standings[domain]));
+        batch.put(LogBatch.TRUST_TABLE, domain, toRecord(states[domain]));
         refresh(environment.getTimeNs());
     }
 
-    private static TrustRecord toRecord(Standing standing) {
+    private static TrustRecord toRecord(DomainTrustState state) {
         return TrustRecord.newBuilder()
-                .setQuarantined(standing.isQuarantined)
-                .setSuspect(standing.isSuspect)
-                .addAllEvidence(standing.evidence.values())
+                .setQuarantined(state.isQuarantined)
+                .setSuspect(state.isSuspect)
+                .setSilent(state.isSilent)
+                .setBlackhole(state.isBlackhole)
+                .setExclusionCount(state.exclusionCount)
+                .addAllEvidence(state.evidence.values())
                 .build();
     }
 }

@@ -3,168 +3,158 @@ package io.bulkhead.controller.parent.detection;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
 
-/** Turns rounds of counters into findings about routes. It runs on a worker, one round at a time, and reads only a route's final fields. */
+/** Screens the counters of all routes. It may run on a worker, one batch at a time, and reads only a route's final fields. */
 final class CounterAnalysis {
-    private static final int IDLE_ROUNDS_PER_PROBE = 25;
+    private static final int IDLE_SWEEPS_PER_PROBE = 16;
 
-    /** About this many routes through domains without a session are probed in each round, since none reports its cuts. */
-    private static final int UNREPORTED_PROBES_PER_ROUND = 1_000;
+    /** About this many routes through domains without a session are probed in each sweep, since none reports its cuts. */
+    private static final int UNREPORTED_PROBES_PER_SWEEP = 3_000;
 
-    /** A loss counts when it is at least one in this many packets sent, which no noisy link reaches. */
-    private static final int MAX_SENT_PER_LOST = 8;
+    private static final int MAX_WITNESS_COUNT = 96;
 
-    /** One round's input, which the controller's thread fills, and its findings. */
-    static final class Round {
-        final List<Route> addedRoutes = new ArrayList<>();
-        final List<Route> removedRoutes = new ArrayList<>();
-        final List<Route> changedRoutes = new ArrayList<>();
+    /** Above the rate of an idle route's probes. */
+    private static final double MIN_WITNESS_PACKETS_PER_SECOND = 0.7;
+
+    /** One batch of input, which the controller's thread fills, and its findings. */
+    static final class Batch {
+        /** In their order, since a label can be used again. */
+        final List<RouteChange> routeChanges = new ArrayList<>();
+
         final List<ChildCounters> counters = new ArrayList<>();
+        int counterCount;
+
+        /** The time since the previous batch that ended a sweep; 0 if this one ends none. */
+        long sweepIntervalNs;
+
         final BitSet unreachableDomains = new BitSet();
 
-        final List<RouteLoss> losses = new ArrayList<>();
-        final List<SilentObserver> silentObservers = new ArrayList<>();
+        final List<Route> driftingRoutes = new ArrayList<>();
+        final List<Route> silentRoutes = new ArrayList<>();
 
-        /** Routes whose last domain has counted its first packet. */
-        final List<Route> reachedRoutes = new ArrayList<>();
-
-        /** By domain; only in a round with an overdue loss. */
-        final Int2ObjectMap<TransitTally> tallies = new Int2ObjectOpenHashMap<>();
+        /** For each route whose last domain has counted no packet until this batch. */
+        final List<Progress> progress = new ArrayList<>();
 
         /** Routes that need a probe to have something to count. */
         final List<Route> idleRoutes = new ArrayList<>();
+
+        /** At the end of a sweep: by transit domain, the busiest first. */
+        final Int2ObjectMap<List<Witness>> witnesses = new Int2ObjectLinkedOpenHashMap<>();
     }
 
-    record ChildCounters(int domain, RouteCounters counters) {}
+    record RouteChange(Route route, boolean isAdded) {}
 
-    record RouteLoss(Route route, LossMeter.Loss loss) {
-        boolean isOverdue() {
-            return loss.certainty() != LossMeter.Certainty.LATE;
-        }
+    /** The counts are at most {@code ageNs} older than their round. */
+    record ChildCounters(int domain, RouteCounters counters, long ageNs) {}
 
-        /** Returns whether the packets were lost in or next to a transit domain of the route that matches. */
-        boolean spansTransitDomain(IntPredicate predicate) {
-            int lastIndex = Math.min(loss.toIndex(), route.links.length - 1);
-            for (int index = Math.max(1, loss.fromIndex()); index <= lastIndex; index++) {
-                if (predicate.test(route.domains[index])) {
-                    return true;
-                }
-            }
-            return false;
-        }
-    }
+    /** {@code silentObserverIndex} is that of the first observer that no packet has reached, or -1 if that is unknown. */
+    record Progress(Route route, boolean isReached, int silentObserverIndex) {}
 
-    /** No packet of the route has ever reached {@code route.domains[index]}. */
-    record SilentObserver(Route route, int index) {}
-
-    private static final class Watch {
-        final Route route;
-        final LossMeter meter;
-
-        boolean isReached;
-
-        Watch(Route route) {
-            this.route = route;
-            meter = new LossMeter(route.links, route.label);
-            meter.idleRoundCount = route.label % IDLE_ROUNDS_PER_PROBE;
-        }
-    }
+    /** The busiest route that crosses a domain by some port, or between some two neighbours. */
+    record Witness(Route route, float packetsPerSecond) {}
 
     private final BoundaryTopology topology;
-    private final Int2ObjectMap<Watch> watchesByLabel = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<CounterScreen> screensByLabel = new Int2ObjectLinkedOpenHashMap<>();
+    private long sweepCount;
 
-    private long roundNumber;
-
-    /** The number of routes that crossed an unreachable domain in the last round. */
+    /** The number of routes that crossed an unreachable domain in the last sweep. */
     private int unreportedCount;
 
     CounterAnalysis(BoundaryTopology topology) {
         this.topology = topology;
     }
 
-    void analyzeRound(Round round, LossMeter.RoundTimes times) {
-        roundNumber++;
-        round.addedRoutes.forEach(route -> watchesByLabel.put(route.label, new Watch(route)));
-        round.removedRoutes.forEach(route -> watchesByLabel.remove(route.label));
-        for (Route route : round.changedRoutes) {
-            Watch watch = watchesByLabel.get(route.label);
-            if (watch != null) {
-                watch.meter.expectRestart();
+    void analyzeBatch(Batch batch) {
+        for (RouteChange change : batch.routeChanges) {
+            Route route = change.route();
+            if (change.isAdded()) {
+                CounterScreen screen = new CounterScreen(route);
+                screen.idleSweepCount = route.label % IDLE_SWEEPS_PER_PROBE;
+                screensByLabel.put(route.label, screen);
+            } else {
+                screensByLabel.remove(route.label);
             }
         }
-        round.counters.forEach(child -> recordCounts(child.domain(), child.counters()));
-        int unreportedInterval = 1 + unreportedCount / UNREPORTED_PROBES_PER_ROUND;
+        for (ChildCounters child : batch.counters) {
+            Observers.forEachCounter(
+                    topology,
+                    child.domain(),
+                    child.counters(),
+                    (label, exit, packetCount) -> addCount(batch, child, label, exit, packetCount));
+        }
+        if (batch.sweepIntervalNs > 0) {
+            endSweep(batch);
+        }
+    }
+
+    private void addCount(Batch batch, ChildCounters child, int label, int exit, long packetCount) {
+        CounterScreen screen = screensByLabel.get(label);
+        int observerIndex = screen == null ? -1 : Observers.findIndex(screen.route.links, exit);
+        if (screen == null || observerIndex < 0) {
+            return;
+        }
+        switch (screen.addCount(observerIndex, packetCount, child.counters(), child.ageNs())) {
+            case DRIFT -> batch.driftingRoutes.add(screen.route);
+            case SILENCE -> batch.silentRoutes.add(screen.route);
+            case NONE -> {}
+        }
+        if (!screen.isReached) {
+            screen.isReached = screen.hasLastObserverCounted();
+            batch.progress.add(new Progress(
+                    screen.route, screen.isReached, screen.isReached ? -1 : screen.findFirstSilentObserver()));
+        }
+    }
+
+    private void endSweep(Batch batch) {
+        sweepCount++;
+        int unreportedInterval = 1 + unreportedCount / UNREPORTED_PROBES_PER_SWEEP;
         unreportedCount = 0;
-        for (Watch watch : watchesByLabel.values()) {
-            boolean isUnreported = crossesDomain(watch.route, round.unreachableDomains);
-            watch.meter.hasUnreachableDomain = isUnreported;
+        Long2ObjectMap<CounterScreen> busiestByKey = new Long2ObjectLinkedOpenHashMap<>();
+        for (CounterScreen screen : screensByLabel.values()) {
+            Route route = screen.route;
+            screen.updateRate(batch.sweepIntervalNs);
+            boolean isUnreported = !batch.unreachableDomains.isEmpty()
+                    && Arrays.stream(route.domains).anyMatch(batch.unreachableDomains::get);
             unreportedCount += isUnreported ? 1 : 0;
-            closeRound(
-                    watch, round, times, isUnreported && (watch.route.label + roundNumber) % unreportedInterval == 0);
-        }
-        if (round.losses.stream().anyMatch(RouteLoss::isOverdue)) {
-            watchesByLabel.values().forEach(watch -> tallyTransit(watch, round));
-        }
-    }
-
-    /** A child can speak only for its own counters: the hop or exit that it names must be its own. */
-    private void recordCounts(int domain, RouteCounters counters) {
-        int count = Math.min(
-                counters.getRouteLabelsCount(), Math.min(counters.getPortsCount(), counters.getPacketCountsCount()));
-        for (int index = 0; index < count; index++) {
-            Watch watch = watchesByLabel.get(counters.getRouteLabels(index));
-            int exit = topology.findExit(domain, counters.getPorts(index));
-            if (watch != null && exit >= 0) {
-                watch.meter.recordCount(exit, counters.getPacketCounts(index));
+            if (screen.idleSweepCount >= IDLE_SWEEPS_PER_PROBE
+                    || (isUnreported && (route.label + sweepCount) % unreportedInterval == 0)) {
+                screen.idleSweepCount = 0;
+                batch.idleRoutes.add(route);
+            }
+            if (screen.getPacketsPerSecond() >= MIN_WITNESS_PACKETS_PER_SECOND) {
+                nominateWitness(screen, busiestByKey);
             }
         }
+        busiestByKey.forEach((key, screen) -> batch.witnesses
+                .computeIfAbsent((int) (key >>> 48), (int domain) -> new ArrayList<>())
+                .add(new Witness(screen.route, screen.getPacketsPerSecond())));
+        batch.witnesses.replaceAll((domain, witnesses) -> witnesses.stream()
+                .distinct()
+                .sorted(Comparator.comparingDouble(Witness::packetsPerSecond).reversed())
+                .limit(MAX_WITNESS_COUNT)
+                .toList());
     }
 
-    private static boolean crossesDomain(Route route, BitSet domains) {
-        return !domains.isEmpty() && Arrays.stream(route.domains).anyMatch(domains::get);
-    }
-
-    private void closeRound(Watch watch, Round round, LossMeter.RoundTimes times, boolean isProbeDue) {
-        LossMeter meter = watch.meter;
-
-        LossMeter.Loss loss = meter.closeRound(times);
-        boolean needsProbe = isProbeDue || meter.idleRoundCount >= IDLE_ROUNDS_PER_PROBE;
-        if (loss != null && loss.lostCount() * MAX_SENT_PER_LOST >= loss.sentCount()) {
-            round.losses.add(new RouteLoss(watch.route, loss));
-            needsProbe |= loss.certainty() == LossMeter.Certainty.OVERDUE;
-        }
-
-        if (needsProbe) {
-            meter.idleRoundCount = 0;
-            round.idleRoutes.add(watch.route);
-        }
-        if (!watch.isReached && meter.hasLastObserverCounted()) {
-            watch.isReached = true;
-            round.reachedRoutes.add(watch.route);
-        }
-
-        int silentIndex = meter.findFirstSilentObserver();
-        if (silentIndex > 0) {
-            round.silentObservers.add(new SilentObserver(watch.route, silentIndex));
-        }
-    }
-
-    /** Uses only the counters of each domain's neighbours. */
-    private static void tallyTransit(Watch watch, Round round) {
-        Route route = watch.route;
+    /** A key has the transit domain in its top 16 bits, then its kind, and then a link or two neighbours. */
+    private static void nominateWitness(CounterScreen screen, Long2ObjectMap<CounterScreen> busiestByKey) {
+        Route route = screen.route;
         for (int index = 1; index < route.links.length; index++) {
-            long deliveredCount = watch.meter.getIncrement(index + 1);
-            if (deliveredCount > 0 || (deliveredCount == 0 && watch.meter.getIncrement(index - 1) > 0)) {
-                round.tallies
-                        .computeIfAbsent(route.domains[index], (int domain) -> new TransitTally())
-                        .addRoute(route, route.record.getLegIds(index - 1), deliveredCount);
+            long domainBits = (long) route.domains[index] << 48;
+            long neighbourBits = 1L << 32 | (long) route.domains[index - 1] << 16 | route.domains[index + 1];
+            for (long key : new long[] {route.links[index - 1], route.links[index], neighbourBits}) {
+                CounterScreen busiest = busiestByKey.get(domainBits | key);
+                if (busiest == null || busiest.getPacketsPerSecond() < screen.getPacketsPerSecond()) {
+                    busiestByKey.put(domainBits | key, screen);
+                }
             }
         }
     }

@@ -37,7 +37,7 @@ final class DelayAttribution {
         if (findings.size() >= MIN_ROUTE_COUNT && commonDomains.cardinality() == 1) {
             String detail =
                     findings.size() + " audits of routes with no other domain in common exceeded the claimed latency";
-            trust.suspect(commonDomains.nextSetBit(0), "excess_latency", detail, false, nowNs);
+            trust.suspect(commonDomains.nextSetBit(0), TrustRegistry.EXCESS_LATENCY_EVIDENCE, detail, false, nowNs);
         }
     }
 }

@@ -1,16 +1,18 @@
 package io.bulkhead.controller.parent.detection;
 
+import com.google.common.primitives.Longs;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
-import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.protocol.FlowHealth;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Measures the routes in use, a few at a time, to find latencies that are false but physically possible.
  *
- * <p>Once the source has confirmed that it sent a probe, the parent sends the destination a marker. The time from the
- * marker's arrival to the probe's, on the destination's clock, is an estimate from below. A parent replica that delays
- * messages or skews the parent's time can only lower it. Queues raise it, so the lower quartile of many samples
- * counts, and an audit ends as soon as that is low.
+ * <p>The source sends a probe, and then pings its exit switch. Once that has answered, the destination pings its own
+ * switch. The time from that answer to the probe's arrival, on the destination's clock, is an estimate from below: a slow
+ * control channel, or a parent replica that delays messages, can only lower it. Queues raise it, but unlike distance
+ * they vary, so the lower quartile of many samples counts, less a multiple of their spread.
  */
 public final class LatencyAuditor {
     /** With the interval, this limits the cost to 64 probes a second, whatever the number of routes. */
@@ -38,8 +40,18 @@ public final class LatencyAuditor {
     /** Lost probes are a matter for {@link RouteMonitor}. */
     private static final int MAX_PROBE_COUNT = 2 * SAMPLE_COUNT;
 
+    private static final int MAX_UNANSWERED_COUNT = 4;
+
     /** For the switches' and controllers' handling of the fastest probe. */
-    private static final long TOLERANCE_NS = 10 * Timing.MS;
+    private static final long TOLERANCE_NS = 2 * Timing.MS;
+
+    /** Delays that 30 queues add have a lower quartile of less than this many interquartile ranges. */
+    private static final int SPREAD_MULTIPLE = 4;
+
+    private static final FlowHealth SLOW_HEALTH = FlowHealth.newBuilder()
+            .setLevel(FlowHealth.Level.DEGRADED)
+            .setCause(FlowHealth.Cause.LATENCY_EXCEEDED)
+            .build();
 
     private static final long NS_PER_US = 1_000;
 
@@ -52,18 +64,18 @@ public final class LatencyAuditor {
             this.route = route;
         }
 
-        /** The lower quartile, since a queue lengthens a sample, and a late marker shortens one. */
-        long estimateDelayNs() {
+        long getQuartileNs(int quartile) {
             delaysNs.sort(null);
-            return delaysNs.isEmpty() ? Long.MAX_VALUE : delaysNs.getLong((delaysNs.size() + 2) / 4);
+            return delaysNs.getLong(quartile * delaysNs.size() / 4);
         }
     }
 
-    /** One probe and its marker. The times are on the clock of {@code destination}. */
+    /** One probe and its two markers. The times are on the clock of {@code destination}. */
     private static final class Sample {
         final Audit audit;
         final Session destination;
         final long probeNonce;
+        long sourceMarkerNonce;
 
         @Nullable
         Long probeTimeNs;
@@ -81,7 +93,6 @@ public final class LatencyAuditor {
     private final Environment environment;
     private final RouteTable routes;
     private final Children children;
-    private final Deadlines deadlines;
     private final FailureHandler failures;
     private final DelayAttribution attribution;
     private final ArrayDeque<Route> unauditedRoutes = new ArrayDeque<>();
@@ -98,13 +109,11 @@ public final class LatencyAuditor {
             Environment environment,
             RouteTable routes,
             Children children,
-            Deadlines deadlines,
             FailureHandler failures,
             TrustRegistry trust) {
         this.environment = environment;
         this.routes = routes;
         this.children = children;
-        this.deadlines = deadlines;
         this.failures = failures;
         attribution = new DelayAttribution(trust);
         probedNs = environment.getTimeNs();
@@ -117,6 +126,13 @@ public final class LatencyAuditor {
 
     public void onProbeReceived(Child child, long nonce, long childTimeNs) {
         Sample sample = samplesByNonce.get(nonce);
+        if (sample != null && nonce == sample.sourceMarkerNonce) {
+            if (child.number == sample.audit.route.getSourceDomain()) {
+                samplesByNonce.remove(nonce);
+                sendDestinationMarker(sample);
+            }
+            return;
+        }
         if (sample == null || sample.destination != child.getSession()) {
             return;
         }
@@ -128,14 +144,15 @@ public final class LatencyAuditor {
         }
         if (sample.probeTimeNs != null) {
             // A probe that precedes its marker is as fast as the audit can tell.
-            long delayNs = sample.markerTimeNs == null ? 0 : Math.max(0, sample.probeTimeNs - sample.markerTimeNs);
+            long delayNs = sample.markerTimeNs == null
+                    ? 0
+                    : Longs.constrainToRange(sample.probeTimeNs - sample.markerTimeNs, 0, PROBE_INTERVAL_NS);
             sample.audit.delaysNs.add(delayNs);
         }
     }
 
-    /** Sends no probe during a storm, in which no sample would be fast. */
-    public void advanceAudits(boolean isStorm, long nowNs) {
-        if (isStorm || nowNs - probedNs < PROBE_INTERVAL_NS) {
+    public void advanceAudits(long nowNs) {
+        if (nowNs - probedNs < PROBE_INTERVAL_NS) {
             return;
         }
         samplesByNonce.clear();
@@ -146,7 +163,7 @@ public final class LatencyAuditor {
         }
         while (audits.size() < MAX_AUDIT_COUNT && !unauditedRoutes.isEmpty()) {
             Route route = unauditedRoutes.remove();
-            if (route.isVerified() && route.isInUse() && !route.isInherited) {
+            if (route.isVerified() && route.isInUse() && !route.isInherited && route.links.length > 0) {
                 audits.add(new Audit(route));
             }
         }
@@ -165,10 +182,15 @@ public final class LatencyAuditor {
         Sample sample = new Sample(audit, destination, nonce);
         samplesByNonce.put(nonce, sample);
         source.getOutbox().addProbes(audit.route.issueProbe(nonce, environment.getTimeNs()));
-        source.runWhenApplied(() -> sendMarker(sample));
+        sample.sourceMarkerNonce = audit.route.createNonce(environment.getRandom());
+        samplesByNonce.put(sample.sourceMarkerNonce, sample);
+        source.getOutbox()
+                .addClockMarkersBuilder()
+                .setNonce(sample.sourceMarkerNonce)
+                .setExitPort(audit.route.getPort(0));
     }
 
-    private void sendMarker(Sample sample) {
+    private void sendDestinationMarker(Sample sample) {
         if (samplesByNonce.containsKey(sample.probeNonce)) {
             long nonce = sample.audit.route.createNonce(environment.getRandom());
             samplesByNonce.put(nonce, sample);
@@ -193,17 +215,24 @@ public final class LatencyAuditor {
                 boundNs = Math.min(boundNs, path.flow.getSpec().getMaxLatencyUs() * NS_PER_US);
             }
         }
-        long measuredNs = audit.estimateDelayNs() - TOLERANCE_NS - deadlines.getPacketCongestionNs();
-        if (measuredNs <= claimedNs) {
-            return true;
+        if (audit.delaysNs.isEmpty() || !route.isInUse()) {
+            return audit.probeCount >= MAX_UNANSWERED_COUNT || !route.isInUse();
         }
+        Impairment impairment = new Impairment(SLOW_HEALTH, 0, route.links.length);
+        boolean isImpaired = impairment.equals(route.getImpairment());
+        long quartileNs = audit.getQuartileNs(1) - TOLERANCE_NS;
         if (audit.delaysNs.size() < SAMPLE_COUNT) {
-            return audit.probeCount >= MAX_PROBE_COUNT;
+            return audit.probeCount >= MAX_PROBE_COUNT || (quartileNs <= claimedNs && !isImpaired);
         }
-        slowRouteCount++;
-        attribution.recordDelay(route, nowNs);
-        if (measuredNs > boundNs) {
-            failures.failLossyRoute(route, 0, route.links.length, nowNs);
+        long measuredNs = quartileNs - SPREAD_MULTIPLE * (audit.getQuartileNs(3) - audit.getQuartileNs(1));
+        if (measuredNs > claimedNs) {
+            slowRouteCount++;
+            attribution.recordDelay(route, nowNs);
+        }
+        if (measuredNs > boundNs && route.getImpairment() == null) {
+            failures.impairRoute(route, impairment);
+        } else if (quartileNs <= boundNs && isImpaired) {
+            failures.clearImpairment(route);
         }
         return true;
     }

@@ -7,6 +7,8 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 
 /**
@@ -18,13 +20,13 @@ import java.util.BitSet;
  * every loss that it causes or invents, so it can never make another domain suspect.
  */
 public final class LossAttribution implements FailureHandler.LossListener {
-    private static final long WINDOW_NS = 5_000 * Timing.MS;
+    static final long WINDOW_NS = 5_000 * Timing.MS;
     private static final int MIN_LOSS_COUNT = 4;
 
     private static final class Losses {
         final long firstNs;
         final BitSet commonCulprits;
-        int count;
+        final IntSet routeLabels = new IntOpenHashSet();
 
         Losses(long firstNs, BitSet culprits) {
             this.firstNs = firstNs;
@@ -60,9 +62,14 @@ public final class LossAttribution implements FailureHandler.LossListener {
                 lossesByDomain.put(domain, losses);
             }
             losses.commonCulprits.and(culprits);
-            if (++losses.count >= MIN_LOSS_COUNT && losses.commonCulprits.cardinality() == 1) {
-                String detail =
-                        losses.count + " routes that have no other domain in common lost packets in or next to it";
+            if (index > 0 && index < route.links.length) {
+                trust.excludeIfOnTrial(domain, route.createdNs, nowNs);
+            }
+            if (losses.routeLabels.add(route.label)
+                    && losses.routeLabels.size() >= MIN_LOSS_COUNT
+                    && losses.commonCulprits.cardinality() == 1) {
+                String detail = losses.routeLabels.size()
+                        + " routes that have no other domain in common lost packets in or next to it";
                 blameDomain(domain, route, detail, true, nowNs);
             }
         }
@@ -71,12 +78,12 @@ public final class LossAttribution implements FailureHandler.LossListener {
     /** {@code route} is the latest of the losses that point at {@code domain}. */
     public void blameDomain(int domain, Route route, String detail, boolean isWeak, long nowNs) {
         if (!accusations.excuseRegion(domain, route, nowNs)) {
-            trust.suspect(domain, "packet_loss", detail, isWeak, nowNs);
+            trust.suspect(domain, TrustRegistry.PACKET_LOSS_EVIDENCE, detail, isWeak, nowNs);
         }
     }
 
-    public void reportToRegions(Route route, int fromIndex, int toIndex) {
-        accusations.reportLoss(route, fromIndex, toIndex);
+    public void reportToRegions(Route route, int fromIndex, int toIndex, boolean isPartial) {
+        accusations.reportLoss(route, fromIndex, toIndex, isPartial);
     }
 
     @Override
@@ -84,6 +91,6 @@ public final class LossAttribution implements FailureHandler.LossListener {
         if (hasWitness) {
             recordLoss(route, fromIndex, toIndex, nowNs);
         }
-        reportToRegions(route, fromIndex, toIndex);
+        reportToRegions(route, fromIndex, toIndex, false);
     }
 }

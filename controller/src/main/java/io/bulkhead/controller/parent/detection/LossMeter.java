@@ -1,243 +1,383 @@
 package io.bulkhead.controller.parent.detection;
 
+import static com.google.common.collect.Iterables.getLast;
+
 import io.bulkhead.controller.parent.state.Timing;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the packet counters along one route. Observer 0 counts what leaves the source domain, and observer {@code i}
- * what enters {@code domains[i]}. Every pair of observers is compared, so one that lies, resets its counter or stays
- * silent cannot hide a loss from those around it.
+ * Proves packet loss on one route, with no assumption about the age of a counter or the delay of a message. Every pair
+ * of observers is compared, so one that lies, resets its counter or stays silent cannot hide a loss from those around it.
  *
- * <p>Counters are read at different instants and start at different times, so only bounds are known. An upstream count
- * minus an earlier round's downstream count is at least the true offset between the two counters; with the rounds
- * swapped it is at most the offset. When a later lower bound exceeds an earlier upper bound, the difference was lost.
+ * <p>Counters start at different times, so a pair has an unknown offset. An upstream count minus a downstream count that
+ * is certainly older is at least the offset. An upstream count minus a downstream count from after those packets have
+ * settled is at most the offset plus the loss. Packets have settled when a probe that followed them has arrived, or after
+ * a timeout. So the amount by which a later lower bound exceeds an earlier upper bound was lost.
  */
 final class LossMeter {
-    private static final long UNKNOWN = -1;
+    /** How long even a stalled switch is assumed to hold a packet. */
+    private static final long STALL_TIMEOUT_NS = 2_500 * Timing.MS;
+
+    /** The bounds tolerate the loss of one in this many packets. Their unit is the same fraction of a packet. */
+    private static final long SENT_PER_TOLERATED_LOSS = 512;
+
     private static final long NO_BOUND = Long.MAX_VALUE;
+    private static final int MAX_READING_COUNT = 256;
 
-    /** Keeps differences of a liar's counts from overflowing. */
-    private static final long MAX_COUNT = 1L << 58;
+    /** Longer than a queue can let a probe overtake data. */
+    private static final long MIN_SILENCE_NS = 150 * Timing.MS;
 
-    /** Bounds are renewed, so that the rare losses of a healthy link do not add up. */
-    private static final int WINDOW_ROUND_COUNT = 40;
-
-    /** A bound that shows a loss is kept for this many rounds, which outlast every deadline below. */
-    private static final int MAX_LOSS_ROUND_COUNT = 120;
-
-    /** Longer than an honest domain takes to report a cut, or a working switch to forward a packet. */
-    private static final long OVERDUE_NS = 300 * Timing.MS;
-
-    /** One route's loss must be surer than a pattern. */
-    private static final long CONFIRMED_NS = 600 * Timing.MS;
-
-    /** A switch that does not answer although its controller does is probably stalled, and still has the packets. */
-    private static final long STALLED_NS = 3_000 * Timing.MS;
-
-    private static final int MIN_CONFIRMED_COUNT = 3;
-    private static final int RESTART_ROUND_COUNT = 2;
-
-    /** In ascending order. */
-    enum Certainty {
-        /** The packets may still arrive. */
-        LATE,
-        /** Enough together with other evidence against a domain. */
-        OVERDUE,
-        /** Enough to fail the route. */
-        CONFIRMED
-    }
-
-    /** Packets that passed observer {@code fromIndex} and not {@code toIndex}. */
-    record Loss(int fromIndex, int toIndex, long lostCount, long sentCount, Certainty certainty) {}
-
-    /** When a round's counters were requested, and those of the round before; and the time to add to each deadline. */
-    record RoundTimes(long startNs, long previousStartNs, long congestionNs) {}
-
-    // The cells of an observer.
-    private static final int EXIT = 0;
-    private static final int COUNT = 1;
-    private static final int EARLIER_COUNT = 2;
-    private static final int INCREMENT = 3;
-    private static final int OBSERVER_SIZE = 4;
-
-    // The cells of a pair. The last three describe consecutive rounds with a loss, and the first of them.
-    private static final int OFFSET_BOUND = 0;
-    private static final int WINDOW_START_COUNT = 1;
-    private static final int WINDOW_ROUNDS = 2;
-    private static final int LOSS_ROUNDS = 3;
-    private static final int FIRST_MISSED_COUNT = 4;
-    private static final int FIRST_MISSED_NS = 5;
-    private static final int PAIR_SIZE = 6;
+    /** A shorter silence that follows deliveries may be a run of losses on a lossy link. */
+    private static final long MIN_TOTAL_SILENCE_NS = 750 * Timing.MS;
 
     /**
-     * The observers, and then the pairs: nearest to the source first, and the narrowest first among those. A round visits
-     * every route, so separate objects would make it ten times as many cache misses.
+     * A counter's value at some instant from {@code asOfNs} to {@code receivedNs}.
+     *
+     * @param probeCount the probes of all kinds that had been issued for the route at {@code receivedNs}
      */
-    private final long[] cells;
+    record Reading(long packetCount, long asOfNs, long receivedNs, long probeCount) {}
 
-    private final int observerCount;
+    /** Decides when packets between two observers have timed out. It is asked only about packets that are missing. */
+    interface Timeouts {
+        /** Returns the latest time at which a packet can have passed {@code fromIndex} and be overdue at {@code endNs}. */
+        long findOverdueNs(int fromIndex, int toIndex, long endNs);
+    }
 
-    /** The number of rounds since the first observer last counted a packet or a probe was sent. */
-    int idleRoundCount;
+    private record ProbeArrival(long sentNs, long receivedNs) {}
 
-    /** A domain on the route has no session, which explains why its counter is missing. */
-    boolean hasUnreachableDomain;
+    private static final class Pair {
+        final int fromIndex;
+        final int toIndex;
 
-    private int unsettledRoundCount;
+        /** The least upper bound of the offset, and the upstream reading that gave it. */
+        long bound = NO_BOUND;
 
-    /**
-     * @param links the route's directed boundary links
-     * @param phase differs among routes, so that their bounds do not all expire in the same round
-     */
-    LossMeter(int[] links, int phase) {
-        observerCount = links.length + 1;
-        int firstPair = observerCount * OBSERVER_SIZE;
-        cells = new long[firstPair + observerCount * links.length / 2 * PAIR_SIZE];
-        Arrays.fill(cells, 0, firstPair, UNKNOWN);
-        for (int index = 0; index < observerCount && links.length > 0; index++) {
-            cells[index * OBSERVER_SIZE + EXIT] = index == 0 ? links[0] : links[index - 1] ^ 1;
+        Reading boundReading = new Reading(0, 0, 0, 0);
+
+        /** The same since the first loss. One burst of losses does not exceed both bounds. */
+        long secondBound = NO_BOUND;
+
+        long firstLossNs = Long.MAX_VALUE;
+
+        /** The most packets that were proven lost since {@link #bound}: by now, and by the end of the last measurement. */
+        long lostCount;
+
+        long measuredLostCount;
+
+        /** The measurements that raised {@link #lostCount}, and its value after the first of them. */
+        int lossyMeasurementCount;
+
+        long firstLostCount;
+
+        /** The greatest lower bound since the last steady loss. */
+        long maxLowerBound = Long.MIN_VALUE;
+
+        /** How many packets have passed since that bound, less what the losses among them outweigh. */
+        long lossFreeCount;
+
+        Pair(int fromIndex, int toIndex) {
+            this.fromIndex = fromIndex;
+            this.toIndex = toIndex;
         }
-        for (int pair = firstPair; pair < cells.length; pair += PAIR_SIZE) {
-            cells[pair + OFFSET_BOUND] = NO_BOUND;
-            cells[pair + WINDOW_ROUNDS] = -(phase % WINDOW_ROUND_COUNT);
+
+        void resetBounds() {
+            bound = NO_BOUND;
+            secondBound = NO_BOUND;
+            firstLossNs = Long.MAX_VALUE;
+            lostCount = 0;
+            measuredLostCount = 0;
+            lossyMeasurementCount = 0;
+        }
+
+        void endMeasurement() {
+            if (lostCount > measuredLostCount && lossyMeasurementCount++ == 0) {
+                firstLostCount = lostCount;
+            }
+            measuredLostCount = lostCount;
+        }
+
+        /** Tells steady loss from a burst sooner than {@link #secondBound} does, if the bounds are loose. */
+        boolean isLossGrowing() {
+            return lossyMeasurementCount >= 2 && lostCount > measuredLostCount && lostCount >= 3 * firstLostCount;
         }
     }
 
-    /** Records the count of the observer at the port that the directed link {@code exit} leaves by, if there is one. */
-    void recordCount(int exit, long packetCount) {
-        int observer = -1;
-        for (int candidate = 0; candidate < observerCount * OBSERVER_SIZE; candidate += OBSERVER_SIZE) {
-            if (cells[candidate + EXIT] == exit) {
-                if (observer >= 0) {
-                    // A route that returns by the link that it left by has two counters under one name.
-                    return;
+    /** By observer, the oldest first. */
+    private final List<List<Reading>> readings = new ArrayList<>();
+
+    private final long[] lastCounts;
+
+    /** Nearest to the source first, and the narrowest first among those. */
+    private final List<Pair> pairs = new ArrayList<>();
+
+    private final List<ProbeArrival> probeArrivals = new ArrayList<>();
+
+    /** When each probe that has not arrived was sent, by nonce. */
+    private final Long2LongMap probeTimesNs = new Long2LongOpenHashMap(2);
+
+    LossMeter(int observerCount) {
+        lastCounts = new long[observerCount];
+        for (int toIndex = 0; toIndex < observerCount; toIndex++) {
+            readings.add(new ArrayList<>());
+            for (int fromIndex = toIndex - 1; fromIndex >= 0; fromIndex--) {
+                pairs.add(new Pair(fromIndex, toIndex));
+            }
+        }
+    }
+
+    /** Discards the readings and probes. The bounds stay, so that a slow loss adds up over several measurements. */
+    void endMeasurement() {
+        readings.replaceAll(unused -> new ArrayList<>());
+        pairs.forEach(Pair::endMeasurement);
+        probeArrivals.clear();
+        probeTimesNs.clear();
+    }
+
+    void addReading(int observerIndex, Reading reading) {
+        List<Reading> history = readings.get(observerIndex);
+        if (history.size() >= MAX_READING_COUNT
+                || (!history.isEmpty() && reading.asOfNs() <= getLast(history).asOfNs())) {
+            return;
+        }
+        if (reading.packetCount() < lastCounts[observerIndex]) {
+            history.clear();
+            pairs.replaceAll(pair -> pair.fromIndex == observerIndex || pair.toIndex == observerIndex
+                    ? new Pair(pair.fromIndex, pair.toIndex)
+                    : pair);
+        }
+        lastCounts[observerIndex] = reading.packetCount();
+        history.add(reading);
+    }
+
+    void addProbe(long nonce, long sentNs) {
+        probeTimesNs.put(nonce, sentNs);
+    }
+
+    /** Returns false for an unknown nonce. */
+    boolean addProbeArrival(long nonce, long receivedNs) {
+        return probeTimesNs.containsKey(nonce)
+                && probeArrivals.add(new ProbeArrival(probeTimesNs.remove(nonce), receivedNs));
+    }
+
+    boolean hasProbeArrived() {
+        return !probeArrivals.isEmpty();
+    }
+
+    boolean isLastProbeReceived() {
+        return hasProbeArrived()
+                && probeTimesNs
+                        .values()
+                        .longStream()
+                        .allMatch(sentNs -> sentNs <= getLast(probeArrivals).sentNs());
+    }
+
+    /** Returns whether two observers have answered, and each one that has, at least {@code readingCount} times. */
+    boolean hasReadings(int readingCount) {
+        return readings.stream().filter(history -> !history.isEmpty()).count() >= 2
+                && readings.stream().allMatch(history -> history.isEmpty() || history.size() >= readingCount);
+    }
+
+    /** Returns whether each pair of observers that have answered has given an upper and a lower bound. */
+    boolean isMeasured() {
+        for (Pair pair : pairs) {
+            List<Reading> upstream = readings.get(pair.fromIndex);
+            List<Reading> downstream = readings.get(pair.toIndex);
+            if (!upstream.isEmpty()
+                    && !downstream.isEmpty()
+                    && (findLastBefore(downstream, getLast(upstream).asOfNs()) == null
+                            || findLastBefore(upstream, findSettledNs(getLast(downstream))) == null)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the observer has counted more packets than probes can explain, one of them in flight at first. */
+    boolean hasCountedData(int observerIndex) {
+        List<Reading> history = readings.get(observerIndex);
+        return !history.isEmpty() && countData(history, 0) > 1;
+    }
+
+    /** Returns whether {@code packetCount} packets have crossed the span since it last lost any beyond the tolerance. */
+    boolean isLossFree(int fromIndex, int toIndex, long packetCount) {
+        return pairs.stream()
+                .anyMatch(pair ->
+                        pair.fromIndex <= fromIndex && pair.toIndex >= toIndex && pair.lossFreeCount >= packetCount);
+    }
+
+    /** Starts the count of {@link #isLossFree} anew. */
+    void resetLossFreeCounts() {
+        for (Pair pair : pairs) {
+            pair.maxLowerBound = Long.MIN_VALUE;
+            pair.lossFreeCount = 0;
+        }
+    }
+
+    /** Updates the bounds from the latest readings, and returns the losses that are proven, in the order of the pairs. */
+    List<Loss> findLosses(Timeouts timeouts) {
+        List<Loss> losses = new ArrayList<>(0);
+        for (Pair pair : pairs) {
+            List<Reading> upstream = readings.get(pair.fromIndex);
+            List<Reading> downstream = readings.get(pair.toIndex);
+            if (!upstream.isEmpty() && !downstream.isEmpty()) {
+                Loss steadyLoss = findSteadyLoss(pair, upstream, getLast(downstream));
+                updateUpperBounds(pair, getLast(upstream), downstream);
+                Loss totalLoss = findTotalLoss(pair, upstream, downstream, timeouts);
+                if (totalLoss != null || steadyLoss != null) {
+                    losses.add(
+                            steadyLoss == null || (totalLoss != null && totalLoss.isConfirmed())
+                                    ? totalLoss
+                                    : steadyLoss);
                 }
-                observer = candidate;
             }
         }
-        if (observer >= 0) {
-            cells[observer + COUNT] = Math.max(0, Math.min(MAX_COUNT, packetCount));
+        return losses;
+    }
+
+    private void updateUpperBounds(Pair pair, Reading sent, List<Reading> downstream) {
+        Reading received = findLastBefore(downstream, sent.asOfNs());
+        if (received == null) {
+            return;
         }
-    }
-
-    /** Open vSwitch restarts a meter's counter when its rate changes, and a small count can hide that by regrowing. */
-    void expectRestart() {
-        unsettledRoundCount = RESTART_ROUND_COUNT;
-    }
-
-    /** Returns the first observer after the source that has counted no packet in two rounds, or -1. */
-    int findFirstSilentObserver() {
-        for (int index = 1; index < observerCount; index++) {
-            if (getCell(index, EARLIER_COUNT) == 0) {
-                return getIncrement(index) == 0 ? index : -1;
-            }
+        long bound = getOffset(sent, received);
+        if (bound < pair.bound) {
+            pair.resetBounds();
+            pair.bound = bound;
+            pair.boundReading = sent;
+        } else if (received.receivedNs() >= pair.firstLossNs) {
+            pair.secondBound = Math.min(pair.secondBound, bound);
         }
-        return -1;
+        pair.lossFreeCount = bound < pair.maxLowerBound ? pair.maxLowerBound - bound : 0;
     }
 
-    boolean hasLastObserverCounted() {
-        return getCell(observerCount - 1, EARLIER_COUNT) > 0;
-    }
-
-    /** Returns the packets that the observer counted between the last two rounds, or a negative number if unknown. */
-    long getIncrement(int observerIndex) {
-        return getCell(observerIndex, INCREMENT);
-    }
-
-    /** Ends a round, and returns the first of the losses with the highest certainty. */
-    @Nullable
-    Loss closeRound(RoundTimes times) {
-        Loss firstLoss = null;
-        int pair = observerCount * OBSERVER_SIZE;
-        for (int toIndex = 1; toIndex < observerCount; toIndex++) {
-            for (int fromIndex = toIndex - 1; fromIndex >= 0; fromIndex--, pair += PAIR_SIZE) {
-                Loss loss = compare(pair, fromIndex, toIndex, times);
-                if (loss != null && (firstLoss == null || loss.certainty().compareTo(firstLoss.certainty()) > 0)) {
-                    firstLoss = loss;
-                }
-            }
-        }
-        unsettledRoundCount = Math.max(0, unsettledRoundCount - 1);
-        for (int observer = 0; observer < observerCount * OBSERVER_SIZE; observer += OBSERVER_SIZE) {
-            long count = cells[observer + COUNT];
-            long earlierCount = cells[observer + EARLIER_COUNT];
-            cells[observer + INCREMENT] = earlierCount == UNKNOWN ? UNKNOWN : count - earlierCount;
-            cells[observer + EARLIER_COUNT] = count == UNKNOWN ? earlierCount : count;
-            cells[observer + COUNT] = UNKNOWN;
-        }
-        idleRoundCount = getIncrement(0) > 0 ? 0 : idleRoundCount + 1;
-        return firstLoss;
-    }
-
-    private long getCell(int observerIndex, int field) {
-        return cells[observerIndex * OBSERVER_SIZE + field];
-    }
-
-    private static boolean isRecreated(long count, long earlierCount) {
-        return count != UNKNOWN && count < earlierCount;
-    }
-
-    private @Nullable Loss compare(int pair, int fromIndex, int toIndex, RoundTimes times) {
-        long upstream = getCell(fromIndex, COUNT);
-        long downstream = getCell(toIndex, COUNT);
-        long earlierUpstream = getCell(fromIndex, EARLIER_COUNT);
-        long earlierDownstream = getCell(toIndex, EARLIER_COUNT);
-        if (unsettledRoundCount > 0
-                || isRecreated(upstream, earlierUpstream)
-                || isRecreated(downstream, earlierDownstream)) {
-            cells[pair + OFFSET_BOUND] = NO_BOUND;
+    private @Nullable Loss findSteadyLoss(Pair pair, List<Reading> upstream, Reading received) {
+        Reading sent = findLastBefore(upstream, findSettledNs(received));
+        if (sent == null) {
             return null;
         }
-        if (upstream == UNKNOWN
-                || downstream == UNKNOWN
-                || earlierUpstream == UNKNOWN
-                || earlierDownstream == UNKNOWN) {
+        long lowerBound = getOffset(sent, received);
+        pair.maxLowerBound = Math.max(pair.maxLowerBound, lowerBound);
+        if (lowerBound <= pair.bound) {
             return null;
         }
-        long offsetBound = ageOffsetBound(pair);
-        long lostCount = offsetBound == NO_BOUND ? 0 : earlierUpstream - downstream - offsetBound;
-        if (upstream - earlierDownstream <= offsetBound) {
-            offsetBound = upstream - earlierDownstream;
-            cells[pair + OFFSET_BOUND] = offsetBound;
-            cells[pair + WINDOW_START_COUNT] = upstream;
-        }
-        if (lostCount <= 0) {
-            cells[pair + LOSS_ROUNDS] = 0;
+        if (received.packetCount() <= getLast(upstream).packetCount() - pair.boundReading.packetCount()) {
+            // The counter may have restarted unseen, as Open vSwitch's does when the rate changes.
+            pair.resetBounds();
             return null;
         }
-        if (cells[pair + LOSS_ROUNDS]++ == 0 || downstream + offsetBound >= cells[pair + FIRST_MISSED_COUNT]) {
-            // What was missing has arrived, so it was only late.
-            cells[pair + LOSS_ROUNDS] = 1;
-            cells[pair + FIRST_MISSED_COUNT] = earlierUpstream;
-            cells[pair + FIRST_MISSED_NS] = times.previousStartNs();
+        pair.firstLossNs = Math.min(pair.firstLossNs, received.receivedNs());
+        long lostCount = countLost(lowerBound, pair.bound);
+        pair.lostCount = Math.max(pair.lostCount, lostCount);
+        boolean isSteady = pair.isLossGrowing() || countLost(lowerBound, pair.secondBound) >= 2;
+        if (lostCount < Loss.MIN_CONFIRMED_COUNT || !isSteady) {
+            return null;
         }
-        long sentCount = earlierUpstream - cells[pair + WINDOW_START_COUNT];
+        pair.resetBounds();
         return new Loss(
-                fromIndex,
-                toIndex,
+                Loss.Kind.STEADY,
+                pair.fromIndex,
+                pair.toIndex,
                 lostCount,
-                sentCount,
-                getCertainty(pair, toIndex == fromIndex + 1, lostCount, times));
+                pair.boundReading.asOfNs(),
+                sent.receivedNs());
     }
 
-    /** Counts a round against the pair's bound, and returns the bound unless it has expired. */
-    private long ageOffsetBound(int pair) {
-        long lossRoundCount = cells[pair + LOSS_ROUNDS];
-        if (++cells[pair + WINDOW_ROUNDS] > WINDOW_ROUND_COUNT
-                && (lossRoundCount == 0 || lossRoundCount > MAX_LOSS_ROUND_COUNT)) {
-            cells[pair + OFFSET_BOUND] = NO_BOUND;
-            cells[pair + WINDOW_ROUNDS] = 0;
+    private @Nullable Loss findTotalLoss(
+            Pair pair, List<Reading> upstream, List<Reading> downstream, Timeouts timeouts) {
+        int firstIndex = downstream.size() - 1;
+        while (firstIndex > 0 && countData(downstream, firstIndex - 1) <= 0) {
+            firstIndex--;
         }
-        return cells[pair + OFFSET_BOUND];
+        Reading first = downstream.get(firstIndex);
+        Reading last = getLast(downstream);
+        long receivedCount = last.packetCount() - first.packetCount();
+        if (countSent(upstream, first.receivedNs(), last.asOfNs()) <= receivedCount) {
+            return null;
+        }
+        long settledNs =
+                Math.max(findSettledNs(last), timeouts.findOverdueNs(pair.fromIndex, pair.toIndex, last.asOfNs()));
+        long lostCount = countSent(upstream, first.receivedNs(), settledNs) - receivedCount;
+        if (lostCount <= 0 || last.asOfNs() - first.receivedNs() < MIN_SILENCE_NS) {
+            return null;
+        }
+        // A probe that is missing at the destination explains no count, except the latest, which may be on its way.
+        long missingProbeCount = probeTimesNs
+                .values()
+                .longStream()
+                .filter(sentNs -> sentNs > first.asOfNs())
+                .count();
+        boolean isTotal =
+                receivedCount == 0 || (hasProbeArrived() && countData(downstream, firstIndex) + missingProbeCount <= 1);
+        isTotal &= firstIndex == 0 || last.asOfNs() - first.receivedNs() >= MIN_TOTAL_SILENCE_NS;
+        return new Loss(
+                isTotal ? Loss.Kind.TOTAL : Loss.Kind.NEARLY_TOTAL,
+                pair.fromIndex,
+                pair.toIndex,
+                lostCount,
+                first.receivedNs(),
+                last.asOfNs());
     }
 
-    private Certainty getCertainty(int pair, boolean isAdjacent, long lostCount, RoundTimes times) {
-        long lossRoundCount = cells[pair + LOSS_ROUNDS];
-        long missingNs = times.startNs() - cells[pair + FIRST_MISSED_NS] - times.congestionNs();
-        if (lossRoundCount >= 3 && missingNs >= (isAdjacent || hasUnreachableDomain ? CONFIRMED_NS : STALLED_NS)) {
-            return lostCount >= MIN_CONFIRMED_COUNT ? Certainty.CONFIRMED : Certainty.OVERDUE;
+    /** Returns the time before which a packet must have passed upstream to be either in {@code reading} or lost. */
+    private long findSettledNs(Reading reading) {
+        long settledNs = reading.asOfNs() - STALL_TIMEOUT_NS;
+        for (ProbeArrival arrival : probeArrivals) {
+            if (arrival.receivedNs() < reading.asOfNs()) {
+                settledNs = Math.max(settledNs, arrival.sentNs());
+            }
         }
-        return isAdjacent && lossRoundCount >= 2 && missingNs >= OVERDUE_NS ? Certainty.OVERDUE : Certainty.LATE;
+        return settledNs;
+    }
+
+    /** Returns the packets counted after {@code history.get(firstIndex)}, less the probes that can be among them. */
+    private static long countData(List<Reading> history, int firstIndex) {
+        Reading first = history.get(firstIndex);
+        Reading last = getLast(history);
+        return last.packetCount()
+                - first.packetCount()
+                - (last.probeCount() - history.get(Math.max(0, firstIndex - 1)).probeCount());
+    }
+
+    /** Returns a lower bound of the packets counted from {@code startNs} to {@code endNs}. */
+    private static long countSent(List<Reading> history, long startNs, long endNs) {
+        Reading last = findLastBefore(history, endNs);
+        for (Reading first : history) {
+            if (last != null && first.asOfNs() > startNs) {
+                return last.packetCount() - first.packetCount();
+            }
+        }
+        return 0;
+    }
+
+    /** Corrects for the probes that crossed the whole route between the two readings, which only the later one has. */
+    private long getOffset(Reading sent, Reading received) {
+        long receivedCount =
+                received.packetCount() + countProbesBetween(received, sent) - countProbesBetween(sent, received);
+        return sent.packetCount() * (SENT_PER_TOLERATED_LOSS - 1) - receivedCount * SENT_PER_TOLERATED_LOSS;
+    }
+
+    private int countProbesBetween(Reading earlier, Reading later) {
+        int probeCount = 0;
+        for (ProbeArrival arrival : probeArrivals) {
+            probeCount += arrival.sentNs() > earlier.receivedNs() && arrival.receivedNs() < later.asOfNs() ? 1 : 0;
+        }
+        return probeCount;
+    }
+
+    private static long countLost(long lowerBound, long upperBound) {
+        return lowerBound <= upperBound ? 0 : 1 + (lowerBound - upperBound - 1) / SENT_PER_TOLERATED_LOSS;
+    }
+
+    private static @Nullable Reading findLastBefore(List<Reading> history, long endNs) {
+        for (int index = history.size() - 1; index >= 0; index--) {
+            if (history.get(index).receivedNs() < endNs) {
+                return history.get(index);
+            }
+        }
+        return null;
     }
 }

@@ -27,12 +27,15 @@ final class RegionAccusations {
     }
 
     /** Tells each region from {@code route.domains[fromIndex]} to {@code domains[toIndex]} of a loss between those two. */
-    void reportLoss(Route route, int fromIndex, int toIndex) {
+    void reportLoss(Route route, int fromIndex, int toIndex, boolean isPartial) {
         for (int index = fromIndex; index <= toIndex; index++) {
             Child child = children.getChild(route.domains[index]);
             if (child.isRegion && child.getSession() != null) {
-                LossNotice.Builder notice =
-                        child.getSession().getOutbox().addLossesBuilder().setRouteLabel(route.label);
+                LossNotice.Builder notice = child.getSession()
+                        .getOutbox()
+                        .addLossesBuilder()
+                        .setRouteLabel(route.label)
+                        .setIsPartial(isPartial);
                 if (toIndex == fromIndex + 1) {
                     notice.setObserverPort(route.getPort(fromIndex));
                 }

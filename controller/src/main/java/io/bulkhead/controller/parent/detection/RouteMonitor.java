@@ -3,76 +3,67 @@ package io.bulkhead.controller.parent.detection;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
-import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.protocol.CounterRequest;
+import io.bulkhead.protocol.ImpairedRoute;
+import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * Checks continuously that routes carry their packets, by comparing the counters of successive domains. Data packets
  * count as probes do, so it also catches a domain that forwards only probes. Idle routes are given probes to count.
+ *
+ * <p>Periodic sweeps read all counters, and {@link CounterAnalysis} screens them. {@link RouteChecks} proves or dismisses
+ * what that finds, with reads of single routes. No load changes the schedule, and no child's answer waits for another's.
  */
 public final class RouteMonitor implements RouteTable.Listener {
-    /** Counts that arrive later than this are dropped. */
-    private static final long COLLECTION_NS = 150 * Timing.MS;
+    /** For sentinels, for routes that await their first probe, and for the sweeps of a small network. */
+    private static final long POLL_INTERVAL_NS = 200 * Timing.MS;
 
-    /** The pause between rounds, in which the packets that one has counted land, while any route is in doubt. */
-    private static final long SHORT_PAUSE_NS = 40 * Timing.MS;
+    /** Keeps sweeps to 20,000 routes a second, until that many routes exist. */
+    private static final long SWEEP_INTERVAL_PER_ROUTE_NS = 50_000;
 
-    /** Otherwise the pause grows with the cost of a round. */
-    private static final long MIN_QUIET_PAUSE_NS = 120 * Timing.MS;
+    private static final long MAX_SWEEP_INTERVAL_NS = 1_000 * Timing.MS;
 
-    private static final long MAX_QUIET_PAUSE_NS = 250 * Timing.MS;
+    /** A batch of at most this many counters takes less time than its handover to a worker. */
+    private static final int MAX_INLINE_COUNTER_COUNT = 2_000;
 
-    private static final long QUIET_PAUSE_PER_ROUTE_NS = 5_000;
+    /** The sweep's answers come in over several steps. */
+    private static final long WORKER_INTERVAL_NS = 40 * Timing.MS;
 
-    /** Counters wait during a storm, which needs the switches' time, but no domain can prolong that beyond this. */
-    private static final long STORM_PAUSE_NS = 2_000 * Timing.MS;
+    /** A route's first probes may race its installation. */
+    private static final int MIN_UNANSWERED_PROBE_COUNT = 3;
 
-    /** One round in this many waits for its whole time, to learn how many counters each child has. */
-    private static final int ROUNDS_PER_FULL_WAIT = 8;
-
-    private enum State {
-        PAUSING,
-        COLLECTING,
-        ANALYZING
-    }
+    /** A probe has 0.5 kbit, so those of an idle route use at most an eighth of its rate. */
+    private static final long IDLE_PROBE_INTERVAL_AT_1_KBPS_NS = 4_000 * Timing.MS;
 
     private final Environment environment;
     private final Children children;
+    private final RouteTable routes;
     private final TrustRegistry trust;
-    private final Deadlines deadlines;
-    private final LossAttribution attribution;
-    private final FailureHandler failures;
+    private final CounterRounds rounds;
     private final CounterAnalysis analysis;
+    private final RouteChecks checks;
+    private final BlackholeDetector blackholes;
+    private final ReportedImpairments reportedImpairments;
+    private final List<Route> unverifiedRoutes = new ArrayList<>();
 
-    private final CounterCollection collection;
-    private final StallFilter stalls;
-    private final BlackholeEvacuator evacuator;
-
-    private CounterAnalysis.Round round = new CounterAnalysis.Round();
-    private List<CounterAnalysis.SilentObserver> silentObservers = List.of();
-    private State state = State.PAUSING;
-    private long stateStartNs;
-    private long roundNumber;
+    private CounterAnalysis.Batch batch = new CounterAnalysis.Batch();
+    private boolean isAnalyzing;
+    private boolean isSweepOpen;
     private int routeCount;
-    private long previousStartNs;
-
-    /** Those of the last round that have not failed their route. */
-    private List<CounterAnalysis.RouteLoss> losses = List.of();
-
-    private boolean hasDistrustedLoss;
-    private boolean isStormRound;
-    private long expeditedRoundNumber;
-    private long lossyRouteCount;
+    private long polledNs;
+    private long sweepStartNs;
+    private long sweepEndNs;
+    private long workerStartNs;
 
     public RouteMonitor(
             Environment environment,
@@ -80,179 +71,186 @@ public final class RouteMonitor implements RouteTable.Listener {
             Children children,
             RouteTable routes,
             TrustRegistry trust,
-            Deadlines deadlines,
             FailureHandler failures,
             LossAttribution attribution) {
         this.environment = environment;
         this.children = children;
+        this.routes = routes;
         this.trust = trust;
-        this.deadlines = deadlines;
-        this.failures = failures;
-        this.attribution = attribution;
+        long nowNs = environment.getTimeNs();
+        rounds = new CounterRounds(
+                children, topology.getDomainCount(), environment.getLog().getTerm(), nowNs);
         analysis = new CounterAnalysis(topology);
-        collection = new CounterCollection(children, topology.getDomainCount());
-        stalls = new StallFilter(topology.getDomainCount());
-        evacuator = new BlackholeEvacuator(topology, children, routes, trust, attribution, failures);
-        stateStartNs = environment.getTimeNs();
-        previousStartNs = stateStartNs;
+        checks = new RouteChecks(environment, topology, children, rounds, failures, attribution);
+        blackholes = new BlackholeDetector(topology, children, routes, trust, failures, checks);
+        reportedImpairments = new ReportedImpairments(failures);
+        polledNs = nowNs;
+        sweepStartNs = nowNs;
+        sweepEndNs = nowNs;
+        workerStartNs = nowNs;
     }
 
     public long getLossyRouteCount() {
-        return lossyRouteCount;
+        return checks.getLossyRouteCount() + blackholes.getShutRouteCount();
+    }
+
+    public long getCheckCount() {
+        return checks.getMeasurementCount();
     }
 
     @Override
     public void onRouteAdded(Route route) {
-        round.addedRoutes.add(route);
+        batch.routeChanges.add(new CounterAnalysis.RouteChange(route, true));
+        unverifiedRoutes.add(route);
         routeCount++;
     }
 
     @Override
     public void onRouteRemoved(Route route) {
-        round.removedRoutes.add(route);
+        batch.routeChanges.add(new CounterAnalysis.RouteChange(route, false));
+        checks.removeRoute(route);
         routeCount--;
     }
 
-    @Override
-    public void onRateChanged(Route route) {
-        round.changedRoutes.add(route);
+    /**
+     * Returns false, and checks the route instead, if a domain that is quarantined for its misbehavior reports the failure
+     * of another's working route. Its upstream neighbour reports a real failure too.
+     */
+    public boolean acceptFailureReport(Child child, Route route, long nowNs) {
+        if (child.isRegion
+                || !trust.hasMisbehaved(child.number)
+                || !route.isVerified()
+                || route.getSourceDomain() == child.number) {
+            return true;
+        }
+        checks.checkDoubtedRoute(route, nowNs);
+        return false;
     }
 
-    public void onCounters(Child child, RouteCounters counters) {
-        if (state == State.COLLECTING
-                && counters.getRound() == roundNumber
-                && collection.admitCounters(child, counters, routeCount)) {
-            round.counters.add(new CounterAnalysis.ChildCounters(child.number, counters));
+    public void handleReport(Child child, Report report, long nowNs) {
+        for (int index = 0; index < report.getReceivedProbesCount(); index++) {
+            checks.onProbeReceived(child, report.getReceivedProbes(index), nowNs);
+        }
+        report.getCountersList().forEach(counters -> handleCounters(child, counters, nowNs));
+        for (ImpairedRoute impaired : report.getImpairedRoutesList()) {
+            Route route = routes.findRoute(impaired.getRouteLabel());
+            if (route != null) {
+                reportedImpairments.addReport(child, route, impaired.getCause(), nowNs);
+            }
         }
     }
 
-    /** Starts the next round as soon as the packets of the last have landed, and returns its number. */
-    public long expediteRound() {
-        expeditedRoundNumber = roundNumber + 1;
-        return expeditedRoundNumber;
-    }
-
-    public void advanceRound(boolean isStorm, long nowNs) {
-        if (state == State.COLLECTING && isStorm && !isStormRound && !hasDistrustedLoss) {
-            // The storm began after the request, and needs the time that the analysis would take.
-            round.counters.clear();
-            enterState(State.PAUSING, nowNs);
-        } else if (state == State.COLLECTING && nowNs - stateStartNs >= COLLECTION_NS + deadlines.getMedianLagNs()) {
-            collection.expectPresentCounts(routeCount);
-            closeRound(nowNs);
-        } else if (state == State.COLLECTING
-                && (roundNumber % ROUNDS_PER_FULL_WAIT != 1 || !losses.isEmpty() || expeditedRoundNumber > roundNumber)
-                && collection.isComplete(routeCount)) {
-            closeRound(nowNs);
-        } else if (state == State.PAUSING
-                && nowNs - stateStartNs >= getPauseNs(isStorm)
-                && (routeCount > 0 || !round.removedRoutes.isEmpty())) {
-            enterState(State.COLLECTING, nowNs);
-            isStormRound = isStorm;
-            collection.requestCounters(++roundNumber);
+    private void handleCounters(Child child, RouteCounters counters, long nowNs) {
+        if (!rounds.admitAnswer(child, counters, nowNs)) {
+            return;
+        }
+        long startNs = rounds.getStartNs(counters.getRound());
+        long asOfNs = Math.min(startNs, rounds.getStartNs(counters.getAsOfRound()));
+        checks.onCounters(child, counters, asOfNs, nowNs);
+        if (asOfNs != CounterRounds.NEVER_NS && rounds.isPeriodic(counters.getRound())) {
+            batch.counters.add(new CounterAnalysis.ChildCounters(child.number, counters, startNs - asOfNs));
+            batch.counterCount += counters.getRouteLabelsCount();
         }
     }
 
-    private void closeRound(long nowNs) {
-        LossMeter.RoundTimes times =
-                new LossMeter.RoundTimes(stateStartNs, previousStartNs, deadlines.getPacketCongestionNs());
-        previousStartNs = stateStartNs;
-        enterState(State.ANALYZING, nowNs);
-        CounterAnalysis.Round closed = round;
-        round = new CounterAnalysis.Round();
-        children.getAll().forEach(child -> closed.unreachableDomains.set(child.number, child.hasUnreachableDomain()));
-        environment.runOnWorker(() -> analysis.analyzeRound(closed, times), () -> applyFindings(closed));
-    }
-
-    private void enterState(State newState, long nowNs) {
-        state = newState;
-        stateStartNs = nowNs;
-    }
-
-    /** Congestion delays packets too, so it lengthens the pause. */
-    private long getPauseNs(boolean isStorm) {
-        if (expeditedRoundNumber > roundNumber) {
-            return SHORT_PAUSE_NS + deadlines.getMedianLagNs();
+    /** Adds the request of a region's parent to the next round, and returns that round's number. */
+    public long relayRequest(CounterRequest request) {
+        if (request.getIsSweep()) {
+            startSweep(environment.getTimeNs());
         }
-        if (isStorm && !hasDistrustedLoss) {
-            return STORM_PAUSE_NS;
+        for (int label : request.getRouteLabelsList()) {
+            Route route = routes.findRoute(label);
+            if (route != null) {
+                rounds.requestCounters(route, request.getIsUrgent());
+            }
         }
-        long quietPauseNs = Math.min(MAX_QUIET_PAUSE_NS, MIN_QUIET_PAUSE_NS + routeCount * QUIET_PAUSE_PER_ROUTE_NS);
-        return (losses.isEmpty() ? quietPauseNs : SHORT_PAUSE_NS) + deadlines.getExcessLagNs();
+        return rounds.getNextRound();
     }
 
-    private void applyFindings(CounterAnalysis.Round closed) {
-        // The pause began when the collection ended.
-        state = State.PAUSING;
+    public void advanceRound(long nowNs) {
+        if (nowNs - polledNs >= POLL_INTERVAL_NS) {
+            polledNs = nowNs;
+            pollCounters(nowNs);
+            reportedImpairments.clearExpired(nowNs);
+        }
+        analyzeCounters(nowNs);
+        checks.advanceChecks(blackholes, nowNs);
+        blackholes.advanceSurveys(nowNs);
+        rounds.sendRequests(routeCount, nowNs);
+    }
+
+    private void pollCounters(long nowNs) {
+        if (isSweepOpen) {
+            isSweepOpen = false;
+            batch.sweepIntervalNs += nowNs - sweepEndNs;
+            batch.counterCount += routeCount;
+            sweepEndNs = nowNs;
+            children.getAll()
+                    .forEach(child -> batch.unreachableDomains.set(child.number, child.hasUnreachableDomain()));
+        }
+        if (routeCount > 0
+                && nowNs - sweepStartNs
+                        >= Math.min(
+                                MAX_SWEEP_INTERVAL_NS,
+                                routeCount * SWEEP_INTERVAL_PER_ROUTE_NS + POLL_INTERVAL_NS / 2)) {
+            startSweep(nowNs);
+        }
+        blackholes.forEachSentinel(route -> rounds.requestCounters(route, false));
+        // Their counters show where the probes stop, or that only a full meter after the last counter drops them.
+        unverifiedRoutes.removeIf(route -> route.isVerified() || routes.findRoute(route.label) == null);
+        for (Route route : unverifiedRoutes) {
+            if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && !route.isReached()) {
+                rounds.requestCounters(route, false);
+            }
+        }
+    }
+
+    private void startSweep(long nowNs) {
+        sweepStartNs = nowNs;
+        isSweepOpen = true;
+        rounds.requestSweep();
+    }
+
+    private void analyzeCounters(long nowNs) {
+        int itemCount = batch.counterCount + batch.routeChanges.size();
+        boolean isInline = itemCount <= MAX_INLINE_COUNTER_COUNT;
+        if (isAnalyzing || itemCount == 0 || (!isInline && nowNs - workerStartNs < WORKER_INTERVAL_NS)) {
+            return;
+        }
+        CounterAnalysis.Batch closed = batch;
+        batch = new CounterAnalysis.Batch();
+        if (isInline) {
+            analysis.analyzeBatch(closed);
+            applyFindings(closed);
+        } else {
+            isAnalyzing = true;
+            workerStartNs = nowNs;
+            environment.runOnWorker(() -> analysis.analyzeBatch(closed), () -> applyFindings(closed));
+        }
+    }
+
+    private void applyFindings(CounterAnalysis.Batch closed) {
+        isAnalyzing = false;
         long nowNs = environment.getTimeNs();
-
-        silentObservers.forEach(silent -> silent.route().setSilentObserverIndex(-1));
-        silentObservers = closed.silentObservers;
-        silentObservers.forEach(silent -> silent.route().setSilentObserverIndex(silent.index()));
-        // An honest domain has reported a cut by the time that its packets are overdue.
-        closed.losses.removeIf(
-                found -> !found.route().isVerified() || !found.route().isInUse());
-        discardStallLosses(closed, nowNs);
-        lossyRouteCount += evacuator.evacuateBlackholes(closed, nowNs);
-        // Confirmed losses first, since they may make a domain suspect.
-        failLossyRoutes(closed, found -> found.loss().certainty() == LossMeter.Certainty.CONFIRMED, nowNs);
-        failLossyRoutes(closed, found -> found.isOverdue() && spansDistrusted(found), nowNs);
-        closed.losses.removeIf(found -> !found.route().isInUse());
-        losses.forEach(found -> found.route().setHasLoss(false));
-        losses = closed.losses;
-        losses.forEach(found -> found.route().setHasLoss(true));
-        closed.reachedRoutes.forEach(route -> route.setReached(true));
-        hasDistrustedLoss = closed.losses.stream().anyMatch(this::spansDistrusted);
+        for (CounterAnalysis.Progress progress : closed.progress) {
+            progress.route().setReached(progress.isReached());
+            progress.route().setSilentObserverIndex(progress.silentObserverIndex());
+        }
+        closed.silentRoutes.forEach(route -> checks.checkRoute(route, true, nowNs));
+        closed.driftingRoutes.forEach(route -> checks.checkRoute(route, false, nowNs));
+        if (closed.sweepIntervalNs > 0) {
+            blackholes.setWitnesses(closed.witnesses);
+        }
         for (Route route : closed.idleRoutes) {
             Session source = children.findSession(route.getSourceDomain());
-            if (source != null && route.isVerified() && route.isInUse()) {
+            if (source != null
+                    && route.isVerified()
+                    && route.isInUse()
+                    && !checks.isMeasuring(route)
+                    && route.getProbedNs()
+                            <= nowNs - IDLE_PROBE_INTERVAL_AT_1_KBPS_NS / Math.max(1, route.getRateKbps())) {
                 source.getOutbox().addProbes(route.issueProbe(0, nowNs));
             }
         }
-    }
-
-    private void discardStallLosses(CounterAnalysis.Round closed, long nowNs) {
-        Predicate<CounterAnalysis.RouteLoss> isUnexplained = found -> found.isOverdue()
-                && !spansDistrusted(found)
-                && !found.spansTransitDomain(closed.unreachableDomains::get);
-        List<CounterAnalysis.RouteLoss> unexplained =
-                closed.losses.stream().filter(isUnexplained).toList();
-        if (stalls.detectStall(unexplained, nowNs)) {
-            // As after a change of their rates, the routes' counters are compared anew.
-            unexplained.forEach(found -> round.changedRoutes.add(found.route()));
-            closed.losses.removeIf(isUnexplained);
-        }
-    }
-
-    private void failLossyRoutes(
-            CounterAnalysis.Round closed, Predicate<CounterAnalysis.RouteLoss> isProven, long nowNs) {
-        for (CounterAnalysis.RouteLoss found : closed.losses) {
-            if (found.route().isInUse() && isProven.test(found)) {
-                lossyRouteCount++;
-                failLossyRoute(found, closed.unreachableDomains, nowNs);
-            }
-        }
-    }
-
-    private void failLossyRoute(CounterAnalysis.RouteLoss found, BitSet unreachableDomains, long nowNs) {
-        LossMeter.Loss loss = found.loss();
-        // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
-        if (found.spansTransitDomain(domain -> unreachableDomains.get(domain) && !isLiveRegion(domain))) {
-            failures.failRoute(found.route(), nowNs);
-        } else {
-            attribution.recordLoss(found.route(), loss.fromIndex(), loss.toIndex(), nowNs);
-            attribution.reportToRegions(found.route(), loss.fromIndex(), loss.toIndex());
-            failures.failLossyRoute(found.route(), loss.fromIndex(), loss.toIndex(), nowNs);
-        }
-    }
-
-    private boolean spansDistrusted(CounterAnalysis.RouteLoss found) {
-        return found.spansTransitDomain(trust.getBarred()::get);
-    }
-
-    /** Its word about its domains must not excuse it. */
-    private boolean isLiveRegion(int domain) {
-        Child child = children.getChild(domain);
-        return child.isRegion && child.getSession() != null;
     }
 }

@@ -101,6 +101,8 @@ public final class Route {
     /** When the latest probe was issued. */
     private long probedNs = Long.MIN_VALUE;
 
+    private int probeCount;
+
     /** Its last domain has counted a packet. */
     private boolean isReached;
 
@@ -212,7 +214,13 @@ public final class Route {
         return (int) (nonce & DataPlane.MAX_LABEL);
     }
 
+    /** Returns how many probes of all kinds have been issued. */
+    public int getProbeCount() {
+        return probeCount;
+    }
+
     public Probe issueProbe(long nonce, long nowNs) {
+        probeCount++;
         probedNs = nowNs;
         return Probe.newBuilder()
                 .setRouteLabel(label)

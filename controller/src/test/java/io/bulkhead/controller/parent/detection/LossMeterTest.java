@@ -2,111 +2,142 @@ package io.bulkhead.controller.parent.detection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bulkhead.controller.parent.detection.LossMeter.Certainty;
 import io.bulkhead.controller.parent.state.Timing;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** One route with 50 packets a second, which is read, probed and read again every 250 ms. */
 class LossMeterTest {
-    private static final long MISSING = -1;
-    private static final int[] EXITS = {0, 1, 3};
-    private static final long ROUND_NS = 200 * Timing.MS;
+    private static final long START_MS = 10_000;
+    private static final long FAULT_MS = 12_000;
+    private static final long STEP_MS = 25;
+    private static final Observer SENDER = new Observer(timeMs -> timeMs / 20);
 
-    private final LossMeter meter = new LossMeter(new int[] {0, 2}, 0);
-    private long nowNs;
-    private long congestionNs;
+    /** {@code counts} gives the true count at a time, and {@code asOfTimesMs} the time whose count a read returns. */
+    private record Observer(LongUnaryOperator counts, LongUnaryOperator asOfTimesMs) {
+        Observer(LongUnaryOperator counts) {
+            this(counts, LongUnaryOperator.identity());
+        }
+    }
 
-    private LossMeter.@Nullable Loss closeRound(long... counts) {
-        for (int index = 0; index < counts.length; index++) {
-            if (counts[index] != MISSING) {
-                meter.recordCount(EXITS[index], counts[index]);
+    private long probeDelayMs = 1;
+
+    /** Returns the first losses that are found within {@code durationMs}. */
+    private List<Loss> findLosses(long durationMs, Observer... observers) {
+        LossMeter meter = new LossMeter(observers.length);
+        List<Long> probeTimesMs = new ArrayList<>();
+        for (long timeMs = START_MS; timeMs < START_MS + durationMs; timeMs += 250) {
+            if (timeMs % 10_000 == 0) {
+                meter.endMeasurement();
+            }
+            readCounters(meter, observers, timeMs);
+            meter.addProbe(timeMs + STEP_MS, (timeMs + STEP_MS) * Timing.MS);
+            probeTimesMs.add(timeMs + STEP_MS);
+            while (!probeTimesMs.isEmpty() && getArrivalMs(probeTimesMs.get(0)) < timeMs + 2 * STEP_MS) {
+                long sentMs = probeTimesMs.remove(0);
+                meter.addProbeArrival(sentMs, getArrivalMs(sentMs) * Timing.MS);
+            }
+            readCounters(meter, observers, timeMs + 2 * STEP_MS);
+            List<Loss> losses = meter.findLosses((fromIndex, toIndex, endNs) -> Long.MIN_VALUE);
+            if (!losses.isEmpty()) {
+                return losses;
             }
         }
-        nowNs += ROUND_NS;
-        return meter.closeRound(new LossMeter.RoundTimes(nowNs, nowNs - ROUND_NS, congestionNs));
+        return List.of();
+    }
+
+    private long getArrivalMs(long sentMs) {
+        return sentMs + (sentMs > FAULT_MS ? probeDelayMs : 1);
+    }
+
+    private static void readCounters(LossMeter meter, Observer[] observers, long timeMs) {
+        for (int index = 0; index < observers.length; index++) {
+            long asOfMs = observers[index].asOfTimesMs().applyAsLong(timeMs);
+            meter.addReading(
+                    index,
+                    new LossMeter.Reading(
+                            observers[index].counts().applyAsLong(asOfMs),
+                            asOfMs * Timing.MS,
+                            (timeMs + STEP_MS - 1) * Timing.MS,
+                            0));
+        }
     }
 
     @Test
     void countersReadAtDifferentInstantsShowNoLoss() {
         Random random = new Random(1);
-        long roundStartCount = 0;
-        for (int round = 0; round < 10_000; round++) {
-            int sentCount = random.nextInt(3) == 0 ? 0 : random.nextInt(1_000);
-            long[] counts = new long[3];
-            for (int index = 0; index < counts.length; index++) {
-                long offset = 1_000L * index;
-                counts[index] =
-                        random.nextInt(10) == 0 ? MISSING : offset + roundStartCount + random.nextInt(sentCount + 1);
-            }
-            assertThat(closeRound(counts)).as("round %d", round).isNull();
-            roundStartCount += sentCount;
+        Observer jittery = new Observer(timeMs -> 10 * (timeMs + random.nextLong(STEP_MS)));
+        Observer offset = new Observer(timeMs -> jittery.counts().applyAsLong(timeMs) - 1_000);
+
+        assertThat(findLosses(600_000, jittery, offset, jittery)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {250, 500, 1_000, 2_000, 5_000})
+    void cachedCountersShowNoLoss(long periodMs) {
+        for (int percent = 0; percent < 100; percent++) {
+            long phaseMs = periodMs * percent / 100;
+            Observer upstream = new Observer(SENDER.counts(), timeMs -> timeMs / periodMs * periodMs);
+            Observer downstream =
+                    new Observer(SENDER.counts(), timeMs -> (timeMs - phaseMs) / periodMs * periodMs + phaseMs);
+
+            assertThat(findLosses(600_000, upstream, downstream))
+                    .as("phase %d ms", phaseMs)
+                    .isEmpty();
         }
     }
 
-    @Test
-    void oneLostPacketIsLocated() {
-        closeRound(5, 7, 9);
-        closeRound(5, 7, 9);
-        assertThat(closeRound(6, 8, 9)).isNull();
-        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, Certainty.LATE));
-        assertThat(closeRound(6, 8, 9)).isEqualTo(new LossMeter.Loss(1, 2, 1, 1, Certainty.OVERDUE));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 5, 10, 12, 30, 60})
+    void steadyLossIsLocated(int percent) {
+        Observer lossy = new Observer(timeMs -> timeMs / 20 * (100 - percent) / 100);
+
+        assertThat(findLosses(60_000, SENDER, SENDER, lossy))
+                .first()
+                .extracting(Loss::kind, Loss::fromIndex, Loss::toIndex)
+                .containsExactly(Loss.Kind.STEADY, 1, 2);
     }
 
     @Test
-    void lossIsConfirmedLaterUnderCongestion() {
-        congestionNs = ROUND_NS;
-        closeRound(0, 0, 0);
-        closeRound(0, 0, 0);
-        closeRound(3, 3, 0);
-        assertThat(Stream.generate(() ->
-                                Objects.requireNonNull(closeRound(3, 3, 0)).certainty())
-                        .limit(4))
-                .containsExactly(Certainty.LATE, Certainty.LATE, Certainty.OVERDUE, Certainty.CONFIRMED);
+    void rareLossIsTolerated() {
+        assertThat(findLosses(600_000, SENDER, new Observer(timeMs -> timeMs / 20 * 999 / 1_000)))
+                .isEmpty();
     }
 
     @Test
-    void delayedPacketsAreNeverOverdue() {
-        closeRound(0, 0, 0);
-        closeRound(0, 0, 0);
-        for (int round = 1; round < 20; round++) {
-            LossMeter.Loss loss = closeRound(10L * round, 10L * round, 10L * Math.max(0, round - 2));
-            assertThat(loss == null ? Certainty.LATE : loss.certainty()).isEqualTo(Certainty.LATE);
-        }
+    void oneBurstIsNotSteadyLoss() {
+        Observer lossy = new Observer(timeMs -> timeMs / 20 - (timeMs > FAULT_MS + 100 ? 8 : 0));
+
+        assertThat(findLosses(600_000, SENDER, lossy)).isEmpty();
     }
 
     @Test
-    void observersStraddleASilentDomain() {
-        closeRound(0, MISSING, 0);
-        closeRound(0, MISSING, 0);
-        closeRound(4, MISSING, 0);
-        assertThat(closeRound(8, MISSING, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 4, Certainty.LATE));
+    void packetsThatAreDelayedWithTheirProbesAreNotLost() {
+        probeDelayMs = 2_000;
+        Observer stalled = new Observer(timeMs -> Math.max(Math.min(timeMs, FAULT_MS), timeMs - probeDelayMs) / 20);
+
+        assertThat(findLosses(60_000, SENDER, stalled)).isEmpty();
     }
 
     @Test
     void observerThatKeepsResettingCannotHideALoss() {
-        closeRound(0, 9, 0);
-        closeRound(0, 8, 0);
-        closeRound(4, 7, 0);
-        assertThat(closeRound(8, 6, 0)).isEqualTo(new LossMeter.Loss(0, 2, 4, 4, Certainty.LATE));
+        Observer resetting = new Observer(timeMs -> 1_000_000 - timeMs);
+        Observer silent = new Observer(timeMs -> Math.min(timeMs, FAULT_MS) / 20);
+
+        assertThat(findLosses(3_000, SENDER, resetting, silent))
+                .singleElement()
+                .extracting(Loss::fromIndex, Loss::toIndex)
+                .containsExactly(0, 2);
     }
 
     @Test
-    void observerIsSilentOnlyAfterTwoRounds() {
-        closeRound(MISSING, 1, 0);
-        assertThat(meter.findFirstSilentObserver()).isEqualTo(-1);
-        closeRound(MISSING, 1, 0);
-        assertThat(meter.findFirstSilentObserver()).isEqualTo(2);
-    }
-
-    @Test
-    void recreatedCounterIsNoLoss() {
-        closeRound(50, 50, 50);
-        closeRound(50, 50, 50);
-        for (int count = 0; count < 5; count++) {
-            assertThat(closeRound(50 + count, count, 50 + count)).isNull();
-        }
+    void restartedCounterIsNoLoss() {
+        assertThat(findLosses(60_000, SENDER, new Observer(timeMs -> timeMs % 7_000 / 20), SENDER))
+                .isEmpty();
     }
 }

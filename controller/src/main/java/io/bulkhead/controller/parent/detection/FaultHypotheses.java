@@ -6,19 +6,19 @@ import java.util.List;
 
 /**
  * The small sets of lying domains that could have caused or invented some losses, if one accused domain is honest. Each
- * loss has a set of possible culprits, and an explanation has a member of each.
+ * loss has a set of possible culprits, and a hypothesis has a member of each.
  */
-public final class Explanations {
+final class FaultHypotheses {
     /** More domains than this would have to collude to have an honest one evacuated. */
-    public static final int MAX_LIAR_COUNT = 2;
+    private static final int MAX_LIAR_COUNT = 2;
 
     private final List<BitSet> liarSets = new ArrayList<>();
 
-    Explanations(int accusedDomain, List<BitSet> culpritSets) {
-        addExplanations(new BitSet(), accusedDomain, culpritSets);
+    FaultHypotheses(int accusedDomain, List<BitSet> culpritSets) {
+        addHypotheses(new BitSet(), accusedDomain, culpritSets);
     }
 
-    private void addExplanations(BitSet liars, int accusedDomain, List<BitSet> culpritSets) {
+    private void addHypotheses(BitSet liars, int accusedDomain, List<BitSet> culpritSets) {
         BitSet unexplained = culpritSets.stream()
                 .filter(culprits -> !culprits.intersects(liars))
                 .findFirst()
@@ -29,12 +29,24 @@ public final class Explanations {
             unexplained.stream().filter(domain -> domain != accusedDomain).forEach(domain -> {
                 BitSet moreLiars = (BitSet) liars.clone();
                 moreLiars.set(domain);
-                addExplanations(moreLiars, accusedDomain, culpritSets);
+                addHypotheses(moreLiars, accusedDomain, culpritSets);
             });
         }
     }
 
-    /** Returns whether a route through the accused domain crosses a liar, whichever explanation is true. */
+    /**
+     * Returns whether the liars of each hypothesis, if there is any, are on every way through the accused domain.
+     * Excluding it then harms no flow that avoids all liars.
+     */
+    boolean justifiesExclusion(BitSet neighbours) {
+        return liarSets.stream()
+                .allMatch(liars -> neighbours.stream()
+                                .filter(neighbour -> !liars.get(neighbour))
+                                .count()
+                        <= 1);
+    }
+
+    /** Returns whether a route through the accused domain crosses a liar, whichever hypothesis is true. */
     boolean implicatesRoute(int[] routeDomains) {
         for (BitSet liars : liarSets) {
             if (!hasMember(liars, routeDomains)) {

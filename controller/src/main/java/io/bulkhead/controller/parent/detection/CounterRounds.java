@@ -1,0 +1,182 @@
+package io.bulkhead.controller.parent.detection;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.child.TokenBucket;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.CounterRequest;
+import io.bulkhead.protocol.RouteCounters;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Batches the requests for counters and pings into numbered rounds, and dates the answers. */
+final class CounterRounds {
+    static final long NEVER_NS = Long.MIN_VALUE;
+
+    /** Bounds the messages that checks cost each child, whoever causes them. */
+    private static final long ROUND_INTERVAL_NS = 30 * Timing.MS;
+
+    private static final int ROUND_BURST_COUNT = 8;
+
+    /** An answer to an older round is ignored. That is at least 30 s. */
+    private static final int DATED_ROUND_COUNT = 1_024;
+
+    private static final long PING_INTERVAL_NS = 100 * Timing.MS;
+    private static final long PING_RETRY_NS = 500 * Timing.MS;
+    private static final int MAX_PING_COUNT = 64;
+
+    private record Ping(long sentNs, long answeredNs) {}
+
+    private static final class ChildState {
+        IntSet routeLabels = new IntLinkedOpenHashSet();
+        boolean isUrgent;
+        boolean needsPing;
+        long nextPingNs = NEVER_NS;
+
+        /** Each was sent after the answer to the one before. */
+        final List<Ping> pings = new ArrayList<>();
+
+        /** How many more counters the child may send. Only a request raises it. */
+        long counterAllowance;
+    }
+
+    private final Children children;
+    private final ChildState[] states;
+    private final long[] startTimesNs = new long[DATED_ROUND_COUNT];
+    private final BitSet periodicRounds = new BitSet(DATED_ROUND_COUNT);
+    private final TokenBucket roundLimit;
+    private final long firstRound;
+    private long round;
+    private long timestampNs = NEVER_NS;
+    private boolean hasRequests;
+    private boolean hasPeriodicRequests;
+    private boolean isSweepRequested;
+
+    /** Round numbers include {@code term}, since a switch's cached counters may date from an earlier parent's round. */
+    CounterRounds(Children children, int domainCount, long term, long nowNs) {
+        this.children = children;
+        states = new ChildState[domainCount];
+        Arrays.setAll(states, domain -> new ChildState());
+        roundLimit = new TokenBucket(ROUND_BURST_COUNT, ROUND_INTERVAL_NS, nowNs);
+        round = term << Integer.SIZE;
+        firstRound = round + 1;
+    }
+
+    /** Returns the time, made unique, so that comparing two timestamps gives the order of their events. */
+    long createTimestampNs(long nowNs) {
+        timestampNs = Math.max(nowNs, timestampNs + 1);
+        return timestampNs;
+    }
+
+    long getNextRound() {
+        return round + 1;
+    }
+
+    /** Returns {@link #NEVER_NS} for a round that is too old or has not been started. */
+    long getStartNs(long startedRound) {
+        long age = round - startedRound;
+        return age < 0 || age >= DATED_ROUND_COUNT || age > round - firstRound
+                ? NEVER_NS
+                : startTimesNs[Math.floorMod(startedRound, DATED_ROUND_COUNT)];
+    }
+
+    /** Returns false for a round that only checks asked for. */
+    boolean isPeriodic(long startedRound) {
+        return periodicRounds.get(Math.floorMod(startedRound, DATED_ROUND_COUNT));
+    }
+
+    void requestSweep() {
+        hasPeriodicRequests = true;
+        isSweepRequested = true;
+        hasRequests = true;
+    }
+
+    void requestCounters(Route route, boolean isUrgent) {
+        for (int domain : route.domains) {
+            states[domain].routeLabels.add(route.label);
+            states[domain].isUrgent |= isUrgent;
+        }
+        hasPeriodicRequests |= !isUrgent;
+        hasRequests = true;
+    }
+
+    void requestPing(int domain, long nowNs) {
+        if (nowNs >= states[domain].nextPingNs) {
+            states[domain].nextPingNs = nowNs + PING_RETRY_NS;
+            states[domain].needsPing = true;
+            hasRequests = true;
+        }
+    }
+
+    void sendRequests(int routeCount, long nowNs) {
+        if (!hasRequests || !roundLimit.tryAcquire(nowNs)) {
+            return;
+        }
+        startTimesNs[Math.floorMod(++round, DATED_ROUND_COUNT)] = createTimestampNs(nowNs);
+        children.getAll().forEach(child -> sendRequest(child, routeCount));
+        for (ChildState state : states) {
+            state.routeLabels = new IntLinkedOpenHashSet();
+            state.isUrgent = false;
+            state.needsPing = false;
+        }
+        periodicRounds.set(Math.floorMod(round, DATED_ROUND_COUNT), hasPeriodicRequests);
+        hasRequests = false;
+        hasPeriodicRequests = false;
+        isSweepRequested = false;
+    }
+
+    private void sendRequest(Child child, int routeCount) {
+        ChildState state = states[child.number];
+        Session session = child.getSession();
+        if (session == null || !(isSweepRequested || state.needsPing || !state.routeLabels.isEmpty())) {
+            return;
+        }
+        CounterRequest.Builder request = session.getOutbox()
+                .getCounterRequestBuilder()
+                .setRound(round)
+                .setIsSweep(isSweepRequested)
+                .setIsUrgent(state.isUrgent || state.needsPing)
+                .setPingsSwitches(state.needsPing);
+        if (!isSweepRequested) {
+            state.routeLabels.forEach(request::addRouteLabels);
+        }
+        // A route may visit a child several times, and removed routes keep their counters for a second.
+        long requestedCount = 4L * (isSweepRequested ? routeCount + 1_000 : state.routeLabels.size() + 1);
+        state.counterAllowance = Math.min(state.counterAllowance + requestedCount, 16L * (routeCount + 1_000));
+    }
+
+    /** Returns false for an answer to no request, and from a child that has sent many more counters than requested. */
+    boolean admitAnswer(Child child, RouteCounters counters, long nowNs) {
+        ChildState state = states[child.number];
+        long startNs = getStartNs(counters.getRound());
+        if (startNs == NEVER_NS || state.counterAllowance <= counters.getRouteLabelsCount()) {
+            return false;
+        }
+        state.counterAllowance -= 1 + counters.getRouteLabelsCount();
+        List<Ping> pings = state.pings;
+        if (counters.getAreSwitchesResponsive()
+                && (pings.isEmpty() || pings.get(pings.size() - 1).answeredNs() < startNs)) {
+            pings.add(new Ping(startNs, createTimestampNs(nowNs)));
+            pings.subList(0, Math.max(0, pings.size() - MAX_PING_COUNT)).clear();
+            state.nextPingNs = startNs + PING_INTERVAL_NS;
+        }
+        return true;
+    }
+
+    /** Returns the latest time after which the domain's switches all answered two successive pings before {@code endNs}. */
+    long findResponsiveSinceNs(int domain, long endNs) {
+        List<Ping> pings = states[domain].pings;
+        for (int index = pings.size() - 1; index > 0; index--) {
+            if (pings.get(index).answeredNs() < endNs) {
+                return pings.get(index - 1).sentNs();
+            }
+        }
+        return NEVER_NS;
+    }
+}

@@ -1,0 +1,163 @@
+package io.bulkhead.controller.parent.detection;
+
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.RouteCounters;
+
+/**
+ * Cheaply picks out a route whose counters drift apart. It proves nothing: counts of one round are from different
+ * instants. But on a healthy route their difference is bounded, and on a lossy one it keeps reaching new maxima.
+ */
+final class CounterScreen {
+    /** In ascending order. */
+    enum Sign {
+        NONE,
+        /** A difference has reached a new maximum. */
+        DRIFT,
+        /** In addition, the downstream counter has all but stopped. */
+        SILENCE
+    }
+
+    // The cells of an observer.
+    private static final int COUNT = 0;
+    private static final int INCREMENT = 1;
+    private static final int ROUND = 2;
+    /** The packets by which a cached count may be too low. */
+    private static final int TOLERANCE = 3;
+    /** The first round with a count above 0; or while there is none, the latest as-of round. */
+    private static final int FIRST_PACKET_ROUND = 4;
+
+    private static final int OBSERVER_SIZE = 5;
+
+    // The cells of a pair.
+    private static final int SAMPLE_COUNT = 0;
+    private static final int MAX_DIFFERENCE = 1;
+    private static final int LAST_DIFFERENCE = 2;
+    /** Until a pair has drifted once, a new maximum counts only if it lasts for two rounds. */
+    private static final int HAS_DRIFTED = 3;
+
+    private static final int PAIR_SIZE = 4;
+
+    private static final double SECOND_NS = 1_000 * Timing.MS;
+    private static final long RATE_WINDOW_NS = 1_500 * Timing.MS;
+
+    final Route route;
+
+    /** The sweeps since the route last carried a packet or was given a probe. */
+    int idleSweepCount;
+
+    boolean isReached;
+
+    /** The observers, and then the pairs. A sweep visits every route, so separate objects would cost cache misses. */
+    private final long[] cells;
+
+    private final int observerCount;
+    private long unratedPacketCount;
+    private float packetsPerSecond;
+
+    CounterScreen(Route route) {
+        this.route = route;
+        observerCount = route.domains.length;
+        cells = new long[getPair(0, observerCount)];
+    }
+
+    float getPacketsPerSecond() {
+        return packetsPerSecond;
+    }
+
+    /** Called once for each sweep. */
+    void updateRate(long elapsedNs) {
+        double weight = Math.min(1, (double) elapsedNs / RATE_WINDOW_NS);
+        packetsPerSecond += (float) (weight * (unratedPacketCount * SECOND_NS / elapsedNs - packetsPerSecond));
+        idleSweepCount = unratedPacketCount > 0 ? 0 : idleSweepCount + 1;
+        unratedPacketCount = 0;
+    }
+
+    boolean hasLastObserverCounted() {
+        return cells[(observerCount - 1) * OBSERVER_SIZE + COUNT] > 0;
+    }
+
+    /** Returns the first observer that had counted nothing, two rounds after the one before it had; or -1. */
+    int findFirstSilentObserver() {
+        for (int index = 1; index < observerCount; index++) {
+            int observer = index * OBSERVER_SIZE;
+            if (cells[observer + COUNT] == 0) {
+                // The source counts nothing before the commit.
+                boolean isLater = index == 1
+                        || cells[observer + FIRST_PACKET_ROUND] - cells[observer - OBSERVER_SIZE + FIRST_PACKET_ROUND]
+                                > 1;
+                return cells[observer + ROUND] != 0 && isLater ? index : -1;
+            }
+        }
+        return -1;
+    }
+
+    /** Compares a count with the others of its round. It may be up to {@code ageNs} older than that round. */
+    Sign addCount(int observerIndex, long packetCount, RouteCounters counters, long ageNs) {
+        int observer = observerIndex * OBSERVER_SIZE;
+        long round = counters.getRound();
+        boolean isFirst = cells[observer + ROUND] == 0;
+        if (!isFirst && round - cells[observer + ROUND] <= 0) {
+            return Sign.NONE;
+        }
+        long increment = packetCount - cells[observer + COUNT];
+        if (cells[observer + COUNT] == 0) {
+            cells[observer + FIRST_PACKET_ROUND] = packetCount > 0 ? round : counters.getAsOfRound();
+        }
+        unratedPacketCount += observerIndex == 0 && increment > 0 ? increment : 0;
+        cells[observer + COUNT] = packetCount;
+        cells[observer + INCREMENT] = increment;
+        cells[observer + ROUND] = round;
+        cells[observer + TOLERANCE] = ageNs == 0 ? 0 : 2L + (int) (1.25 * packetsPerSecond * ageNs / SECOND_NS);
+        Sign sign = Sign.NONE;
+        for (int index = 0; index < observerCount; index++) {
+            int fromIndex = Math.min(index, observerIndex);
+            int toIndex = Math.max(index, observerIndex);
+            if (index != observerIndex && increment < 0) {
+                cells[getPair(fromIndex, toIndex) + SAMPLE_COUNT] = -1;
+            }
+            if (index != observerIndex && cells[index * OBSERVER_SIZE + ROUND] == round) {
+                Sign pairSign =
+                        compareCounts(getPair(fromIndex, toIndex), fromIndex * OBSERVER_SIZE, toIndex * OBSERVER_SIZE);
+                sign = pairSign.compareTo(sign) > 0 ? pairSign : sign;
+            }
+        }
+        return sign;
+    }
+
+    private Sign compareCounts(int pair, int upstream, int downstream) {
+        long difference = cells[upstream + COUNT] - cells[downstream + COUNT];
+        long minDifference = difference - cells[downstream + TOLERANCE];
+        long maxDifference = difference + cells[upstream + TOLERANCE];
+        long excess = minDifference - cells[pair + MAX_DIFFERENCE];
+        long lastDifference = cells[pair + LAST_DIFFERENCE];
+        cells[pair + LAST_DIFFERENCE] = minDifference;
+        long sentCount = cells[upstream + INCREMENT];
+        // The counters of a new route start equal, and those of a restarted one do not.
+        long sampleCount = ++cells[pair + SAMPLE_COUNT];
+        boolean isJump = sampleCount > 0 && excess >= 3 && 2 * excess > sentCount;
+        boolean isDrift = sampleCount > 2
+                && excess > 0
+                && (cells[pair + HAS_DRIFTED] != 0 || lastDifference > cells[pair + MAX_DIFFERENCE]);
+        if (isJump || sampleCount <= 1) {
+            cells[pair + MAX_DIFFERENCE] = maxDifference;
+        } else if (sampleCount == 2) {
+            cells[pair + MAX_DIFFERENCE] = Math.max(cells[pair + MAX_DIFFERENCE], maxDifference);
+        } else if (isDrift) {
+            cells[pair + MAX_DIFFERENCE] = minDifference;
+            cells[pair + HAS_DRIFTED] = 1;
+        } else if (Math.max(maxDifference, lastDifference) + 2 < cells[pair + MAX_DIFFERENCE]) {
+            // A maximum from a stall would otherwise hide as many lost packets.
+            cells[pair + MAX_DIFFERENCE] = Math.max(maxDifference, lastDifference) + 2;
+            cells[pair + HAS_DRIFTED] = 0;
+        }
+        if (!isJump && !isDrift) {
+            return Sign.NONE;
+        }
+        return 2 * cells[downstream + INCREMENT] <= sentCount ? Sign.SILENCE : Sign.DRIFT;
+    }
+
+    private int getPair(int fromIndex, int toIndex) {
+        return observerCount * OBSERVER_SIZE + (toIndex * (toIndex - 1) / 2 + fromIndex) * PAIR_SIZE;
+    }
+}

@@ -1,0 +1,46 @@
+package io.bulkhead.controller.parent.detection;
+
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.bulkhead.protocol.RouteCounters;
+import io.bulkhead.routing.BoundaryTopology;
+
+/** Maps the counters that a child reports to the observers of a route, which {@link Loss} defines. */
+final class Observers {
+    /** Keeps products and differences of a liar's counts from overflowing. */
+    private static final long MAX_COUNT = 1L << 50;
+
+    /** Receives one counter. {@code exit} is the directed link that leaves by the counter's port. */
+    interface CounterConsumer {
+        void accept(int routeLabel, int exit, long packetCount);
+    }
+
+    private Observers() {}
+
+    /** Skips counters at ports that are not {@code domain}'s own. */
+    static void forEachCounter(
+            BoundaryTopology topology, int domain, RouteCounters counters, CounterConsumer consumer) {
+        int count = Ints.min(counters.getRouteLabelsCount(), counters.getPortsCount(), counters.getPacketCountsCount());
+        for (int index = 0; index < count; index++) {
+            int exit = topology.findExit(domain, counters.getPorts(index));
+            if (exit >= 0) {
+                long packetCount = Longs.constrainToRange(counters.getPacketCounts(index), 0, MAX_COUNT);
+                consumer.accept(counters.getRouteLabels(index), exit, packetCount);
+            }
+        }
+    }
+
+    /** Returns -1 if there is none, or two: a route that returns by the link that it left by has two under one name. */
+    static int findIndex(int[] links, int exit) {
+        int observerIndex = links.length > 0 && links[0] == exit ? 0 : -1;
+        for (int index = 0; index < links.length; index++) {
+            if ((links[index] ^ 1) == exit) {
+                if (observerIndex >= 0) {
+                    return -1;
+                }
+                observerIndex = index + 1;
+            }
+        }
+        return observerIndex;
+    }
+}

@@ -1,0 +1,286 @@
+package io.bulkhead.controller.parent.detection;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.state.Impairment;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.RouteCounters;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+
+/** Runs the checks of single routes, and has the flows leave a route whose loss is proven. */
+final class RouteChecks {
+    /** Longer than an honest domain takes to notice a silent cut, or a responsive switch to forward a packet. */
+    private static final long PACKET_TIMEOUT_NS = 300 * Timing.MS;
+
+    /** The same across a region, or a domain without a session, whose switches cannot be pinged. */
+    private static final long UNPINGED_PACKET_TIMEOUT_NS = 450 * Timing.MS;
+
+    /**
+     * A route is shut when the lost packets times the duration of its silence reach this: 36 in 1 s, or 6 in 6 s. A link
+     * that delivers half of its packets loses 36 in a row once in 7e10 tries.
+     */
+    private static final long SHUTTING_LOSS_MS = 36_000;
+
+    private static final long MIN_SHUTTING_SILENCE_MS = 750;
+
+    /** The factor for a route that has delivered some packets while it lost others. */
+    private static final int LOSSY_SHUTTING_FACTOR = 25;
+
+    /** At 1% loss, fewer than 1 in 100 runs of this many packets lose none. */
+    private static final int RECOVERY_COUNT_AFTER_STEADY_LOSS = 512;
+
+    private static final int RECOVERY_COUNT_AFTER_TOTAL_LOSS = 16;
+    private static final long RECHECK_INTERVAL_NS = 2_000 * Timing.MS;
+
+    /** A check keeps its bounds this long: at a packet a second, a loss of 1% shows once in 100 s. */
+    private static final long CHECK_LIFETIME_NS = 600_000 * Timing.MS;
+
+    private static final FlowHealth LOSSY_HEALTH = FlowHealth.newBuilder()
+            .setLevel(FlowHealth.Level.DEGRADED)
+            .setCause(FlowHealth.Cause.PACKET_LOSS)
+            .build();
+
+    /** Hears what the checks find about the domains on their routes. */
+    interface Listener {
+        /** Packets are missing between two observers, and may still arrive. */
+        void onPacketsMissing(Route route, int fromIndex, int toIndex);
+
+        void onLoss(Route route, Loss loss, boolean passesProbes, long nowNs);
+
+        /** Data has crossed the transit domain {@code route.domains[index]}. */
+        void onDelivery(Route route, int index);
+    }
+
+    /** A route that is impaired for packet loss. */
+    private static final class LossyRoute {
+        final Route route;
+        final Impairment impairment;
+        boolean deliversSomePackets;
+
+        /** The start of the silence that the current measurement has found. */
+        long silenceStartNs = CounterRounds.NEVER_NS;
+
+        LossyRoute(Route route, Impairment impairment) {
+            this.route = route;
+            this.impairment = impairment;
+        }
+    }
+
+    private final Environment environment;
+    private final BoundaryTopology topology;
+    private final Children children;
+    private final CounterRounds rounds;
+    private final FailureHandler failures;
+    private final LossAttribution attribution;
+    private final Int2ObjectMap<RouteCheck> checksByLabel = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<RouteCheck> measuringByLabel = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<LossyRoute> lossyRoutesByLabel = new Int2ObjectLinkedOpenHashMap<>();
+    private long reviewedNs;
+    private long lossyRouteCount;
+    private long measurementCount;
+
+    RouteChecks(
+            Environment environment,
+            BoundaryTopology topology,
+            Children children,
+            CounterRounds rounds,
+            FailureHandler failures,
+            LossAttribution attribution) {
+        this.environment = environment;
+        this.topology = topology;
+        this.children = children;
+        this.rounds = rounds;
+        this.failures = failures;
+        this.attribution = attribution;
+        reviewedNs = environment.getTimeNs();
+    }
+
+    long getLossyRouteCount() {
+        return lossyRouteCount;
+    }
+
+    long getMeasurementCount() {
+        return measurementCount;
+    }
+
+    /** With {@code awaitsData}, the check also decides whether any data arrives. */
+    void checkRoute(Route route, boolean awaitsData, long nowNs) {
+        if (route.isVerified() && route.isInUse() && route.links.length > 0) {
+            RouteCheck check = checksByLabel.computeIfAbsent(
+                    route.label, (int label) -> new RouteCheck(route, environment, children, rounds, nowNs));
+            measurementCount += measuringByLabel.put(route.label, check) == null ? 1 : 0;
+            check.startMeasurement(awaitsData, nowNs);
+        }
+    }
+
+    /** Like {@link #checkRoute}, but at a rate that no child can raise. */
+    void checkDoubtedRoute(Route route, long nowNs) {
+        RouteCheck check = checksByLabel.get(route.label);
+        if (check == null || check.getIdleTimeNs(nowNs) >= RECHECK_INTERVAL_NS) {
+            checkRoute(route, false, nowNs);
+        }
+    }
+
+    boolean isMeasuring(Route route) {
+        return measuringByLabel.containsKey(route.label);
+    }
+
+    void removeRoute(Route route) {
+        checksByLabel.remove(route.label);
+        measuringByLabel.remove(route.label);
+        lossyRoutesByLabel.remove(route.label);
+    }
+
+    void onCounters(Child child, RouteCounters counters, long asOfNs, long nowNs) {
+        if (measuringByLabel.isEmpty()) {
+            return;
+        }
+        long requestedNs = rounds.getStartNs(counters.getRound());
+        Observers.forEachCounter(topology, child.number, counters, (label, exit, packetCount) -> {
+            RouteCheck check = measuringByLabel.get(label);
+            if (check != null) {
+                check.addCount(exit, packetCount, requestedNs, asOfNs, nowNs);
+            }
+        });
+    }
+
+    /** A transit domain sees the nonce too, but cannot vouch for the rest of the route. */
+    void onProbeReceived(Child child, long nonce, long nowNs) {
+        RouteCheck check = measuringByLabel.get(Route.getLabel(nonce));
+        if (check != null && check.route.domains[check.route.links.length] == child.number) {
+            check.onProbeReceived(nonce, nowNs);
+        }
+    }
+
+    void advanceChecks(Listener listener, long nowNs) {
+        for (RouteCheck check : List.copyOf(measuringByLabel.values())) {
+            Route route = check.route;
+            List<Loss> losses = check.evaluateReadings(
+                    (fromIndex, toIndex, endNs) -> {
+                        listener.onPacketsMissing(route, fromIndex, toIndex);
+                        return findOverdueNs(check, fromIndex, toIndex, endNs, nowNs);
+                    },
+                    nowNs);
+            if (losses != null && route.isInUse()) {
+                applyFindings(check, losses, listener, nowNs);
+            }
+            check.advanceMeasurement(nowNs);
+            if (!check.isMeasuring()) {
+                measuringByLabel.remove(route.label);
+                clearIfRecovered(check);
+            }
+        }
+        if (nowNs - reviewedNs >= RECHECK_INTERVAL_NS) {
+            reviewedNs = nowNs;
+            lossyRoutesByLabel.values().forEach(lossy -> checkRoute(lossy.route, false, nowNs));
+            checksByLabel.values().removeIf(check -> check.getIdleTimeNs(nowNs) > CHECK_LIFETIME_NS);
+        }
+    }
+
+    /** A stalled switch still has its packets, so a timeout runs only once the span's switches have answered pings. */
+    private long findOverdueNs(RouteCheck check, int fromIndex, int toIndex, long endNs, long nowNs) {
+        long overdueNs = endNs - PACKET_TIMEOUT_NS;
+        for (int index = fromIndex; index < toIndex; index++) {
+            Child child = children.getChild(check.route.domains[index]);
+            if (child.isRegion || child.getSession() == null) {
+                overdueNs = Math.min(overdueNs, endNs - UNPINGED_PACKET_TIMEOUT_NS);
+            } else {
+                if (!check.meter.isLastProbeReceived()) {
+                    rounds.requestPing(child.number, nowNs);
+                }
+                overdueNs = Math.min(overdueNs, rounds.findResponsiveSinceNs(child.number, endNs));
+            }
+        }
+        return overdueNs;
+    }
+
+    private void applyFindings(RouteCheck check, List<Loss> losses, Listener listener, long nowNs) {
+        Route route = check.route;
+        Loss loss =
+                losses.stream().filter(Loss::isConfirmed).findFirst().orElse(losses.isEmpty() ? null : losses.get(0));
+        for (int index = 1; index < route.links.length; index++) {
+            boolean isSilent = loss == null
+                    ? check.hasMissingPackets()
+                    : loss.kind() != Loss.Kind.STEADY && index + 1 >= loss.toIndex();
+            if (!isSilent && check.meter.hasCountedData(index + 1)) {
+                listener.onDelivery(route, index);
+            }
+        }
+        if (loss == null) {
+            return;
+        }
+        // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
+        if (!loss.spansTransitDomain(route, this::cannotReportCuts)) {
+            if (loss.isConfirmed() && !lossyRoutesByLabel.containsKey(route.label)) {
+                attribution.reportToRegions(route, loss.fromIndex(), loss.toIndex(), loss.kind() == Loss.Kind.STEADY);
+            }
+            attribution.recordLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
+            listener.onLoss(route, loss, check.meter.hasProbeArrived(), nowNs);
+        }
+        if (loss.isConfirmed()) {
+            check.meter.resetLossFreeCounts();
+            impairRoute(route, loss.fromIndex(), loss.toIndex());
+            shutIfSilent(route, loss, nowNs);
+        }
+    }
+
+    /** A region's word about its domains must not excuse it. */
+    private boolean cannotReportCuts(int domain) {
+        return children.findSession(domain) == null && domain != topology.getOutsideDomain();
+    }
+
+    /** Has the route's flows moved, if they have paths that avoid {@code domains[fromIndex]} to {@code domains[toIndex]}. */
+    void impairRoute(Route route, int fromIndex, int toIndex) {
+        if (!lossyRoutesByLabel.containsKey(route.label)) {
+            LossyRoute lossy = new LossyRoute(route, new Impairment(LOSSY_HEALTH, fromIndex, toIndex));
+            lossyRoutesByLabel.put(route.label, lossy);
+            lossyRouteCount++;
+            route.setHasLoss(true);
+            failures.impairRoute(route, lossy.impairment);
+        }
+    }
+
+    private void shutIfSilent(Route route, Loss loss, long nowNs) {
+        LossyRoute lossy = lossyRoutesByLabel.get(route.label);
+        if (lossy == null) {
+            return;
+        }
+        if (loss.kind() != Loss.Kind.TOTAL) {
+            lossy.deliversSomePackets |= loss.kind() == Loss.Kind.STEADY
+                    && loss.endNs() - loss.startNs() > MIN_SHUTTING_SILENCE_MS * Timing.MS;
+            return;
+        }
+        lossy.deliversSomePackets |=
+                lossy.silenceStartNs != CounterRounds.NEVER_NS && loss.startNs() > lossy.silenceStartNs;
+        lossy.silenceStartNs = loss.startNs();
+        long silenceMs = (loss.endNs() - loss.startNs()) / Timing.MS;
+        long minLossMs = SHUTTING_LOSS_MS * (lossy.deliversSomePackets ? LOSSY_SHUTTING_FACTOR : 1);
+        if (silenceMs >= MIN_SHUTTING_SILENCE_MS && loss.lostCount() >= minLossMs / silenceMs) {
+            failures.failLossyRoute(route, loss.fromIndex(), loss.toIndex(), nowNs);
+        }
+    }
+
+    private void clearIfRecovered(RouteCheck check) {
+        LossyRoute lossy = lossyRoutesByLabel.get(check.route.label);
+        if (lossy == null) {
+            return;
+        }
+        lossy.silenceStartNs = CounterRounds.NEVER_NS;
+        int packetCount =
+                lossy.deliversSomePackets ? RECOVERY_COUNT_AFTER_STEADY_LOSS : RECOVERY_COUNT_AFTER_TOTAL_LOSS;
+        if (check.meter.isLossFree(lossy.impairment.fromIndex(), lossy.impairment.toIndex(), packetCount)) {
+            lossyRoutesByLabel.remove(check.route.label);
+            check.route.setHasLoss(false);
+            if (lossy.impairment.equals(check.route.getImpairment())) {
+                failures.clearImpairment(check.route);
+            }
+        }
+    }
+}

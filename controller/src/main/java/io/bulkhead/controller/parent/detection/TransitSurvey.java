@@ -1,0 +1,77 @@
+package io.bulkhead.controller.parent.detection;
+
+import io.bulkhead.controller.parent.state.Route;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+
+/** What has become of the data that neighbours send through one domain, since its witnesses were last checked together. */
+final class TransitSurvey {
+    /** A failure of one link or switch leaves more than this share of a domain's routes working. */
+    private static final int MIN_SILENT_PER_DELIVERING_COUNT = 7;
+
+    /** A route this busy is decided at once, and no neighbour can give its own route more weight. */
+    private static final float MAX_WITNESS_WEIGHT = 20;
+
+    /** A domain that delivers half of its packets loses this many in a row once in 4,000 tries. */
+    private static final int MIN_TOTAL_LOST_COUNT = 12;
+
+    final long startNs;
+
+    /** The routes that deliver no data across the domain. */
+    final Map<Route, Loss> losses = new LinkedHashMap<>();
+
+    /** The routes that do, with the ID of their leg in it. */
+    final Map<Route, Long> deliveries = new LinkedHashMap<>();
+
+    boolean passesProbes;
+    boolean hasConfirmedLoss;
+    boolean hasNewFindings;
+
+    /** The size of {@link #losses} when the domain's other routes were last impaired. */
+    int evacuatedLossCount;
+
+    private final List<CounterAnalysis.Witness> witnesses;
+
+    TransitSurvey(List<CounterAnalysis.Witness> witnesses, long startNs) {
+        this.witnesses = witnesses;
+        this.startNs = startNs;
+    }
+
+    /** Returns whether the silent witnesses carry most of the traffic, and far outnumber the routes that deliver. */
+    boolean isMostlySilent() {
+        double balance = 0;
+        int deliveringCount = deliveries.size();
+        for (CounterAnalysis.Witness witness : witnesses) {
+            float weight = Math.min(witness.packetsPerSecond(), MAX_WITNESS_WEIGHT);
+            if (losses.containsKey(witness.route())) {
+                balance += weight;
+            } else if (witness.route().isInUse()) {
+                balance -= weight;
+                // A busy route is presumed to deliver until its check has ended.
+                deliveringCount += 2 * weight >= MAX_WITNESS_WEIGHT && !deliveries.containsKey(witness.route()) ? 1 : 0;
+            }
+        }
+        return balance >= 0 && losses.size() > MIN_SILENT_PER_DELIVERING_COUNT * deliveringCount;
+    }
+
+    /** Returns whether the domain drops all data, and not only most of it. */
+    boolean isLossTotal() {
+        LongSummaryStatistics total = losses.values().stream()
+                .filter(loss -> loss.kind() == Loss.Kind.TOTAL)
+                .mapToLong(Loss::lostCount)
+                .summaryStatistics();
+        return total.getSum() >= MIN_TOTAL_LOST_COUNT
+                && total.getCount() > MIN_SILENT_PER_DELIVERING_COUNT * (losses.size() - total.getCount());
+    }
+
+    /** Returns the possible culprits of each loss. */
+    List<BitSet> listCulprits() {
+        return losses.entrySet().stream()
+                .map(entry -> LossAttribution.getCulprits(
+                        entry.getKey(), entry.getValue().toIndex()))
+                .toList();
+    }
+}
