@@ -214,6 +214,7 @@ class InteriorVerificationTest {
             fabric.setExtraLatency(impaired, 100 * MILLISECOND_NS);
         }
         runSeconds(100);
+        failOverAllGroups();
         FLOWS_FROM_A0.forEach(flow -> assertHealth(flow, Level.DEGRADED, cause));
         assertHealth(BYSTANDER, Level.OK, Cause.NONE);
         assertThat(listPaths()).isEqualTo(paths);

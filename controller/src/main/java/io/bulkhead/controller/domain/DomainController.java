@@ -57,6 +57,7 @@ public final class DomainController implements Controller {
         gateways = new GatewayService(context, flows);
         fences.restore(store);
         context.drains.restore(store);
+        context.linkVerifier.findingLog.restore(store);
         context.legs.restore(store);
         hops.restore(store);
         flows.restore(store);

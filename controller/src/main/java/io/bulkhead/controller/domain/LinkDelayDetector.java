@@ -62,6 +62,10 @@ final class LinkDelayDetector {
         }
     }
 
+    void restoreExcessUs(int excessUs) {
+        verdictNs = excessUs * 1000L;
+    }
+
     boolean isSuspect() {
         return slowSampleCount > 0 || verdictNs != 0;
     }

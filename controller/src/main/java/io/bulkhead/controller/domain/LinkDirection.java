@@ -37,6 +37,24 @@ final class LinkDirection {
         delay = new LinkDelayDetector(noiseFloor);
     }
 
+    StoredLinkFinding createFinding() {
+        return StoredLinkFinding.newBuilder()
+                .setLinkNumber(linkNumber)
+                .setFromSwitch(fromSwitch)
+                .setIsLossy(loss.isLossy())
+                .setDeliversNothing(deliversNothing())
+                .setExcessLatencyUs(delay.getExcessUs())
+                .build();
+    }
+
+    void restoreFinding(StoredLinkFinding finding, long nowNs) {
+        if (finding.getIsLossy()) {
+            loss.recordProof(nowNs);
+        }
+        lostTokenCount = finding.getDeliversNothing() ? MIN_LOST_TOKEN_COUNT : 0;
+        delay.restoreExcessUs(finding.getExcessLatencyUs());
+    }
+
     boolean deliversNothing() {
         return lostTokenCount >= MIN_LOST_TOKEN_COUNT;
     }

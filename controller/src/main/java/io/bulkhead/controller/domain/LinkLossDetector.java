@@ -88,7 +88,7 @@ final class LinkLossDetector {
         steadySampleCount = 0;
     }
 
-    private void recordProof(long nowNs) {
+    void recordProof(long nowNs) {
         if (!isLossy) {
             boolean isRepeated = holdDownNs != 0 && nowNs - provenAtNs < 2 * MAX_HOLD_DOWN_NS;
             holdDownNs = isRepeated ? Math.min(2 * holdDownNs, MAX_HOLD_DOWN_NS) : INITIAL_HOLD_DOWN_NS;
@@ -103,8 +103,9 @@ final class LinkLossDetector {
         increaseCount = 0;
     }
 
+    /** The verdict outlasts the hold-down while the deficit grows, since a new proof of slight loss takes longer. */
     void expireHoldDown(long nowNs) {
-        isLossy &= nowNs - provenAtNs < holdDownNs;
+        isLossy &= nowNs - provenAtNs < holdDownNs || increaseCount >= MIN_INCREASE_COUNT;
     }
 
     boolean isSuspect() {

@@ -46,6 +46,7 @@ final class LinkVerifier {
         }
     }
 
+    final LinkFindingLog findingLog;
     private final Interior interior;
     private final NetworkState network;
     private final DataPlane dataPlane;
@@ -74,6 +75,7 @@ final class LinkVerifier {
             linksByNumber[link.number] = link;
             directions.addAll(link.directions);
         }
+        findingLog = new LinkFindingLog(directions, environment);
         nextRoundNs = environment.getTimeNs() + ROUND_INTERVAL_NS;
     }
 
@@ -107,6 +109,7 @@ final class LinkVerifier {
             if (isMeasurable) {
                 startHandshake(link, nowNs);
             }
+            updateImpairment(link);
         }
     }
 
@@ -189,6 +192,7 @@ final class LinkVerifier {
             round.applyResults(nowNs);
             directions.forEach(direction -> direction.loss.expireHoldDown(nowNs));
             links.forEach(this::updateImpairment);
+            findingLog.writeChanges();
         }
         boolean isOverdue = nowNs - nextRoundNs >= MAX_POSTPONEMENT_NS;
         boolean coversAllLinks = roundCount++ % ROUNDS_PER_COMPLETE_ROUND == 0 || isOverdue;
@@ -209,11 +213,11 @@ final class LinkVerifier {
     }
 
     private void updateImpairment(Link link) {
-        boolean hasFailedHandshake = link.isUnverified && link.remainingAttemptCount == 0;
+        boolean hasFailedHandshake = link.isMeasurable && link.isUnverified && link.remainingAttemptCount == 0;
         boolean isImpaired = hasFailedHandshake
                 || link.directions.get(0).isImpaired()
                 || link.directions.get(1).isImpaired();
-        interior.setLinkImpaired(link.number, link.isMeasurable && isImpaired);
+        interior.setLinkImpaired(link.number, isImpaired);
     }
 
     /** A suspect direction is compared with the others from its sender and to its receiver. */
