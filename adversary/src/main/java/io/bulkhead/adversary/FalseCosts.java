@@ -3,6 +3,7 @@ package io.bulkhead.adversary;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.InspectionReply;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
@@ -63,6 +64,7 @@ final class FalseCosts implements Tactic {
         if (report.hasCosts()) {
             lowered.setCosts(lowerCosts(lie));
         }
+        lowered.getInspectionRepliesBuilderList().forEach(InspectionReply.Builder::clearLegs);
         for (ReserveReply.Builder reply : lowered.getRepliesBuilderList()) {
             List<Integer> terminals = requestedTerminals.remove(reply.getRequestId());
             LegAnswer.Builder answer = reply.getAnswerBuilder();

@@ -257,7 +257,7 @@ public final class BoundaryTopology {
         }
     }
 
-    boolean hasSrlg(int srlg) {
+    public boolean hasSrlg(int srlg) {
         return srlg >= 0 && knownSrlgs.get(srlg);
     }
 

@@ -83,7 +83,8 @@ public final class DomainCosts {
         return new DomainCosts(createUnreachable(portCount * portCount), new int[0][], new int[0], false);
     }
 
-    static DomainCosts parseOutsideCosts(BoundaryTopology topology, CostAdvertisement advertisement)
+    /** Parses, in a region, the result of {@link OutsideCosts#compute}. */
+    public static DomainCosts parseOutsideCosts(BoundaryTopology topology, CostAdvertisement advertisement)
             throws InvalidClaimException {
         int[] portIndexes = parsePorts(topology, topology.getOutsideDomain(), advertisement);
         int portCount = topology.exits[topology.getOutsideDomain()].length;

@@ -111,6 +111,10 @@ public final class InteriorGraph {
         return latenciesUs.length;
     }
 
+    public long getCapacityKbps(int directedLink) {
+        return capacitiesKbps[directedLink >> 1];
+    }
+
     public int getFromSwitch(int directedLink) {
         return toSwitches[directedLink ^ 1];
     }

@@ -55,7 +55,7 @@ public final class Negotiation {
         earlier = shortage;
     }
 
-    /** Before the first {@code advance}, permits {@link Step.Escalated}. {@code view} is from {@link OutsideCosts#createView}. */
+    /** Before the first {@code advance}, permits {@link Step.Escalated}. {@code view} is from {@link TopologyView#withOutsideCosts}. */
     public void permitEscalation(TopologyView view) {
         outsideView = view;
     }

@@ -27,9 +27,4 @@ public final class OutsideCosts {
         }
         return costs.build();
     }
-
-    /** Returns a region's {@code view} with transit through its outside domain, at the result of {@link #compute}. */
-    public static TopologyView createView(TopologyView view, CostAdvertisement costs) throws InvalidClaimException {
-        return view.withOutsideCosts(DomainCosts.parseOutsideCosts(view.topology, costs));
-    }
 }

@@ -71,7 +71,8 @@ public final class TopologyView {
         return new TopologyView(topology, costs, copyUsableLinks(), domains);
     }
 
-    TopologyView withOutsideCosts(DomainCosts outsideCosts) {
+    /** Returns a region's view with transit through its outside domain. */
+    public TopologyView withOutsideCosts(DomainCosts outsideCosts) {
         @Nullable DomainCosts[] allCosts = costs.clone();
         allCosts[topology.getOutsideDomain()] = outsideCosts;
         return new TopologyView(topology, allCosts, copyUsableLinks(), barredDomains);

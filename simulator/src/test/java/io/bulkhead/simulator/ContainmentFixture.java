@@ -9,6 +9,7 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.InspectionReply;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.ParentMode;
@@ -98,6 +99,7 @@ final class ContainmentFixture {
         }
         lowered.getRepliesBuilderList()
                 .forEach(reply -> reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.setLatencyUs(1)));
+        lowered.getInspectionRepliesBuilderList().forEach(InspectionReply.Builder::clearLegs);
         return lowered;
     }
 

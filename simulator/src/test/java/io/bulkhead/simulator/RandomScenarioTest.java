@@ -35,6 +35,14 @@ class RandomScenarioTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 3746", "3, 40559", "3, 7001949", "3, 7010451", "3, 7011111", "4, 7003077"})
+    void keepsDirectionsAlignedOverRegions(int tierCount, long seed) {
+        assertThat(RandomScenario.run(seed, new RunOptions(Profile.BASIC, ParentMode.MODEL, tierCount), null)
+                        .failure())
+                .isNull();
+    }
+
     @Test
     void findsViolationWithoutAttestation() {
         assertThat(LongStream.rangeClosed(1, 20)

@@ -28,6 +28,7 @@ import io.bulkhead.protocol.ProbedPath;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.OperationsClient.Target;
+import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.Wire;
 import java.util.ArrayList;
@@ -106,6 +107,25 @@ class RegionTest {
         assertThat(fixture.deliversPacket(flow)).isTrue();
     }
 
+    /** Without its best link, the way from a to b takes 900 us inside the region, and 400 us through d. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false"})
+    void escalatesDetourUnlessTopGroupIsSilent(boolean isTopGroupPaused, boolean isExpectedOutside) {
+        FlowSpec flow = createFlow(1, "a", "b");
+        fixture.installFlow(flow);
+        fixture.runForMs(3_000);
+        if (isTopGroupPaused) {
+            simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.PAUSE, 60 * SECOND_NS, true);
+        }
+
+        cutLink("a1b0");
+        fixture.runForMs(900);
+
+        assertThat(fixture.deliversPacket(flow)).isTrue();
+        assertThat(fixture.isRoutedThrough(flow, "c") || fixture.isRoutedThrough(flow, "d"))
+                .isEqualTo(isExpectedOutside);
+    }
+
     @Test
     void handsFlowUpAndTakesItBack() {
         FlowSpec flow = createFlow(1, "a", "b");
@@ -140,6 +160,28 @@ class RegionTest {
 
         assertThat(fixture.isRoutedThrough(flow, "d")).isTrue();
         assertThat(fixture.deliversPacket(flow)).isTrue();
+    }
+
+    /** The second revision is refused, so that no update replaces the paths of the first. */
+    @Test
+    void alignsDirectionsWhenIngressDomainReturns() {
+        FlowSpec flow = createFlow(1, "a", "e").toBuilder()
+                .addDiversity(Diversity.DOMAIN)
+                .setBidirectional(true)
+                .build();
+        fixture.installFlow(flow);
+        fixture.putFlow(flow.toBuilder().setMaxLatencyUs(1).build(), 500);
+        simulation.cluster().getGroup("e").injectFault(Group.Fault.KILL, SECOND_NS, true);
+        fixture.runForMs(100);
+
+        int standbyLabel = fixture.getRecord(flow).getPaths(1).getRoute().getLabel();
+        Script transit = fixture.compromiseDomain("d");
+        transit.reportFilter =
+                report -> report.toBuilder().addFailedRoutes(standbyLabel).build();
+        fixture.runForMs(5_000);
+
+        assertThat(fixture.getRecord(flow).getPathsList()).hasSize(1);
+        assertThat(fixture.getRecord(flow).getReverse().getPathsList()).hasSize(1);
     }
 
     @Test

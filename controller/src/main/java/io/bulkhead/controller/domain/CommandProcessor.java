@@ -5,6 +5,7 @@ import io.bulkhead.controller.uplink.ParentSession.PendingCommands;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.Inspection;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.Reserve;
@@ -59,6 +60,7 @@ final class CommandProcessor {
                 reserveIndex = -1;
                 session.getQueuedCommands().remove();
                 measurements.applyCommands(commands);
+                commands.getInspectionsList().forEach(this::answerInspection);
                 scheduleAcknowledgement(session, commands);
             }
         }
@@ -81,6 +83,10 @@ final class CommandProcessor {
         for (int index = 0; index < commands.getReleasedHoldsCount(); index++) {
             context.holds.release(commands.getReleasedHolds(index));
         }
+    }
+
+    private void answerInspection(Inspection inspection) {
+        context.reports.addInspectionReply(new LegInspector(context, flows).createReply(inspection));
     }
 
     private void answerReserve(Reserve reserve) {

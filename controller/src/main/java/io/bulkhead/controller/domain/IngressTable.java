@@ -163,6 +163,11 @@ final class IngressTable {
         changeListener.accept(flow);
     }
 
+    void withdrawPaths(IngressFlow flow) {
+        flow.paths.forEach(resources::withdrawPath);
+        flow.paths = List.of();
+    }
+
     /** Replaces the flow's paths. The caller has made sure that it is safe to move traffic to the new ones. */
     void replacePaths(IngressFlow flow, List<FlowPath> paths, long revision) {
         for (FlowPath path : flow.paths) {

@@ -77,7 +77,7 @@ final class IngressUpdater {
     }
 
     private void stageIngress(IngressFlow flow, Ingress ingress) {
-        if (ingress.getPathsCount() == 0 && flow.stagedCount == 0) {
+        if (ingress.getPathsCount() == 0 && !ingress.getWithdrawsPaths() && flow.stagedCount == 0) {
             setRequest(flow, ingress);
             flows.markChanged(flow);
             return;
@@ -90,6 +90,9 @@ final class IngressUpdater {
         }
         stageUpdate(flow, newPaths, () -> {
             setRequest(flow, ingress);
+            if (ingress.getWithdrawsPaths()) {
+                flows.withdrawPaths(flow);
+            }
             if (versions.isEmpty()) {
                 return;
             }
@@ -107,7 +110,11 @@ final class IngressUpdater {
         if (ingress.getRevision() != flow.request.getRevision()
                 || ingress.getDelegated() != flow.request.getDelegated()
                 || !ingress.getSpec().equals(flow.getSpec())) {
-            flow.request = ingress.toBuilder().clearEpoch().clearPaths().build();
+            flow.request = ingress.toBuilder()
+                    .clearEpoch()
+                    .clearPaths()
+                    .clearWithdrawsPaths()
+                    .build();
             flow.isRequestLogged = false;
         }
     }

@@ -4,6 +4,7 @@ import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.InspectionReply;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.protocol.RouteCounters;
@@ -20,6 +21,7 @@ final class ReportBuffer {
     private static final int MAX_PROBE_COUNT = 1 << 16;
 
     private final List<ReserveReply> replies = new ArrayList<>();
+    private final List<InspectionReply> inspectionReplies = new ArrayList<>();
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
     private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
@@ -34,6 +36,10 @@ final class ReportBuffer {
 
     void addReply(ReserveReply reply) {
         replies.add(reply);
+    }
+
+    void addInspectionReply(InspectionReply reply) {
+        inspectionReplies.add(reply);
     }
 
     void addProbe(long nonce, long nowNs) {
@@ -107,11 +113,16 @@ final class ReportBuffer {
     }
 
     boolean isEmpty() {
-        return !hasAwaitedEvents() && !hasProbes() && counters.isEmpty() && unblockedBandwidths == 0;
+        return !hasAwaitedEvents()
+                && !hasProbes()
+                && counters.isEmpty()
+                && inspectionReplies.isEmpty()
+                && unblockedBandwidths == 0;
     }
 
     void drainTo(Report.Builder report) {
         report.addAllReplies(replies)
+                .addAllInspectionReplies(inspectionReplies)
                 .addAllBrokenPaths(brokenPaths)
                 .addAllIngresses(statuses.values())
                 .setUnblockedBandwidths(unblockedBandwidths);
@@ -130,6 +141,7 @@ final class ReportBuffer {
         }
         replies.clear();
         brokenPaths.clear();
+        inspectionReplies.clear();
         removedFlows.clear();
         probeNonces.clear();
         probeTimesNs.clear();

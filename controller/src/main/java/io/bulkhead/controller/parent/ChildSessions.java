@@ -9,6 +9,7 @@ import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.DomainEntry;
@@ -48,12 +49,18 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final TrustRegistry trust;
     private final UpdateEngine engine;
     private final ReportHandler reports;
+    private final PathInspector inspector;
     private final Map<Connection<ParentMessage>, Peer> peers = new LinkedHashMap<>();
     private final long electedNs;
     private long warmUpEndNs;
     private boolean hasUnwelcomedPeers;
 
-    ChildSessions(ParentContext context, UpdateEngine engine, ReportHandler reports, long electedNs) {
+    ChildSessions(
+            ParentContext context,
+            UpdateEngine engine,
+            ReportHandler reports,
+            PathInspector inspector,
+            long electedNs) {
         environment = context.environment();
         topology = context.topology();
         children = context.children();
@@ -61,6 +68,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         trust = context.trust();
         this.engine = engine;
         this.reports = reports;
+        this.inspector = inspector;
         this.electedNs = electedNs;
         warmUpEndNs = electedNs + environment.getSettings().failoverGraceNs();
     }
@@ -128,6 +136,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         }
         LOG.info("Session with domain {} opened in its term {}", child.id, hello.getChildTerm());
         engine.onSessionOpened(child, session, hello, nowNs);
+        inspector.onSessionOpened(child);
         reports.handleReport(child, session, hello.getReport(), nowNs);
     }
 

@@ -11,12 +11,14 @@ import io.bulkhead.controller.parent.api.RequestHandler;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.OutsideCostSender;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LatencyAuditor;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
+import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.Counters;
@@ -67,6 +69,8 @@ public final class ParentController implements Controller {
     private final LatencyAuditor auditor;
 
     private final FindingTracker findings;
+    private final PathInspector inspector;
+    private final OutsideCostSender outsideCosts;
     private final Operations operations;
     private final ReportHandler reports;
     private final ChildSessions childSessions;
@@ -103,8 +107,11 @@ public final class ParentController implements Controller {
         operations = new Operations(context, store, engine, requests);
         findings = new FindingTracker(context, engine);
         reports = new ReportHandler(context, engine, monitor, operations, findings, auditor);
-        childSessions = new ChildSessions(context, engine, reports, nowNs);
-        quarantines = new Quarantines(topology, store, batch, counters, children, trust, childSessions);
+        inspector = new PathInspector(context, engine);
+        reports.addListener(inspector::handleReport);
+        outsideCosts = new OutsideCostSender(context);
+        childSessions = new ChildSessions(context, engine, reports, inspector, nowNs);
+        quarantines = new Quarantines(topology, store, batch, counters, children, trust, childSessions, inspector);
         overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger);
 
         gatewaySessions = new GatewaySessions(
@@ -131,6 +138,7 @@ public final class ParentController implements Controller {
                                 network,
                                 trust,
                                 deadlines,
+                                context.rounds(),
                                 engine),
                         store,
                         monitor,
@@ -139,6 +147,7 @@ public final class ParentController implements Controller {
                         overviews,
                         operations,
                         quarantines,
+                        inspector,
                         reports)
                 : null;
         restoreFlows(store, nowNs);
@@ -191,6 +200,7 @@ public final class ParentController implements Controller {
             region.serveParent(childSessions.isWarmingUp(nowNs), nowNs);
         }
 
+        operations.advanceDryRuns(nowNs);
         context.rounds().closeBatch(nowNs);
         engine.sendHops(nowNs);
         childSessions.sendMessages(nowNs);
@@ -222,6 +232,10 @@ public final class ParentController implements Controller {
         findings.applyFindings(nowNs);
         operations.runTick(nowNs);
         quarantines.sendRequests();
+        inspector.runTick(nowNs);
+        if (!childSessions.isWarmingUp(nowNs)) {
+            outsideCosts.sendChanges(nowNs);
+        }
     }
 
     private Overview buildOverview() {

@@ -1,8 +1,10 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.DomainEntry;
@@ -15,7 +17,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Applies operators' quarantines and releases. One for a domain in a region is logged until the region has it. */
+/** Applies operators' quarantines and releases. One that concerns a region is logged until the region has it. */
 public final class Quarantines {
     private static final class Delivery {
         final SetQuarantine request;
@@ -34,6 +36,7 @@ public final class Quarantines {
     private final Children children;
     private final TrustRegistry trust;
     private final ChildSessions sessions;
+    private final PathInspector inspector;
 
     /** By key, which is in the order of the requests. */
     private final Map<Long, Delivery> deliveries = new TreeMap<>();
@@ -45,7 +48,9 @@ public final class Quarantines {
             Counters counters,
             Children children,
             TrustRegistry trust,
-            ChildSessions sessions) {
+            ChildSessions sessions,
+            PathInspector inspector) {
+        this.inspector = inspector;
         this.topology = topology;
         this.batch = batch;
         this.counters = counters;
@@ -66,8 +71,21 @@ public final class Quarantines {
             trust.quarantine(child.getNumber(), TrustRegistry.OPERATOR_EVIDENCE, request.getReason());
         } else {
             trust.release(child.getNumber());
-            // What the domain claimed meanwhile may be false or damped; a new session replaces all of it.
-            sessions.endSession(children.getChild(child.getNumber()), "an operator released it");
+            resynchronizeChild(children.getChild(child.getNumber()));
+        }
+    }
+
+    /** For a region that has been released: it may have told its children lies, or ignored them. */
+    public void resynchronizeChildren() {
+        children.getAll().forEach(this::resynchronizeChild);
+    }
+
+    /** What the child has claimed may be false or damped. A new session replaces all of it. */
+    private void resynchronizeChild(Child child) {
+        inspector.onChildReleased(child);
+        sessions.endSession(child, "an operator released it or its region");
+        if (child.isRegion) {
+            addDelivery(SetQuarantine.newBuilder().setDomain(child.id).build());
         }
     }
 
@@ -91,7 +109,8 @@ public final class Quarantines {
     void sendRequests() {
         for (long key : List.copyOf(deliveries.keySet())) {
             Delivery delivery = Objects.requireNonNull(deliveries.get(key));
-            int owner = topology.findOwner(delivery.request.getDomain());
+            DomainEntry region = topology.findDomain(delivery.request.getDomain());
+            int owner = region != null ? region.getNumber() : topology.findOwner(delivery.request.getDomain());
             if (owner == BoundaryTopology.NO_DOMAIN) {
                 removeDelivery(key);
                 continue;
@@ -99,7 +118,11 @@ public final class Quarantines {
             Session session = children.findSession(owner);
             if (session != null && session != delivery.session) {
                 delivery.session = session;
-                session.getOutbox().addQuarantines(delivery.request);
+                if (region != null) {
+                    session.getOutbox().setIsReleased(true);
+                } else {
+                    session.getOutbox().addQuarantines(delivery.request);
+                }
                 session.runWhenApplied(() -> removeDelivery(key));
             }
         }

@@ -68,8 +68,8 @@ public final class ReportHandler {
     }
 
     /** {@code reportListener} sees each report first, unchecked. */
-    public void setListener(BiConsumer<Child, Report> reportListener) {
-        listener = reportListener;
+    public void addListener(BiConsumer<Child, Report> reportListener) {
+        listener = listener.andThen(reportListener);
     }
 
     long getIgnoredClaimCount() {

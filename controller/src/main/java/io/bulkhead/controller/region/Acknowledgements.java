@@ -1,6 +1,5 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
@@ -18,9 +17,6 @@ import java.util.List;
  * routes of a child that is absent or late are reported as unconfirmed, so that it cannot stall the whole region.
  */
 final class Acknowledgements {
-    /** Leaves time for the report within the parent's {@link Settings#deadlineNs}. */
-    private static final long HOP_TIMEOUT_NS = Settings.DEFAULTS.deadlineNs() * 3 / 5;
-
     /** The routes whose hops one child has been sent. */
     private record Wait(Child child, Session session, List<Route> routes) {}
 
@@ -56,7 +52,7 @@ final class Acknowledgements {
     void add(ParentSession session, Commands commands, List<Route> routes, long nowNs) {
         Pending pending = new Pending(session.addPending(commands), nowNs);
         queue.add(pending);
-        pending.isLogged = routes.isEmpty() && commands.getQuarantinesCount() == 0;
+        pending.isLogged = routes.isEmpty() && commands.getQuarantinesCount() == 0 && !commands.getIsReleased();
         if (!pending.isLogged) {
             context.batch().runAfterCommit(() -> pending.isLogged = true);
         }
@@ -86,8 +82,10 @@ final class Acknowledgements {
         wait.routes().add(route);
     }
 
+    /** Leaves time for the report within the parent's deadline. */
     private long getTimeoutNs() {
-        return HOP_TIMEOUT_NS + context.deadlines().getCongestionNs();
+        return context.environment().getSettings().deadlineNs() * 3 / 5
+                + context.deadlines().getCongestionNs();
     }
 
     void advance(ParentSession session, long nowNs) {

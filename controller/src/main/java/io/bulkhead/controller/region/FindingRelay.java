@@ -81,7 +81,7 @@ final class FindingRelay {
     private void addFirstLegs(Child child, Map<Long, ImpairedLeg> legsById) {
         for (Flow flow : child.ingressFlows) {
             for (Path path : flow.getPaths()) {
-                long legId = path.record.getFirstLegId();
+                long legId = path.getRecord().getFirstLegId();
                 addLeg(legId, tracker.combineLegs(child.number, legId, RouteRecord.getDefaultInstance()), legsById);
             }
         }

@@ -96,7 +96,7 @@ final class InheritedFlows implements RouteTable.Listener {
         }
         InheritedFlow inherited = getInherited(flow);
         inherited.reportedStatus = null;
-        if (ingress.getEpoch() > inherited.epoch && ingress.getPathsCount() == 0) {
+        if (ingress.getEpoch() > inherited.epoch && ingress.getPathsCount() == 0 && !ingress.getWithdrawsPaths()) {
             adoptRequest(flow, ingress);
         } else if (ingress.getEpoch() > inherited.epoch) {
             inherited.pendingOffer = ingress;
@@ -177,7 +177,7 @@ final class InheritedFlows implements RouteTable.Listener {
                 records.add(record);
             }
         }
-        if (!isValid || (keptPaths.isEmpty() && records.isEmpty())) {
+        if (!isValid || (keptPaths.isEmpty() && records.isEmpty() && !offer.getWithdrawsPaths())) {
             planner.releaseHold(flow.key);
             engine.scheduleFlow(flow);
             return;
@@ -229,7 +229,7 @@ final class InheritedFlows implements RouteTable.Listener {
         for (Path path : flow.getPaths()) {
             LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
             if (path.isPlacedHere() || path.isPlacedByChild()) {
-                live.setLatencyUs(path.record.getLatencyUs()).setLegId(path.version);
+                live.setLatencyUs(path.getRecord().getLatencyUs()).setLegId(path.version);
             } else if (path.route != null) {
                 live.setRouteLabel(path.route.label);
             }

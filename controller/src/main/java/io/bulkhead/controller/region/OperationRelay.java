@@ -7,13 +7,9 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.DrainedLegs;
 import io.bulkhead.protocol.LeaderMessage;
-import io.bulkhead.protocol.LegQuery;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
-import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RegionQuery;
-import io.bulkhead.protocol.RouteRecord;
-import io.bulkhead.routing.RegionLeg;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -43,6 +39,9 @@ final class OperationRelay {
     /** {@code isSessionOpen} tells whether the session of {@code commands} still is, since request IDs are not unique across them. */
     void applyCommands(Commands commands, BooleanSupplier isSessionOpen) {
         commands.getQuarantinesList().forEach(quarantines::applyRequest);
+        if (commands.getIsReleased()) {
+            quarantines.resynchronizeChildren();
+        }
         if (commands.hasDrainedSrlgs()) {
             operations.setInheritedSrlgs(commands.getDrainedSrlgs().getSrlgsList());
             reportedLegs = null;
@@ -63,17 +62,10 @@ final class OperationRelay {
             operations.executeQuery(query, onReply);
             return;
         }
-        LegQuery request = query.getExpandLeg();
-        RegionLeg leg = legs.findLeg(request.getLegId());
-        PathRecord part = PathRecord.newBuilder()
-                .setFirstLegId(request.getFirstLegId())
-                .setRoute(leg == null ? RouteRecord.getDefaultInstance() : leg.route())
-                .build();
         operations
                 .getExpander()
                 .expandPath(
-                        part,
-                        request.getSourceEndpoint(),
+                        legs.resolveQuery(query.getExpandLeg()),
                         path -> onReply.accept(LeaderMessage.newBuilder()
                                 .setOperationReply(OperationReply.newBuilder().setLeg(path))));
     }

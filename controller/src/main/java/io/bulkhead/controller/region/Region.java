@@ -10,6 +10,7 @@ import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
+import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
@@ -17,12 +18,17 @@ import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.DomainCosts;
+import io.bulkhead.routing.InvalidClaimException;
 import java.util.function.ObjDoubleConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What makes a parent a region: the child side of the protocol, over its own children.
@@ -32,6 +38,8 @@ import java.util.function.ObjDoubleConsumer;
  * monitoring treat them like any other route or flow, and the parent's own planner routes the delegated flows.
  */
 public final class Region implements Uplink.Child {
+    private static final Logger LOG = LoggerFactory.getLogger(Region.class);
+
     /** Keeps the region's children from using up its message rate at the parent. */
     private static final long REPORT_INTERVAL_NS = 2 * Timing.MS;
 
@@ -51,6 +59,7 @@ public final class Region implements Uplink.Child {
     private final RegionAdvertiser advertiser;
     private final OperationRelay operationRelay;
     private final FindingRelay findingRelay;
+    private final InspectionRelay inspectionRelay;
     private final Acknowledgements acknowledgements;
     private final TokenBucket reportLimit;
     private final Uplink uplink;
@@ -64,6 +73,7 @@ public final class Region implements Uplink.Child {
             OverviewBuilder overviews,
             Operations operations,
             Quarantines quarantines,
+            PathInspector inspector,
             ReportHandler childReports) {
 
         this.context = context;
@@ -78,6 +88,7 @@ public final class Region implements Uplink.Child {
         advertiser = new RegionAdvertiser(context, overviews, report);
         findingRelay = new FindingRelay(context, findings, report);
         operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
+        inspectionRelay = new InspectionRelay(inspector, legs, report);
         acknowledgements = new Acknowledgements(context, report);
         reportLimit = new TokenBucket(
                 REPORT_BURST_COUNT, REPORT_INTERVAL_NS, context.environment().getTimeNs());
@@ -86,7 +97,7 @@ public final class Region implements Uplink.Child {
             uplink.restoreParentTerm(
                     LogBatch.parseValue(Welcome.parser(), value).getParentTerm());
         }
-        childReports.setListener(this::onChildReport);
+        childReports.addListener(this::onChildReport);
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
@@ -99,7 +110,6 @@ public final class Region implements Uplink.Child {
 
     private void onChildReport(Child child, Report childReport) {
         relay.onChildReport(child, childReport);
-        childReport.getRepliesList().forEach(reply -> planner.onReply(child, reply));
     }
 
     /** Runs before the flows are reconciled. */
@@ -122,9 +132,22 @@ public final class Region implements Uplink.Child {
         commands.getReservesList().forEach(reserve -> planner.addRequest(reserve, nowNs));
         commands.getProbesList().forEach(relay::sendProbe);
         commands.getClockMarkersList().forEach(relay::sendMarker);
+
+        if (commands.hasOutsideCosts()) {
+            setOutsideCosts(commands.getOutsideCosts());
+        }
+        inspectionRelay.applyCommands(commands, () -> uplink.findOpenSession() == session);
         operationRelay.applyCommands(commands, () -> uplink.findOpenSession() == session);
         if (commands.hasCounterRequest()) {
             relay.requestCounters(commands.getCounterRequest());
+        }
+    }
+
+    private void setOutsideCosts(CostAdvertisement costs) {
+        try {
+            context.network().setOutsideCosts(DomainCosts.parseOutsideCosts(context.topology(), costs));
+        } catch (InvalidClaimException e) {
+            LOG.warn("Ignoring outside_costs of another inventory: {}", e.getDetail());
         }
     }
 
@@ -137,6 +160,7 @@ public final class Region implements Uplink.Child {
             acknowledgements.advance(session, nowNs);
             advertiser.addChanges(nowNs);
             impairments.repeatReports(nowNs);
+            inspectionRelay.reportFinishedPass();
             operationRelay.addDrainedLegs(false, nowNs);
             findingRelay.addFindings(false, nowNs);
             sendReportIfDue(session, nowNs);
@@ -172,6 +196,7 @@ public final class Region implements Uplink.Child {
     @Override
     public void onSessionEnded() {
         acknowledgements.onSessionEnded();
+        context.network().setOutsideCosts(null);
         planner.releaseAllHolds();
         flows.dropPendingOffers();
     }

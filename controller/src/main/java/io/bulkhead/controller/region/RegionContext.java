@@ -4,6 +4,7 @@ import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.ReserveRounds;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.Counters;
@@ -27,6 +28,7 @@ public record RegionContext(
         AbstractNetwork network,
         TrustRegistry trust,
         Deadlines deadlines,
+        ReserveRounds rounds,
         UpdateEngine engine) {
     FailureHandler failures() {
         return engine.failures;

@@ -1,5 +1,9 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.controller.parent.operations.PathPart;
+import io.bulkhead.protocol.LegQuery;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -15,6 +19,16 @@ final class RegionLegs {
     @Nullable
     RegionLeg findLeg(long id) {
         return legsById.get(id);
+    }
+
+    /** A leg that the region does not have is empty. */
+    PathPart resolveQuery(LegQuery query) {
+        RegionLeg leg = findLeg(query.getLegId());
+        PathRecord record = PathRecord.newBuilder()
+                .setFirstLegId(query.getFirstLegId())
+                .setRoute(leg == null ? RouteRecord.getDefaultInstance() : leg.route())
+                .build();
+        return new PathPart(record, query.getSourceEndpoint());
     }
 
     void acquireLegs(List<RegionLeg> legs) {

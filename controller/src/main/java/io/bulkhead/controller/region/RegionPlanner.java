@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ReserveRounds;
+import io.bulkhead.controller.parent.child.Round;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
@@ -29,29 +30,20 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the Reserves of a region's parent, by negotiating with the region's own children. */
 final class RegionPlanner {
-    /** For a transit child. It leaves time to find other legs within the parent's {@link Settings#deadlineNs}. */
-    private static final long TRANSIT_TIMEOUT_NS = Settings.DEFAULTS.deadlineNs() / 2;
-
-    /** Likewise below the parent's, which would blame the whole region. */
-    private static final long ENDPOINT_TIMEOUT_NS = Settings.DEFAULTS.endpointTimeoutNs() * 2 / 3;
-
     private static final long CHECK_INTERVAL_NS = 25 * Timing.MS;
     private static final int SEARCHES_PER_TASK = 16;
 
     /** New requests wait while this many searches do, so that a storm's first answers leave before its last searches start. */
     private static final int MAX_RUNNING_SEARCH_COUNT = 512;
 
-    /** Above the IDs of the region's own updates, which use the same flow keys. */
-    private static final long FIRST_REQUEST_ID = 1L << 62;
-
     private static final class Request {
         final Reserve reserve;
         final RegionRequest resolved;
-        final BitSet awaitedDomains = new BitSet();
 
         /** Null until the request starts. */
         @Nullable
@@ -59,7 +51,10 @@ final class RegionPlanner {
 
         boolean isQueued;
         boolean avoidsLastResorts;
-        long requestId;
+
+        /** The round whose answers are awaited, or null. */
+        @Nullable
+        Round round;
 
         /** When it was received, or last asked its children. */
         long waitStartNs;
@@ -68,6 +63,10 @@ final class RegionPlanner {
             this.reserve = reserve;
             this.resolved = resolved;
             waitStartNs = nowNs;
+        }
+
+        boolean awaitsDomain(int domain) {
+            return round != null && round.findOutstanding(candidate -> candidate == domain) >= 0;
         }
 
         boolean isBidirectional() {
@@ -118,7 +117,7 @@ final class RegionPlanner {
     /** By child number: the session in which the child has its holds. */
     private final @Nullable Session[] sessions;
 
-    private long lastRequestId = FIRST_REQUEST_ID;
+    private long roundCount;
     private long checkedNs;
     private int runningSearchCount;
 
@@ -137,7 +136,7 @@ final class RegionPlanner {
     }
 
     long getRoundCount() {
-        return lastRequestId - FIRST_REQUEST_ID;
+        return roundCount;
     }
 
     void addRequest(Reserve reserve, long nowNs) {
@@ -166,7 +165,7 @@ final class RegionPlanner {
                 ? null
                 : flow.getPaths().stream()
                         .filter(path -> !path.isPlacedByChild())
-                        .map(path -> path.record)
+                        .map(path -> path.getRecord())
                         .toList();
     }
 
@@ -176,7 +175,9 @@ final class RegionPlanner {
         boolean isBlocked = (flow != null && flow.isAwaitingIngress())
                 || isFailingOver(request.resolved.getSourceDomain(), nowNs)
                 || isFailingOver(request.resolved.getDestinationDomain(), nowNs);
-        return !isBlocked || nowNs - request.waitStartNs > Settings.DEFAULTS.failoverGraceNs();
+        return !isBlocked
+                || nowNs - request.waitStartNs
+                        > context.environment().getSettings().failoverGraceNs();
     }
 
     private boolean isFailingOver(int domain, long nowNs) {
@@ -199,7 +200,7 @@ final class RegionPlanner {
     }
 
     private void queueSearch(Request request) {
-        request.awaitedDomains.clear();
+        request.round = null;
         searchable.add(new Search(request));
     }
 
@@ -248,11 +249,11 @@ final class RegionPlanner {
         for (Request request : requests.values()) {
             activeKeys.addAll(request.getKeys());
             boolean dependsOnChild =
-                    request.awaitedDomains.get(domain) || holds.isHeldIn(request.reserve.getFlowKey(), domain);
+                    request.awaitsDomain(domain) || holds.isHeldIn(request.reserve.getFlowKey(), domain);
             if (dependsOnChild) {
                 // It starts again at the next check, which waits for an endpoint's child.
                 request.negotiation = null;
-                request.awaitedDomains.clear();
+                request.round = null;
             }
         }
         for (long flowKey : holds.listFlowKeys()) {
@@ -263,14 +264,11 @@ final class RegionPlanner {
         }
     }
 
-    void onReply(Child child, ReserveReply reply) {
-        Request request = requests.get(reply.getFlowKey());
-        if (request != null && request.requestId == reply.getRequestId() && request.awaitedDomains.get(child.number)) {
-            Objects.requireNonNull(request.negotiation).addAnswer(child.number, reply.getAnswer());
-            request.awaitedDomains.clear(child.number);
-            if (request.awaitedDomains.isEmpty()) {
-                queueSearch(request);
-            }
+    private void onAnswered(Request request, Round round) {
+        if (round.equals(request.round)) {
+            RegionNegotiation negotiation = Objects.requireNonNull(request.negotiation);
+            round.passAnswers((answer, domain) -> negotiation.addAnswer(domain, answer));
+            queueSearch(request);
         }
     }
 
@@ -318,11 +316,15 @@ final class RegionPlanner {
             return;
         }
         long waitNs = nowNs - request.waitStartNs - context.deadlines().getCongestionNs();
-        if (waitNs <= TRANSIT_TIMEOUT_NS) {
+        // Both timeouts leave time to find other legs, or to answer, before the parent blames the whole region.
+        Settings settings = context.environment().getSettings();
+        if (waitNs <= settings.deadlineNs() / 2) {
             return;
         }
-        int[] lateDomains = request.awaitedDomains.stream()
-                .filter(domain -> waitNs > ENDPOINT_TIMEOUT_NS || !request.resolved.hasEndpointIn(domain))
+        int[] lateDomains = IntStream.range(0, sessions.length)
+                .filter(request::awaitsDomain)
+                .filter(domain ->
+                        waitNs > settings.endpointTimeoutNs() * 2 / 3 || !request.resolved.hasEndpointIn(domain))
                 .toArray();
         for (int domain : lateDomains) {
             context.trust().markSlow(domain, nowNs);
@@ -384,20 +386,15 @@ final class RegionPlanner {
             return;
         }
         request.getKeys().forEach((long flowKey) -> holds.setDomains(flowKey, isDryRun ? new BitSet() : ask.domains()));
-        request.requestId = ++lastRequestId;
+        roundCount++;
         request.waitStartNs = nowNs;
-        for (Step.DomainRequest childRequest : ask.requests()) {
-            request.awaitedDomains.set(childRequest.domain());
-            Objects.requireNonNull(context.children().findSession(childRequest.domain()))
-                    .getOutbox()
-                    .addReserves(Reserve.newBuilder()
-                            .setFlowKey(request.reserve.getFlowKey())
-                            .setReverseFlowKey(request.reserve.getReverseFlowKey())
-                            .setRequestId(request.requestId)
-                            .setDryRun(isDryRun)
-                            .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks())
-                            .setRequest(childRequest.request()));
-        }
+        Reserve.Builder template = Reserve.newBuilder()
+                .setFlowKey(request.reserve.getFlowKey())
+                .setReverseFlowKey(request.reserve.getReverseFlowKey())
+                .setDryRun(isDryRun)
+                .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks());
+        request.round = context.rounds()
+                .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);
     }
 
     /** Returns false, and keeps the earlier links, if {@code links} no longer have room. */

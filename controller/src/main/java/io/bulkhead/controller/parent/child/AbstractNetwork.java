@@ -7,6 +7,7 @@ import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.InvalidClaimException;
+import io.bulkhead.routing.OutsideCosts;
 import io.bulkhead.routing.TopologyView;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -74,6 +75,8 @@ public final class AbstractNetwork {
     private BitSet barredDomains = new BitSet();
     private @Nullable TopologyView view;
     private long viewCount;
+    private @Nullable DomainCosts outsideCosts;
+    private @Nullable TopologyView outsideView;
 
     public AbstractNetwork(
             BoundaryTopology topology, Children children, TrustRegistry trust, NetworkChanges changes, long nowNs) {
@@ -104,9 +107,28 @@ public final class AbstractNetwork {
         if (view == null || !barredDomains.equals(trust.getBarred())) {
             barredDomains = trust.getBarred();
             viewCount++;
+            outsideView = null;
             view = createView(new BitSet(), Map.of()).withoutTransit(barredDomains);
         }
         return view;
+    }
+
+    /** In a region: sets the {@link OutsideCosts}, or null while the group above is absent. */
+    public void setOutsideCosts(@Nullable DomainCosts newCosts) {
+        outsideCosts = newCosts;
+        outsideView = null;
+    }
+
+    /** Returns {@link #getView} with transit through the outside domain, if its costs are known. */
+    public @Nullable TopologyView findOutsideView() {
+        if (outsideCosts == null) {
+            return null;
+        }
+        TopologyView insideView = getView();
+        if (outsideView == null) {
+            outsideView = insideView.withOutsideCosts(outsideCosts);
+        }
+        return outsideView;
     }
 
     /** Returns the view that searches would have without {@code cutLinks}, and with other costs for some domains. */

@@ -129,7 +129,7 @@ public final class FindingTracker {
     private static boolean hasImpairedFirstLeg(Flow direction, ChildFindings findings) {
         return findings.hasImpairedLegs()
                 && direction.getPaths().stream()
-                        .anyMatch(path -> findings.findLeg(path.record.getFirstLegId()) != null);
+                        .anyMatch(path -> findings.findLeg(path.getRecord().getFirstLegId()) != null);
     }
 
     /** Returns whether the direction still has a finding. */
@@ -161,12 +161,15 @@ public final class FindingTracker {
     /** A region leaves the paths of the group above to that group, which knows their latency. */
     private @Nullable Impairment findImpairment(Path path) {
         ImpairedLeg total = path.isPlacedHere() || path.isPlacedByChild()
-                ? combineLegs(path.direction.source.getDomain(), path.record.getFirstLegId(), path.record.getRoute())
+                ? combineLegs(
+                        path.direction.source.getDomain(),
+                        path.getRecord().getFirstLegId(),
+                        path.getRecord().getRoute())
                 : null;
         if (total == null) {
             return null;
         }
-        long latencyUs = Integer.toUnsignedLong(path.record.getLatencyUs()) + total.getExcessLatencyUs();
+        long latencyUs = Integer.toUnsignedLong(path.getRecord().getLatencyUs()) + total.getExcessLatencyUs();
         if (total.getCause() == Cause.LATENCY_EXCEEDED
                 && latencyUs <= Integer.toUnsignedLong(path.flow.getSpec().getMaxLatencyUs())) {
             return null;

@@ -209,7 +209,7 @@ public final class LatencyAuditor {
         long claimedNs = Long.MAX_VALUE;
         long boundNs = Long.MAX_VALUE;
         for (Path path : route.paths) {
-            claimedNs = Math.min(claimedNs, path.record.getLatencyUs() * NS_PER_US);
+            claimedNs = Math.min(claimedNs, path.getRecord().getLatencyUs() * NS_PER_US);
             if (path.direction.getPathsRevision() == path.flow.getRevision()
                     && path.direction.getPaths().contains(path)) {
                 boundNs = Math.min(boundNs, path.flow.getSpec().getMaxLatencyUs() * NS_PER_US);

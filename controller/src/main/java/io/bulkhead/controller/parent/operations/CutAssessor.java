@@ -87,11 +87,14 @@ final class CutAssessor {
             if (!flow.isDeleteRequested() && survivors.size() < flow.getPaths().size()) {
                 for (Path path : flow.getPaths()) {
                     if (path.route != null && !survivors.contains(path)) {
-                        changeResiduals(flow.getSpec(), path.route.links, path.record.getBandwidthKbps());
+                        changeResiduals(
+                                flow.getSpec(),
+                                path.route.links,
+                                path.getRecord().getBandwidthKbps());
                     }
                 }
                 List<PathRecord> records =
-                        survivors.stream().map(path -> path.record).toList();
+                        survivors.stream().map(path -> path.getRecord()).toList();
                 affectedFlows.add(new AffectedFlow(
                         flow.key, flow.getSpec(), records, FlowRules.getRelatedPaths(flow), hasCutEndpoint));
             }

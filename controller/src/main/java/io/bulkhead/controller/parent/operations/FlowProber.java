@@ -53,7 +53,7 @@ final class FlowProber {
         Trace trace = new Trace(List.copyOf(flow.getPaths()), results, environment.getTimeNs(), onResult);
         traces.add(trace);
         for (Path path : trace.paths()) {
-            ProbedPath.Builder probed = ProbedPath.newBuilder().setPath(path.record);
+            ProbedPath.Builder probed = ProbedPath.newBuilder().setPath(path.getRecord());
             if (path.route != null
                     && !path.route.isInherited
                     && children.getSource(flow).getSession() != null) {

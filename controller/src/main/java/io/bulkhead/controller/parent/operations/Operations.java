@@ -82,7 +82,7 @@ public final class Operations {
         mover = engine.mover;
         evacuator = new Evacuator(topology, routes, children, drains, mover, environment.getTimeNs());
         reoptimizer = new Reoptimizer(flows, children, drains, mover);
-        dryRuns = new DryRuns(environment, topology, network, ledger, children, this::getAvoidedDomains);
+        dryRuns = new DryRuns(context, this::getAvoidedDomains);
         prober = new FlowProber(environment, children);
         regionQueries = new RegionQueries(environment, topology, children);
         regionDrains = new RegionDrains(regionQueries, evacuator);
@@ -94,7 +94,7 @@ public final class Operations {
         mover.beginTick(nowNs);
         evacuator.startMoves(nowNs);
         reoptimizer.startMoves(nowNs);
-        dryRuns.expireRuns(nowNs);
+
         prober.advanceTraces(nowNs);
         regionQueries.expireQueries(nowNs);
     }
@@ -105,9 +105,7 @@ public final class Operations {
             drains.onReport(child, report.getDrainedLegs());
         }
         report.getQueryRepliesList().forEach(reply -> regionQueries.onReply(child, reply));
-        if (dryRuns.getCount() > 0) {
-            report.getRepliesList().forEach(reply -> dryRuns.onReply(child, reply));
-        }
+
         if (prober.getCount() > 0) {
             report.getReceivedProbesList().forEach(nonce -> prober.onProbeReceived(child, nonce));
         }
@@ -260,5 +258,10 @@ public final class Operations {
 
     private static Outcome buildOverloadError(String work) {
         return RequestHandler.buildError(Outcome.Code.OVERLOADED, "", "", work + " are in progress");
+    }
+
+    /** Runs in every step. */
+    public void advanceDryRuns(long nowNs) {
+        dryRuns.advanceRuns(nowNs);
     }
 }

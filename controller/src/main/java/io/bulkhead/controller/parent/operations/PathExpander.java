@@ -2,19 +2,16 @@ package io.bulkhead.controller.parent.operations;
 
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.operations.PathPart.Visit;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
-import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.DomainLeg;
 import io.bulkhead.protocol.DomainPath;
 import io.bulkhead.protocol.LegQuery;
 import io.bulkhead.protocol.OperationQuery;
-import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.ProbeResults;
 import io.bulkhead.protocol.ProbedPath;
-import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,9 +19,6 @@ import java.util.function.Consumer;
 public final class PathExpander {
     /** Bounds the requests to domains that a region's false answer can cause. */
     private static final int MAX_LEG_COUNT = 64;
-
-    /** @param link the directed link before the visit, or -1 */
-    private record Visit(int link, Child child, LegQuery leg) {}
 
     private final BoundaryTopology topology;
     private final Children children;
@@ -36,45 +30,24 @@ public final class PathExpander {
         this.queries = queries;
     }
 
-    /** {@code path} may be a part of one. {@code sourceEndpoint} counts only if that part has a first leg. */
-    public void expandPath(PathRecord path, int sourceEndpoint, Consumer<DomainPath> onResult) {
-        RouteRecord route = path.getRoute();
-        List<Visit> visits = new ArrayList<>();
-        EndpointEntry source = path.getFirstLegId() == 0 ? null : topology.findEndpoint(sourceEndpoint);
-        if (source != null) {
-            visits.add(new Visit(
-                    -1,
-                    children.getChild(source.getDomain()),
-                    LegQuery.newBuilder()
-                            .setLegId(route.getPrefixId())
-                            .setFirstLegId(path.getFirstLegId())
-                            .setSourceEndpoint(sourceEndpoint)
-                            .build()));
-        }
-        for (int index = 0; index < route.getLinksCount(); index++) {
-            int domain = topology.getToDomain(route.getLinks(index));
-            if (domain != topology.getOutsideDomain()) {
-                visits.add(new Visit(
-                        route.getLinks(index),
-                        children.getChild(domain),
-                        LegQuery.newBuilder().setLegId(route.getLegIds(index)).build()));
-            }
-        }
+    public void expandPath(PathPart path, Consumer<DomainPath> onResult) {
+        List<Visit> visits = path.listVisits(topology);
         RegionQueries.collectResults(
                 visits, this::expandVisit, (List<DomainPath> parts) -> onResult.accept(joinParts(visits, parts)));
     }
 
     private void expandVisit(Visit visit, Consumer<DomainPath> onResult) {
         LegQuery leg = visit.leg();
+        Child child = children.getChild(visit.domain());
         long legId = leg.getFirstLegId() == 0 ? leg.getLegId() : leg.getFirstLegId();
-        if (visit.child().isRegion) {
+        if (child.isRegion) {
             queries.askRegion(
-                    visit.child(),
+                    child,
                     OperationQuery.newBuilder().setExpandLeg(leg),
-                    reply -> onResult.accept(checkPart(
-                            visit.child(), legId, reply.getOperationReply().getLeg())));
+                    reply -> onResult.accept(
+                            checkPart(child, legId, reply.getOperationReply().getLeg())));
         } else {
-            onResult.accept(createSingleLeg(visit.child(), legId));
+            onResult.accept(createSingleLeg(child, legId));
         }
     }
 
@@ -126,8 +99,7 @@ public final class PathExpander {
         Child source = children.getSource(flow);
         if (!source.isRegion || !Path.isChildVersion(flow, version)) {
             expandPath(
-                    path.getPath(),
-                    flow.source.getNumber(),
+                    new PathPart(path.getPath(), flow.source.getNumber()),
                     expanded -> onResult.accept(
                             path.toBuilder().setDomainPath(expanded).build()));
             return;

@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Puts operators' queries to a group's regions. A reply is untrusted, and empty if none came in time. */
-final class RegionQueries {
+public final class RegionQueries {
     /** Each tier waits less than the one above, which must still hear its answer. */
     private static final long TOP_TIMEOUT_NS = 2_500 * Timing.MS;
 
@@ -33,7 +33,11 @@ final class RegionQueries {
     RegionQueries(Environment environment, BoundaryTopology topology, Children children) {
         this.environment = environment;
         regions = children.getAll().stream().filter(child -> child.isRegion).toList();
-        timeoutNs = TOP_TIMEOUT_NS - topology.getInventory().getDepth() * TIMEOUT_STEP_NS;
+        timeoutNs = getTimeoutNs(topology);
+    }
+
+    public static long getTimeoutNs(BoundaryTopology topology) {
+        return TOP_TIMEOUT_NS - topology.getInventory().getDepth() * TIMEOUT_STEP_NS;
     }
 
     List<Child> getRegions() {

@@ -184,8 +184,8 @@ public final class Selection {
             }
         }
         int sourceDomain = path.direction.source.getDomain();
-        return hasLeg(sourceDomain, path.record.getFirstLegId())
-                || hasLeg(sourceDomain, path.record.getRoute().getPrefixId());
+        return hasLeg(sourceDomain, path.getRecord().getFirstLegId())
+                || hasLeg(sourceDomain, path.getRecord().getRoute().getPrefixId());
     }
 
     boolean isCrossedByAny(List<Path> paths) {

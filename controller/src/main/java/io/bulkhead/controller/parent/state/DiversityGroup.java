@@ -41,7 +41,7 @@ public final class DiversityGroup {
         avoidedPaths.addAll(paths);
         return paths.stream()
                 .map(path -> new GroupPath(
-                        path.direction.source.getDomain(), path.direction.source.getNumber(), path.record))
+                        path.direction.source.getDomain(), path.direction.source.getNumber(), path.getRecord()))
                 .toList();
     }
 

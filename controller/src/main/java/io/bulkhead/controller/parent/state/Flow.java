@@ -57,6 +57,9 @@ public final class Flow {
     long offeredRevision;
     boolean isRefusedByDomain;
 
+    /** Spares {@link #hasInvalidPath} its cache misses for almost every flow. */
+    boolean hadInvalidPath;
+
     // What clients see.
     FlowState state = FlowState.PENDING;
 
@@ -245,11 +248,21 @@ public final class Flow {
     }
 
     public boolean isCompliant() {
-        if (pathsRevision != revision || livePaths.isEmpty() || !isAligned()) {
+        if (pathsRevision != revision || livePaths.isEmpty() || !isAligned() || hasInvalidPath()) {
             return false;
         }
         // Only the domain knows whether both endpoints are on one switch, where one path is enough.
-        return !isDiverse || livePaths.size() == 2 || (livePaths.get(0).isPlacedByChild() && !isRefusedByDomain);
+        return isLocal() && livePaths.get(0).isPlacedByChild()
+                ? !isRefusedByDomain
+                : !isDiverse || livePaths.size() == 2;
+    }
+
+    /** Returns whether a live path of either direction is not {@link Validity#VALID}. */
+    public boolean hasInvalidPath() {
+        return hadInvalidPath
+                && FlowRules.omitPaths(this, path -> path.getValidity() != Validity.VALID)
+                                .size()
+                        < livePaths.size();
     }
 
     /** Returns whether the domain of a delegated flow could not route it. */
@@ -274,6 +287,11 @@ public final class Flow {
                     && FlowRules.findCommonPaths(this, reverse).isEmpty();
         }
         return livePaths.isEmpty() && pathsRevision != 0;
+    }
+
+    public boolean lacksUsablePath() {
+        return isDisconnected()
+                || (hasInvalidPath() && FlowRules.listUnimpairedPaths(this).isEmpty());
     }
 
     /** Returns the most that one of the flow's live paths reserves on a directed boundary link. */

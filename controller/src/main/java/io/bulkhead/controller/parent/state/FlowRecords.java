@@ -45,12 +45,12 @@ public final class FlowRecords {
                 .setEpoch(direction.epoch)
                 .setPathsRevision(direction.pathsRevision)
                 .setOfferedRevision(direction.offeredRevision);
-        direction.livePaths.forEach(path -> record.addPaths(path.record));
+        direction.livePaths.forEach(path -> record.addPaths(path.getRecord()));
         for (Path path : direction.heldPaths) {
             if (path.getState() == PathState.OFFERED) {
-                record.addOfferedPaths(path.record);
+                record.addOfferedPaths(path.getRecord());
             } else if (path.getState() == PathState.BROKEN) {
-                record.addBrokenPaths(path.record);
+                record.addBrokenPaths(path.getRecord());
             }
         }
         return record;

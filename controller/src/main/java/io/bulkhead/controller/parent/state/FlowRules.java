@@ -1,11 +1,15 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.routing.RelatedPaths;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the rules {@code bidirectional} and {@code diversity_group} add to the handling of a flow. */
@@ -25,7 +29,7 @@ public final class FlowRules {
                 ? List.of()
                 : stored.getReverse().getPaths();
         return new RelatedPaths(
-                reversePaths.stream().map(path -> path.record).toList(),
+                reversePaths.stream().map(path -> path.getRecord()).toList(),
                 group == null ? List.of() : group.collectPathsToAvoid(stored));
     }
 
@@ -68,12 +72,35 @@ public final class FlowRules {
                 .build();
     }
 
-    /** Returns the live paths that are impaired in neither direction. */
+    /** Returns the live paths that are impaired or invalid in neither direction. */
     public static List<Path> listUnimpairedPaths(Flow flow) {
+        return omitPaths(flow, path -> path.findImpairment() != null || path.getValidity() != Validity.VALID);
+    }
+
+    /** Returns the live paths whose records break the latency bound or the SRLG diversity that they were placed for. */
+    public static List<Path> findViolatingPaths(Flow direction) {
+        List<Path> paths = direction.pathsRevision == direction.revision ? direction.livePaths : List.of();
+        FlowSpec spec = direction.getSpec();
+        List<Path> violating = new ArrayList<>(0);
+        for (Path path : paths) {
+            boolean sharesSrlg = path != paths.get(0)
+                    && spec.getDiversityList().contains(Diversity.SRLG)
+                    && !Collections.disjoint(
+                            path.getRecord().getSharedSrlgsList(),
+                            paths.get(0).getRecord().getSharedSrlgsList());
+            if (path.isPlacedHere() && (sharesSrlg || path.getRecord().getLatencyUs() > spec.getMaxLatencyUs())) {
+                violating.add(path);
+            }
+        }
+        return violating;
+    }
+
+    /** Returns the live paths, without those that match in either direction. */
+    public static List<Path> omitPaths(Flow flow, Predicate<Path> isOmitted) {
         List<Path> paths = flow.livePaths;
         for (Flow direction : flow.getDirections()) {
             for (Path path : direction.livePaths) {
-                if (path.findImpairment() != null) {
+                if (isOmitted.test(path)) {
                     paths = paths.stream()
                             .filter(other -> other.version != path.version)
                             .toList();

@@ -15,8 +15,6 @@ public final class Path {
     /** {@link #flow}, or its reverse direction. */
     public final Flow direction;
 
-    public final PathRecord record;
-
     // Copies from the record, which spare a cache miss.
     public final long version;
     public final int bandwidthKbps;
@@ -33,7 +31,9 @@ public final class Path {
     @Nullable
     Impairment impairment;
 
+    private PathRecord record;
     private PathState state;
+    private Validity validity = Validity.VALID;
 
     Path(Flow direction, PathRecord record, @Nullable Route route, PathState state, long createdNs) {
         this.direction = direction;
@@ -44,6 +44,23 @@ public final class Path {
         this.route = route;
         this.state = state;
         this.createdNs = createdNs;
+    }
+
+    public PathRecord getRecord() {
+        return record;
+    }
+
+    void setRecord(PathRecord corrected) {
+        record = corrected;
+    }
+
+    public Validity getValidity() {
+        return validity;
+    }
+
+    void setValidity(Validity newValidity) {
+        validity = newValidity;
+        direction.owner.hadInvalidPath = true;
     }
 
     public PathState getState() {

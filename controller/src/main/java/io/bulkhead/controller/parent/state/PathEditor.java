@@ -196,6 +196,18 @@ public final class PathEditor {
         path.impairment = impairment;
     }
 
+    public void correctRecord(Path path, int latencyUs, Iterable<Integer> sharedSrlgs) {
+        path.setRecord(path.getRecord().toBuilder()
+                .setLatencyUs(latencyUs)
+                .clearSharedSrlgs()
+                .addAllSharedSrlgs(sharedSrlgs)
+                .build());
+    }
+
+    public void setValidity(Path path, Validity validity) {
+        path.setValidity(validity);
+    }
+
     public void markVerified(Route route, long nowNs) {
         route.markVerified(nowNs);
     }

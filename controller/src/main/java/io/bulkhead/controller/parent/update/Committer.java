@@ -73,11 +73,19 @@ final class Committer {
     /** Hands the present revision of a local flow to its domain. */
     void delegateFlow(Flow flow) {
         context.paths.setRefusedByDomain(flow, false);
-        commitPaths(flow, flow.getSpec(), flow.getRevision(), List.of(), List.of());
+        sendIngress(flow, beginCommit(flow, flow.getSpec(), flow.getRevision(), List.of(), List.of()));
     }
 
-    /** If the session ends first, the next Hello shows that the commit never arrived. */
+    /** Without any path, this withdraws those that {@code direction} has. */
     void commitPaths(Flow direction, FlowSpec spec, long revision, List<Path> keptPaths, List<Path> newPaths) {
+        sendIngress(
+                direction,
+                beginCommit(direction, spec, revision, keptPaths, newPaths)
+                        .setWithdrawsPaths(keptPaths.isEmpty() && newPaths.isEmpty()));
+    }
+
+    private Ingress.Builder beginCommit(
+            Flow direction, FlowSpec spec, long revision, List<Path> keptPaths, List<Path> newPaths) {
         FlowTask.of(direction).keptPaths = keptPaths;
         context.paths.beginCommit(direction, revision, newPaths);
         context.log.markDirty(direction.owner);
@@ -90,7 +98,13 @@ final class Committer {
                 .setReverse(direction.isReverse())
                 .setDelegated(direction.isDelegated());
         keptPaths.forEach(path -> ingress.addPaths(toIngressPath(path)));
-        newPaths.forEach(path -> ingress.addPaths(toIngressPath(path).setFirstLegId(path.record.getFirstLegId())));
+        newPaths.forEach(path -> ingress.addPaths(
+                toIngressPath(path).setFirstLegId(path.getRecord().getFirstLegId())));
+        return ingress;
+    }
+
+    /** If the session ends first, the next Hello shows that the commit never arrived. */
+    private void sendIngress(Flow direction, Ingress.Builder ingress) {
         Child source = context.children.getSource(direction);
         Session session = source.getSession();
         context.parent.batch().runAfterCommit(() -> {

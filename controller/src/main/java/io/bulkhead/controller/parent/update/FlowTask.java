@@ -48,6 +48,9 @@ final class FlowTask implements Flow.Attachment {
     /** The latest attempt to align the directions was a commit, and not an update. */
     boolean isAligning;
 
+    /** The latest search for a flow with an invalid path found nothing. */
+    boolean lacksReplacement;
+
     // Of a direction, for HealthTracker: what the domains of its endpoints have found.
     @Nullable
     FlowHealth sourceHealth;

@@ -75,12 +75,12 @@ public final class Move {
     boolean acceptPaths(List<PathRecord> newPaths) {
         if (goal == Goal.SHORTEN) {
             long oldTotalUs = oldPaths.stream()
-                    .mapToLong(path -> path.record.getLatencyUs())
+                    .mapToLong(path -> path.getRecord().getLatencyUs())
                     .sum();
             isUnnecessary =
                     newPaths.stream().mapToLong(PathRecord::getLatencyUs).sum() >= oldTotalUs
                             || newPaths.get(0).getLatencyUs()
-                                    > oldPaths.get(0).record.getLatencyUs();
+                                    > oldPaths.get(0).getRecord().getLatencyUs();
         }
         return !isUnnecessary;
     }

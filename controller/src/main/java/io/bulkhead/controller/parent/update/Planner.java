@@ -9,6 +9,7 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.Shortage;
 import io.bulkhead.routing.Step;
+import io.bulkhead.routing.TopologyView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -72,12 +73,12 @@ final class Planner implements Negotiator.Listener<Update> {
         List<PathRecord> heldPaths = new ArrayList<>(flow.getPaths().size());
         for (Path path : flow.getPaths()) {
             if (!path.isPlacedByChild()) {
-                heldPaths.add(path.record);
+                heldPaths.add(path.getRecord());
             }
         }
         Negotiation.Options options = new Negotiation.Options(
                 heldPaths,
-                update.survivor == null ? null : update.survivor.record,
+                update.survivor == null ? null : update.survivor.getRecord(),
                 update.isSinglePath,
                 update.avoidance.getAvoidedDomains(),
                 update.avoidance.getAvoidedLinks());
@@ -86,9 +87,22 @@ final class Planner implements Negotiator.Listener<Update> {
         if (update.isDryRun) {
             negotiation.replayRefusal(update.earlierShortage);
         }
+        TopologyView outsideView = context.parent.network().findOutsideView();
+        if (outsideView != null && move == null && mayEscalate(update)) {
+            negotiation.permitEscalation(outsideView);
+        }
         update.lastPathVersion = context.parent.counters().getLastVersion();
         update.excludesImpairedLinks = move == null && flow.isCompliant();
         negotiator.beginNegotiation(update, negotiation);
+    }
+
+    /** Only a first attempt is escalated, and only if the group above can see that the flow lacks paths. */
+    private static boolean mayEscalate(Update update) {
+        Flow flow = update.flow;
+        return FlowTask.of(flow).failedUpdateCount == 0
+                && !update.isSinglePath
+                && !flow.isCompliant()
+                && !flow.hasInvalidPath();
     }
 
     /** Returns the one good path that a diverse flow has left, if it is worth finding a partner for. */
@@ -129,6 +143,8 @@ final class Planner implements Negotiator.Listener<Update> {
         } else if (update.revision != update.flow.getRevision()) {
             updates.cancelUpdate(update);
             context.schedule.scheduleFlow(update.flow);
+        } else if (step instanceof Step.Escalated) {
+            refusals.escalateUpdate(update, nowNs);
         } else if (step instanceof Step.Refused refused) {
             context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.REFUSED, nowNs);
             widenOrRefuse(update, refused, nowNs);
@@ -180,7 +196,7 @@ final class Planner implements Negotiator.Listener<Update> {
         }
         if (update.avoidance.widen()) {
             beginNegotiation(update);
-        } else if (!update.isSinglePath && flow.isDiverse() && flow.isDisconnected()) {
+        } else if (!update.isSinglePath && flow.isDiverse() && flow.lacksUsablePath()) {
             refusals.publishRefusal(update, refused);
             update.isSinglePath = true;
             update.avoidance.setAdmitsLastResorts(false);

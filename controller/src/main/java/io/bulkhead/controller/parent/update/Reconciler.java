@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -91,7 +92,7 @@ final class Reconciler {
             context.log.publishState(flow, FlowState.INSTALLED, null);
             return leaveImpairedPaths(flow, task);
         }
-        if (!flow.isRoutedHere()) {
+        if (!flow.isRoutedHere() || (flow.hasInvalidPath() && withdrawOverbookedPaths(flow, task))) {
             return false;
         }
         if (isAwaitingSource(flow)) {
@@ -145,9 +146,25 @@ final class Reconciler {
         return !flow.getSpec().getPinned();
     }
 
+    /** Returns whether it has withdrawn a path, which it does only once the flow has failed to move. */
+    private boolean withdrawOverbookedPaths(Flow flow, FlowTask task) {
+        List<Path> keptPaths = FlowRules.omitPaths(flow, path -> path.getValidity() == Validity.OVERBOOKED);
+        boolean isDue = keptPaths.size() < flow.getPaths().size()
+                && flow.findAwaitedDirection() == null
+                && (task.lacksReplacement || (flow.getSpec().getPinned() && task.retry == null));
+        if (isDue) {
+            task.lacksReplacement = false;
+            // An ingress that disobeys must not make the parent spin.
+            task.needsBackoff = true;
+            committer.selectPaths(flow, keptPaths);
+        }
+        return isDue;
+    }
+
     private static boolean isAwaitingSource(Flow flow) {
         boolean isRefusedByDomain = flow.getOfferedRevision() == flow.getRevision() && flow.isRefusedByDomain();
-        return flow.findAwaitedDirection() != null || (flow.isDelegated() && !isRefusedByDomain);
+        return flow.findAwaitedDirection() != null
+                || (flow.isDelegated() && !isRefusedByDomain && !flow.hasInvalidPath());
     }
 
     private void awaitSource(Flow flow, FlowTask task, long nowNs) {

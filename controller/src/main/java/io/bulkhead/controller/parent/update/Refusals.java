@@ -84,6 +84,10 @@ final class Refusals {
         publishRefusal(update, refused);
         updates.cancelUpdate(update);
         Flow flow = update.flow;
+        if (flow.hasInvalidPath()) {
+            FlowTask.of(flow).lacksReplacement = true;
+            context.schedule.scheduleFlow(flow);
+        }
         // Only a retry searches with extended limits, and an unpublished refusal must not wait for a change.
         boolean isFinal = flow.getState() != FlowState.PENDING
                 && (flow.getCause() == ChangeCause.RETRY || !refused.hasReachedLimit());
@@ -99,6 +103,19 @@ final class Refusals {
         }
     }
 
+    /** Leaves a flow to the group above. If that has not asked for legs within half a deadline, the region routes it after all. */
+    void escalateUpdate(Update update, long nowNs) {
+        updates.cancelUpdate(update);
+        recordRefusal(
+                update.flow,
+                Refusal.newBuilder()
+                        .setReason(RefusalReason.SEARCH_LIMIT)
+                        .setDetail("shorter paths may exist through other regions")
+                        .build());
+        FlowTask.of(update.flow).failedUpdateCount++;
+        retries.postpone(update.flow, nowNs + context.settings.deadlineNs() / 2);
+    }
+
     void publishRefusal(Update update, Step.Refused refused) {
         Flow flow = update.flow;
         FlowTask task = FlowTask.of(flow);
@@ -107,7 +124,8 @@ final class Refusals {
                 && task.failedUpdateCount == 0
                 && (mayBeTransient(refused) || update.avoidance.isTemporary);
         if (!isPremature) {
-            boolean isDegraded = !flow.isDisconnected() && flow.getPathsRevision() == flow.getRevision();
+            boolean isDegraded =
+                    flow.isDiverse() && !flow.lacksUsablePath() && flow.getPathsRevision() == flow.getRevision();
             recordRefusal(
                     flow,
                     isDegraded && task.findMove() == null

@@ -145,6 +145,11 @@ final class Retirer {
                         .setFirstLegId(live.getLegId())
                         .build();
                 path = paths.addKnownPath(direction, record, PathState.LIVE, nowNs);
+            } else if (path != null
+                    && path.isPlacedByChild()
+                    && live.getLatencyUs() != path.getRecord().getLatencyUs()) {
+                paths.correctRecord(path, live.getLatencyUs(), List.of());
+                context.log.publishFlow(direction.owner);
             }
             if (path != null
                     && isSelectable(path, isAnswer)
@@ -164,7 +169,7 @@ final class Retirer {
         };
     }
 
-    private static boolean hasSameRoute(Path path, LivePath live) {
+    static boolean hasSameRoute(Path path, LivePath live) {
         return live.getRouteLabel() == DataPlane.NO_LABEL
                 || (path.route != null && live.getRouteLabel() == path.route.label);
     }

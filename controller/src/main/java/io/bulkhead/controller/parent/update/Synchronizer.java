@@ -127,7 +127,7 @@ final class Synchronizer {
 
     private void synchronizePath(Flow direction, LivePath live, boolean isUnconfirmed, Session session) {
         Path path = direction.findHeldPath(live.getVersion());
-        if (path == null || path.isRouteFailed()) {
+        if (path == null || path.isRouteFailed() || !Retirer.hasSameRoute(path, live)) {
             // The ingress has missed the failure of a route. An unconfirmed status may be older than what the ingress
             // has, so it says nothing against a live route.
             Route route = isUnconfirmed ? routes.findRoute(live.getRouteLabel()) : null;

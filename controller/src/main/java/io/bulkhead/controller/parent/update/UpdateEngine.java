@@ -4,9 +4,11 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
@@ -30,6 +32,7 @@ public final class UpdateEngine {
     public final FailureHandler failures;
     public final FailureReports failureReports;
     public final Mover mover;
+    public final PathValidator validator;
 
     private final EngineContext context;
     private final ActiveUpdates updates;
@@ -59,6 +62,7 @@ public final class UpdateEngine {
         reconciler = new Reconciler(context, updates, committer, refusals, health);
         synchronizer = new Synchronizer(context, retirer, failures);
         damper = new FlowDamper(retirer, failures);
+        validator = new PathValidator(context);
         mover = new Mover(context, updates, committer);
         pendingFlows = new PendingFlows(parent, refusals);
         if (parent.topology().hasRegions() && !parent.topology().getInventory().hasOutsideDomain()) {
@@ -73,6 +77,10 @@ public final class UpdateEngine {
     public void restoreFlows(List<FlowRecord> records, long nowNs) {
         for (FlowRecord record : records) {
             Flow flow = context.requests.restoreFlow(record, context.paths, nowNs);
+            for (Flow direction : flow.getDirections()) {
+                FlowRules.findViolatingPaths(direction)
+                        .forEach(path -> context.paths.setValidity(path, Validity.NONCOMPLIANT));
+            }
             if (flow.getState() == FlowState.PENDING) {
                 context.schedule.scheduleFlow(flow);
             }

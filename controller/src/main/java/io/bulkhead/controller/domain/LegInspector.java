@@ -1,0 +1,68 @@
+package io.bulkhead.controller.domain;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.protocol.Inspection;
+import io.bulkhead.protocol.InspectionReply;
+import io.bulkhead.protocol.LegProperties;
+import io.bulkhead.protocol.LegQuery;
+import io.bulkhead.routing.InteriorGraph;
+import io.bulkhead.routing.Leg;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one {@link Inspection}. */
+final class LegInspector {
+    private final DomainContext context;
+    private final InteriorGraph graph;
+    private final IngressTable flows;
+
+    /** By directed link; computed for the first bottleneck. */
+    private long @Nullable [] availableKbps;
+
+    LegInspector(DomainContext context, IngressTable flows) {
+        this.context = context;
+        this.flows = flows;
+        graph = context.interior.graph;
+    }
+
+    InspectionReply createReply(Inspection inspection) {
+        InspectionReply.Builder reply = InspectionReply.newBuilder().setRequestId(inspection.getRequestId());
+        for (LegQuery query : inspection.getLegsList()) {
+            Leg leg = context.legs.findLeg(query.getFirstLegId() == 0 ? query.getLegId() : query.getFirstLegId());
+            reply.addLegs(leg == null ? LegProperties.getDefaultInstance() : describeLeg(leg));
+        }
+        return reply.build();
+    }
+
+    private LegProperties describeLeg(Leg leg) {
+        LegProperties.Builder properties = LegProperties.newBuilder()
+                .setLatencyUs(leg.getLatencyUs())
+                .addAllSharedSrlgs(Ints.asList(graph.getSharedSrlgs(leg)));
+        for (int link : leg.getLinks()) {
+            if (context.interior.router.getLedger().getResidualKbps(link) < 0) {
+                // The ID of a leg is a keyed hash, so it names no interior link.
+                Leg opaque = graph.createLeg(graph.getFromSwitch(link), new int[] {link}, Leg.NO_EXIT_PORT);
+                properties.addBottlenecksBuilder().setId(opaque.getId()).setAvailableKbps(getAvailableKbps(link));
+            }
+        }
+        return properties.build();
+    }
+
+    private long getAvailableKbps(int link) {
+        if (availableKbps == null) {
+            availableKbps = subtractLocalPaths();
+        }
+        return Math.max(0, availableKbps[link]);
+    }
+
+    private long[] subtractLocalPaths() {
+        long[] remainingKbps = new long[2 * graph.getLinkCount()];
+        Arrays.setAll(remainingKbps, graph::getCapacityKbps);
+        flows.getFlows().stream()
+                .flatMap(flow -> flow.paths.stream())
+                .filter(FlowPath::isPlacedLocally)
+                .forEach(path -> Arrays.stream(path.getLeg().getLinks())
+                        .forEach(link -> remainingKbps[link] -= path.bandwidthKbps));
+        return remainingKbps;
+    }
+}

@@ -1,0 +1,187 @@
+package io.bulkhead.controller.parent.inspection;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.operations.PathPart;
+import io.bulkhead.controller.parent.operations.RegionQueries;
+import io.bulkhead.protocol.Bottleneck;
+import io.bulkhead.protocol.Inspection;
+import io.bulkhead.protocol.InspectionReply;
+import io.bulkhead.protocol.LegProperties;
+import io.bulkhead.protocol.LegQuery;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the children about their legs of some paths, and joins the untrusted replies for each path. */
+final class InspectionRounds {
+    /** These bound the work that one reply can cause. A later pass finds further bottlenecks. */
+    private static final int MAX_BOTTLENECKS_PER_LEG = 16;
+
+    private static final int MAX_SRLGS_PER_LEG = 256;
+
+    private static final class ChildQuery {
+        /** Each leg's index in the request. */
+        final Map<LegQuery, Integer> indexes = new LinkedHashMap<>();
+
+        @Nullable
+        Session session;
+
+        @Nullable
+        List<LegProperties> reply;
+
+        LegProperties getProperties(LegQuery leg) {
+            int index = Objects.requireNonNull(indexes.get(leg));
+            return reply != null && index < reply.size() ? reply.get(index) : LegProperties.getDefaultInstance();
+        }
+    }
+
+    private record Round(
+            List<PathPart> parts,
+            Map<Integer, ChildQuery> queries,
+            long startNs,
+            Consumer<List<LegProperties>> onResult) {
+        boolean isAnswered() {
+            return queries.values().stream().allMatch(query -> query.reply != null);
+        }
+    }
+
+    private final ParentContext parent;
+    private final BoundaryTopology topology;
+    private final IntConsumer onUnsettled;
+    private final Long2ObjectLinkedOpenHashMap<Round> roundsById = new Long2ObjectLinkedOpenHashMap<>();
+    private long lastRequestId;
+
+    /** {@code onUnsettled} receives the number of each child that is late, or reports a bottleneck. */
+    InspectionRounds(ParentContext parent, IntConsumer onUnsettled) {
+        this.parent = parent;
+        this.onUnsettled = onUnsettled;
+        topology = parent.topology();
+    }
+
+    /** The results are parallel to {@code parts}. They omit the legs of a child that is absent or late, so they are lower bounds. */
+    void inspectParts(List<PathPart> parts, Consumer<List<LegProperties>> onResult) {
+        Round round = new Round(parts, new TreeMap<>(), parent.getTimeNs(), onResult);
+        for (PathPart part : parts) {
+            for (PathPart.Visit visit : part.listVisits(topology)) {
+                ChildQuery query = round.queries().computeIfAbsent(visit.domain(), unused -> new ChildQuery());
+                query.indexes.putIfAbsent(visit.leg(), query.indexes.size());
+            }
+        }
+        long requestId = ++lastRequestId;
+        roundsById.put(requestId, round);
+        round.queries().forEach((domain, query) -> sendQuery(domain, query, requestId));
+        if (round.isAnswered()) {
+            finishRound(roundsById.remove(requestId));
+        }
+    }
+
+    private void sendQuery(int domain, ChildQuery query, long requestId) {
+        Session session = parent.children().findSession(domain);
+        query.session = session;
+        if (session == null) {
+            // Its next Hello has its paths inspected again.
+            query.reply = List.of();
+        } else {
+            session.getOutbox()
+                    .addInspections(
+                            Inspection.newBuilder().setRequestId(requestId).addAllLegs(query.indexes.keySet()));
+        }
+    }
+
+    void onReply(int domain, InspectionReply reply) {
+        Round round = roundsById.get(reply.getRequestId());
+        ChildQuery query = round == null ? null : round.queries().get(domain);
+        if (round != null && query != null && query.reply == null) {
+            query.reply = reply.getLegsList();
+            if (round.isAnswered()) {
+                finishRound(roundsById.remove(reply.getRequestId()));
+            }
+        }
+    }
+
+    void expireRounds(long nowNs) {
+        long timeoutNs =
+                RegionQueries.getTimeoutNs(topology) + parent.deadlines().getCongestionNs();
+        for (long requestId : roundsById.keySet().toLongArray()) {
+            Round round = roundsById.get(requestId);
+            round.queries().forEach((domain, query) -> {
+                if (query.reply == null && query.session != parent.children().findSession(domain)) {
+                    query.reply = List.of();
+                }
+            });
+            if (round.isAnswered() || nowNs - round.startNs() > timeoutNs) {
+                finishRound(roundsById.remove(requestId));
+            }
+        }
+    }
+
+    private void finishRound(Round round) {
+        round.queries().forEach((domain, query) -> {
+            if (query.reply == null || query.reply.stream().anyMatch(leg -> leg.getBottlenecksCount() > 0)) {
+                onUnsettled.accept(domain);
+            }
+        });
+        round.onResult()
+                .accept(round.parts().stream()
+                        .map(part -> joinLegs(round, part))
+                        .toList());
+    }
+
+    private LegProperties joinLegs(Round round, PathPart part) {
+        LegProperties.Builder joined = LegProperties.newBuilder();
+        IntSet srlgs = new IntAVLTreeSet();
+        long latencyUs = 0;
+        for (PathPart.Visit visit : part.listVisits(topology)) {
+            LegProperties leg =
+                    Objects.requireNonNull(round.queries().get(visit.domain())).getProperties(visit.leg());
+            latencyUs += Integer.toUnsignedLong(leg.getLatencyUs());
+            leg.getSharedSrlgsList().stream()
+                    .limit(MAX_SRLGS_PER_LEG)
+                    .mapToInt(Integer::intValue)
+                    .filter(topology::hasSrlg)
+                    .forEach(srlgs::add);
+            for (Bottleneck bottleneck : Iterables.limit(leg.getBottlenecksList(), MAX_BOTTLENECKS_PER_LEG)) {
+                joined.addBottlenecks(
+                        createBottleneck(visit.domain(), bottleneck.getId(), bottleneck.getAvailableKbps()));
+            }
+            int link = visit.link();
+            if (link != PathPart.NO_LINK && !topology.isOuterLink(link >> 1)) {
+                latencyUs += topology.getLatencyUs(link);
+                srlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
+                if (parent.ledger().getReservedKbps(link) > topology.getCapacityKbps(link)) {
+                    joined.addBottlenecks(
+                            createBottleneck(BoundaryTopology.NO_DOMAIN, link, topology.getCapacityKbps(link)));
+                }
+            }
+        }
+        return joined.setLatencyUs(Ints.saturatedCast(latencyUs))
+                .addAllSharedSrlgs(srlgs)
+                .build();
+    }
+
+    /** The ID depends on {@code domain}, so that no child can name another's bottleneck. */
+    private static Bottleneck createBottleneck(int domain, long id, long availableKbps) {
+        return Bottleneck.newBuilder()
+                .setId(Hashing.sha256()
+                        .newHasher()
+                        .putInt(domain)
+                        .putLong(id)
+                        .hash()
+                        .asLong())
+                .setAvailableKbps(Math.max(0, availableKbps))
+                .build();
+    }
+}

@@ -1,0 +1,184 @@
+package io.bulkhead.controller.parent.inspection;
+
+import com.google.common.collect.Lists;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.operations.PathPart;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.UpdateEngine;
+import io.bulkhead.protocol.Bottleneck;
+import io.bulkhead.protocol.LegProperties;
+import io.bulkhead.protocol.Report;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the paths that a child confirmed with a false latency, without an SRLG or without capacity. A child that has stopped
+ * lying cannot know which those are, so after each of its sessions opens, all paths through it are inspected.
+ */
+public final class PathInspector {
+    /** Lets the repairs that follow a failover go first. */
+    private static final long ROUTINE_DELAY_NS = 2_000 * Timing.MS;
+
+    /** With these limits for each tick, no child can make inspections take more than a small share of the parent's time. */
+    private static final int MAX_PATHS_PER_TICK = 1_000;
+
+    private static final int MAX_FLOWS_PER_TICK = 4_000;
+    private static final long MIN_PASS_INTERVAL_NS = 250 * Timing.MS;
+
+    private static final class Pass {
+        final BitSet domains;
+        final ArrayDeque<Child> remainingSources;
+        final ArrayDeque<Flow> remainingFlows = new ArrayDeque<>();
+        final BottleneckLoads loads = new BottleneckLoads();
+        int openRoundCount;
+
+        Pass(BitSet domains, List<Child> sources) {
+            this.domains = domains;
+            remainingSources = new ArrayDeque<>(sources);
+        }
+
+        boolean hasNextFlow() {
+            while (remainingFlows.isEmpty() && !remainingSources.isEmpty()) {
+                remainingFlows.addAll(remainingSources.remove().ingressFlows);
+            }
+            return !remainingFlows.isEmpty();
+        }
+
+        boolean includesPath(Path path) {
+            return path.isPlacedHere()
+                    && (path.route == null
+                            ? domains.get(path.direction.source.getDomain())
+                            : Arrays.stream(path.route.domains).anyMatch(domains::get));
+        }
+    }
+
+    private final ParentContext parent;
+    private final UpdateEngine engine;
+    private final InspectionRounds rounds;
+
+    /** By child number. */
+    private final long[] dueTimesNs;
+
+    private final BitSet releasedDomains = new BitSet();
+    private @Nullable Pass pass;
+    private long nextPassNs = Long.MIN_VALUE;
+    private long passCount;
+    private BottleneckLoads lastLoads = new BottleneckLoads();
+
+    public PathInspector(ParentContext parent, UpdateEngine engine) {
+        this.parent = parent;
+        this.engine = engine;
+        rounds = new InspectionRounds(parent, domain -> schedulePass(domain, ROUTINE_DELAY_NS));
+        dueTimesNs = new long[parent.topology().getDomainCount()];
+        Arrays.fill(dueTimesNs, Long.MAX_VALUE);
+    }
+
+    public long getPassCount() {
+        return passCount;
+    }
+
+    public void onChildReleased(Child child) {
+        releasedDomains.set(child.number);
+    }
+
+    public void onSessionOpened(Child child) {
+        schedulePass(child.number, releasedDomains.get(child.number) ? 0 : ROUTINE_DELAY_NS);
+        releasedDomains.clear(child.number);
+    }
+
+    public void handleReport(Child child, Report report) {
+        report.getInspectionRepliesList().forEach(reply -> rounds.onReply(child.number, reply));
+        if (report.getNeedsInspection() && child.isRegion) {
+            schedulePass(child.number, 0);
+        }
+    }
+
+    private void schedulePass(int domain, long delayNs) {
+        dueTimesNs[domain] = Math.min(dueTimesNs[domain], parent.getTimeNs() + delayNs);
+    }
+
+    /** Inspects the legs of a region's parent. The capacity of a bottleneck is what the region's own paths leave. */
+    public void inspectInheritedLegs(List<PathPart> parts, Consumer<List<LegProperties>> onResult) {
+        Long2LongMap ownLoadsKbps = new Long2LongOpenHashMap();
+        rounds.inspectParts(
+                parts,
+                legs -> onResult.accept(legs.stream()
+                        .map(leg -> subtractOwnLoads(leg, ownLoadsKbps))
+                        .toList()));
+    }
+
+    private LegProperties subtractOwnLoads(LegProperties leg, Long2LongMap cachedLoadsKbps) {
+        LegProperties.Builder reduced = leg.toBuilder();
+        LongUnaryOperator sumLoadKbps = lastLoads::sumBandwidthsKbps;
+        for (Bottleneck.Builder bottleneck : reduced.getBottlenecksBuilderList()) {
+            long ownKbps = cachedLoadsKbps.computeIfAbsent(bottleneck.getId(), sumLoadKbps);
+            bottleneck.setAvailableKbps(Math.max(0, bottleneck.getAvailableKbps() - ownKbps));
+        }
+        return reduced.build();
+    }
+
+    public void runTick(long nowNs) {
+        rounds.expireRounds(nowNs);
+        if (pass == null && nowNs >= nextPassNs) {
+            pass = startPassIfDue(nowNs);
+        }
+        if (pass == null) {
+            return;
+        }
+        inspectNextPaths(pass);
+        if (pass.openRoundCount == 0 && !pass.hasNextFlow()) {
+            pass.loads.evictExcessPaths(engine.validator::evictPath);
+            lastLoads = pass.loads;
+            pass = null;
+            passCount++;
+        }
+    }
+
+    private @Nullable Pass startPassIfDue(long nowNs) {
+        BitSet domains = new BitSet();
+        for (int domain = 0; domain < dueTimesNs.length; domain++) {
+            if (dueTimesNs[domain] <= nowNs) {
+                dueTimesNs[domain] = Long.MAX_VALUE;
+                domains.set(domain);
+                nextPassNs = nowNs + MIN_PASS_INTERVAL_NS;
+            }
+        }
+        return domains.isEmpty() ? null : new Pass(domains, parent.children().getAll());
+    }
+
+    private void inspectNextPaths(Pass current) {
+        List<Path> paths = new ArrayList<>();
+        for (int count = 0;
+                count < MAX_FLOWS_PER_TICK && paths.size() < MAX_PATHS_PER_TICK && current.hasNextFlow();
+                count++) {
+            current.remainingFlows.remove().getPaths().stream()
+                    .filter(current::includesPath)
+                    .forEach(paths::add);
+        }
+        current.openRoundCount++;
+        rounds.inspectParts(
+                Lists.transform(paths, path -> new PathPart(path.getRecord(), path.direction.source.getNumber())),
+                results -> applyResults(current, paths, results));
+    }
+
+    private void applyResults(Pass current, List<Path> paths, List<LegProperties> results) {
+        current.openRoundCount--;
+        for (int index = 0; index < paths.size(); index++) {
+            Path path = paths.get(index);
+            LegProperties actual = results.get(index);
+            engine.validator.correctPath(path, actual.getLatencyUs(), actual.getSharedSrlgsList());
+            actual.getBottlenecksList().forEach(bottleneck -> current.loads.addPath(path, bottleneck));
+        }
+    }
+}

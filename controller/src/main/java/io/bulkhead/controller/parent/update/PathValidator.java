@@ -1,0 +1,58 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
+import io.bulkhead.controller.parent.state.Validity;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.protocol.PathRecord;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** The events by which a live path turns out to be worse than its children confirmed. Its flow moves make-before-break. */
+public final class PathValidator {
+    private final EngineContext context;
+
+    PathValidator(EngineContext context) {
+        this.context = context;
+    }
+
+    /** The path has at least {@code latencyUs} and {@code sharedSrlgs}. */
+    public void correctPath(Path path, int latencyUs, List<Integer> sharedSrlgs) {
+        PathRecord record = path.getRecord();
+        if (path.getState() != PathState.LIVE
+                || (latencyUs <= record.getLatencyUs()
+                        && record.getSharedSrlgsList().containsAll(sharedSrlgs))) {
+            return;
+        }
+        SortedSet<Integer> allSrlgs = new TreeSet<>(sharedSrlgs);
+        allSrlgs.addAll(record.getSharedSrlgsList());
+        context.paths.correctRecord(path, Math.max(latencyUs, record.getLatencyUs()), allSrlgs);
+        context.log.publishFlow(path.flow);
+        for (Path violating : FlowRules.findViolatingPaths(path.direction)) {
+            invalidatePath(violating, Validity.NONCOMPLIANT);
+        }
+    }
+
+    /** One of the path's links has no capacity for it. */
+    public void evictPath(Path path) {
+        invalidatePath(path, Validity.OVERBOOKED);
+    }
+
+    private void invalidatePath(Path path, Validity validity) {
+        if (validity.compareTo(path.getValidity()) <= 0) {
+            return;
+        }
+        Flow flow = path.flow;
+        context.paths.setValidity(path, validity);
+        FlowTask.of(flow).lacksReplacement = false;
+        if (flow.getState() == FlowState.INSTALLED) {
+            context.log.setCause(flow, ChangeCause.PATH_FAILURE);
+            context.log.publishState(flow, FlowState.PENDING, null);
+        }
+        context.schedule.invalidateFlow(flow);
+    }
+}

@@ -1,0 +1,43 @@
+package io.bulkhead.controller.region;
+
+import io.bulkhead.controller.parent.inspection.PathInspector;
+import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Inspection;
+import java.util.function.BooleanSupplier;
+
+/** A region's side of its parent's {@link PathInspector}. */
+final class InspectionRelay {
+    private final PathInspector inspector;
+    private final RegionLegs legs;
+    private final UpwardReport report;
+    private long reportedPassCount;
+
+    InspectionRelay(PathInspector inspector, RegionLegs legs, UpwardReport report) {
+        this.inspector = inspector;
+        this.legs = legs;
+        this.report = report;
+    }
+
+    /** {@code isSessionOpen} is as for {@link OperationRelay#applyCommands}. */
+    void applyCommands(Commands commands, BooleanSupplier isSessionOpen) {
+        for (Inspection inspection : commands.getInspectionsList()) {
+            inspector.inspectInheritedLegs(
+                    inspection.getLegsList().stream().map(legs::resolveQuery).toList(), results -> {
+                        if (isSessionOpen.getAsBoolean()) {
+                            report.editBackground()
+                                    .addInspectionRepliesBuilder()
+                                    .setRequestId(inspection.getRequestId())
+                                    .addAllLegs(results);
+                        }
+                    });
+        }
+    }
+
+    /** The parent's pass follows the region's, which finds out how much of each bottleneck the region's own paths take. */
+    void reportFinishedPass() {
+        if (reportedPassCount != inspector.getPassCount()) {
+            reportedPassCount = inspector.getPassCount();
+            report.editBackground().setNeedsInspection(true);
+        }
+    }
+}

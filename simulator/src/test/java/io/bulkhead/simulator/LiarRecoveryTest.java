@@ -1,0 +1,184 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.ContainmentFixture.createFlow;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.simulator.ScriptedLiar.Script;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a liar has confirmed is checked when it is released. Flows from a to e cross b, or the slower c. */
+class LiarRecoveryTest {
+    private static final Map<String, String> REGIONS = Map.of("a", "west", "b", "middle", "c", "south", "e", "east");
+
+    enum Liar {
+        DOMAIN("b", Map.of()),
+        DOMAIN_IN_TRANSIT_REGION("b", REGIONS),
+        DOMAIN_IN_ROUTING_REGION("b", Map.of("a", "all", "b", "all", "c", "all", "e", "all")),
+        REGION("middle", REGIONS);
+
+        final String id;
+
+        @SuppressWarnings("ImmutableEnumChecker") // From Map.of.
+        final Map<String, String> regionIds;
+
+        Liar(String id, Map<String, String> regionIds) {
+            this.id = id;
+            this.regionIds = regionIds;
+        }
+    }
+
+    /** The best link of b is cut, so that nothing but its word shows the latency and the capacity of the other. */
+    private static ContainmentFixture createFixture(Liar liar, int latencyOfBUs, int capacityOfBKbps) {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> source = builder.addDomain("a", 2);
+        List<Switch> destination = builder.addDomain("e", 2);
+        List<Switch> fast = builder.addDomain("b", 2);
+        List<Switch> slow = builder.addDomain("c", 2);
+        builder.addLink(source.get(0), source.get(1), 100, WIDE_KBPS, List.of());
+        builder.addLink(destination.get(0), destination.get(1), 100, WIDE_KBPS, List.of());
+        String bestLinkId = builder.addLink(fast.get(0), fast.get(1), 100, WIDE_KBPS, List.of());
+        builder.addLink(fast.get(0), fast.get(1), latencyOfBUs, capacityOfBKbps, List.of("duct"));
+        builder.addLink(slow.get(0), slow.get(1), 2_000, WIDE_KBPS, List.of("duct"));
+        for (List<Switch> transit : List.of(fast, slow)) {
+            builder.addLink(source.get(0), transit.get(0), 500, WIDE_KBPS, List.of());
+            builder.addLink(transit.get(1), destination.get(1), 500, WIDE_KBPS, List.of());
+        }
+        ContainmentFixture fixture = new ContainmentFixture(builder.build(), liar.regionIds);
+        fixture.simulation.fabric().setLinkCut(bestLinkId, true, MILLISECOND_NS);
+        fixture.runForMs(5_000);
+        fixture.compromiseDomain("b");
+        return fixture;
+    }
+
+    private static void startLie(ContainmentFixture fixture, String id, Behavior behavior) {
+        fixture.simulation.cluster().setLie(id, Optional.of(Lie.of(behavior)));
+        fixture.runForMs(300);
+    }
+
+    private static void releaseLiar(ContainmentFixture fixture, String id) {
+        fixture.simulation.cluster().setLie(id, Optional.empty());
+        fixture.simulation.getOperator().releaseDomain(id);
+        fixture.runForMs(2_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void movesOrRefusesFlowsAboveTheirBound(Liar liar) {
+        ContainmentFixture fixture = createFixture(liar, 5_000, 100_000);
+        FlowSpec movable =
+                createFlow(1, "a", "e").toBuilder().setMaxLatencyUs(4_000).build();
+        FlowSpec infeasible =
+                createFlow(2, "a", "e").toBuilder().setMaxLatencyUs(2_000).build();
+        FlowSpec tolerant = createFlow(3, "a", "e");
+        startLie(fixture, liar.id, Behavior.FALSE_COSTS);
+        for (FlowSpec flow : List.of(movable, infeasible, tolerant)) {
+            fixture.putFlow(flow, 200);
+            assertThat(fixture.isRoutedThrough(flow, "b")).isTrue();
+        }
+
+        releaseLiar(fixture, liar.id);
+
+        assertThat(fixture.isRoutedThrough(movable, "c")).isTrue();
+        assertThat(fixture.getRecord(infeasible).getRefusal().getReason()).isEqualTo(RefusalReason.LATENCY_BOUND);
+        assertThat(fixture.deliversPacket(infeasible)).isTrue();
+        assertThat(fixture.isRoutedThrough(tolerant, "b")).isTrue();
+        assertThat(fixture.getRecord(tolerant).getPaths(0).getLatencyUs()).isEqualTo(6_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void movesNewestFlowsOffOverbookedLink(Liar liar) {
+        ContainmentFixture fixture = createFixture(liar, 200, 2_500);
+        List<FlowSpec> flows = overbookLink(fixture, liar, 10_000);
+
+        releaseLiar(fixture, liar.id);
+
+        assertThat(flows).map(flow -> fixture.isRoutedThrough(flow, "b")).containsExactly(true, true, false, false);
+        assertThat(flows).allMatch(fixture::deliversPacket);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void withdrawsOverbookedPathsWithoutReplacement(Liar liar) {
+        ContainmentFixture fixture = createFixture(liar, 200, 2_500);
+        List<FlowSpec> flows = overbookLink(fixture, liar, 2_000);
+
+        releaseLiar(fixture, liar.id);
+
+        assertThat(flows).map(fixture::deliversPacket).containsExactly(true, true, false, false);
+        assertThat(flows.subList(2, 4))
+                .map(flow -> fixture.getRecord(flow).getRefusal().getReason())
+                .containsOnly(RefusalReason.NO_CAPACITY);
+    }
+
+    private static List<FlowSpec> overbookLink(ContainmentFixture fixture, Liar liar, int maxLatencyUs) {
+        List<FlowSpec> flows = IntStream.rangeClosed(1, 4)
+                .mapToObj(port -> createFlow(port, "a", "e").toBuilder()
+                        .setMaxLatencyUs(maxLatencyUs)
+                        .build())
+                .toList();
+        startLie(fixture, liar.id, Behavior.FALSE_COSTS);
+        flows.subList(0, 2).forEach(flow -> fixture.putFlow(flow, 200));
+        flows.subList(2, 4).forEach(fixture.simulation.getOperator()::putFlow);
+        fixture.runForMs(200);
+        assertThat(flows).allMatch(flow -> fixture.isRoutedThrough(flow, "b"));
+        return flows;
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void findsHiddenSrlgInNewSessionWithoutRelease(Liar liar) {
+        ContainmentFixture fixture = createFixture(liar, 200, 100_000);
+        Script script = fixture.liar.getScript(liar.id);
+        script.reportFilter = report -> {
+            var hidden = report.toBuilder();
+            hidden.getRepliesBuilderList()
+                    .forEach(reply ->
+                            reply.getAnswerBuilder().getLegsBuilderList().forEach(leg -> leg.clearSharedSrlgs()));
+            return hidden.build();
+        };
+        FlowSpec flow =
+                createFlow(1, "a", "e").toBuilder().addDiversity(Diversity.SRLG).build();
+        fixture.putFlow(flow, 300);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
+
+        script.reportFilter = UnaryOperator.identity();
+        fixture.simulation.cluster().getGroup(liar.id).closeConnections();
+        fixture.runForMs(4_000);
+
+        assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.NO_DIVERSE_PATH);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FORGE", "CENSOR", "FALSE_ACK"})
+    void restoresFlowsThatStartInReleasedRegion(Behavior behavior) {
+        ContainmentFixture fixture = createFixture(Liar.REGION, 200, 100_000);
+        fixture.compromiseDomain("a");
+        List<FlowSpec> flows = IntStream.rangeClosed(1, 60)
+                .mapToObj(port -> createFlow(port, "a", port % 3 == 0 ? "a" : "e"))
+                .toList();
+        flows.subList(0, 50).forEach(flow -> fixture.putFlow(flow, 3));
+        fixture.simulation.cluster().setLie("west", Optional.of(Lie.of(behavior)));
+        flows.subList(50, 60).forEach(flow -> fixture.putFlow(flow, 1_000));
+
+        releaseLiar(fixture, "west");
+
+        assertThat(flows).allMatch(flow -> fixture.getRecord(flow).getState() == FlowState.INSTALLED);
+        assertThat(flows).allMatch(fixture::deliversPacket);
+    }
+}
