@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RandomScenarioTest {
@@ -28,10 +29,12 @@ class RandomScenarioTest {
                 .isEmpty();
     }
 
-    @Test
-    void keepsTimersRunningAfterRestartsPullTheGroupClockBack() {
-        assertThat(RandomScenario.run(33_461, new RunOptions(Profile.BASIC, ParentMode.LIAR, 2), null)
+    @ParameterizedTest
+    @CsvFileSource(resources = "/pinned-seeds.csv")
+    void keepsInvariantsOnPinnedSeed(Profile profile, ParentMode mode, int tierCount, long seed, String fault) {
+        assertThat(RandomScenario.run(seed, new RunOptions(profile, mode, tierCount), null)
                         .failure())
+                .as(fault)
                 .isNull();
     }
 

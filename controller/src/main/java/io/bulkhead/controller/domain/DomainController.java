@@ -34,6 +34,7 @@ public final class DomainController implements Controller {
     private final ParentClient parent;
     private final GatewayService gateways;
     private final SwitchListener switchListener;
+    private final StallDetector stalls;
     private long cleanedAtNs;
     private long failedAtNs;
     private long notifiedAtNs;
@@ -51,6 +52,7 @@ public final class DomainController implements Controller {
         localRouter = new LocalRouter(context, flows, updater, routingQueue);
         parent = new ParentClient(context, hops, flows, new CommandProcessor(context, hops, flows, updater));
         cleanedAtNs = environment.getTimeNs();
+        stalls = new StallDetector(cleanedAtNs);
         notifiedAtNs = cleanedAtNs;
         failedAtNs = cleanedAtNs - STORM_DURATION_NS;
         shortagesCheckedNs = cleanedAtNs;
@@ -82,6 +84,10 @@ public final class DomainController implements Controller {
     @Override
     public boolean step() {
         long nowNs = context.environment.getTimeNs();
+        if (stalls.isCatchingUp(nowNs) && context.interior.network.hasNewFailure()) {
+            return false;
+        }
+        stalls.recordStep(nowNs);
         if (applyFailures(nowNs)) {
             parent.sendReport(nowNs, false);
         }

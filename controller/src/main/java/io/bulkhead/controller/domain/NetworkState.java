@@ -312,6 +312,10 @@ final class NetworkState {
         return true;
     }
 
+    boolean hasNewFailure() {
+        return hasNewFailure;
+    }
+
     /** Returns whether a link, a port or a switch has gone down since the last call. */
     boolean takeNewFailure() {
         boolean result = hasNewFailure;

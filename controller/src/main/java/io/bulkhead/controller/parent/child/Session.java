@@ -16,6 +16,9 @@ public final class Session {
     /** A report that echoes an older Commands than this may describe a failure that has been repaired since. */
     private static final long MAX_ECHO_AGE_NS = 3 * HEARTBEAT_INTERVAL_NS;
 
+    /** Commands that asked the child to repeat its failures. */
+    private record Query(long sequence, long sentNs) {}
+
     private record Waiter(long sequence, Runnable action) {}
 
     public final Connection<ParentMessage> connection;
@@ -28,6 +31,7 @@ public final class Session {
     /** The send times of the latest Commands. The Welcome counts as sequence 0. */
     private final LongArrayFIFOQueue recentSendTimesNs = new LongArrayFIFOQueue();
 
+    private final ArrayDeque<Query> recentQueries = new ArrayDeque<>();
     private long sentSequence;
     private long lastSentNs;
 
@@ -71,19 +75,30 @@ public final class Session {
             return;
         }
         connection.send(ParentMessage.newBuilder().setCommands(getOutbox()).build());
-        outbox = null;
-
         sentSequence++;
+        if (getOutbox().getRepeatsFailures()) {
+            recentQueries.add(new Query(sentSequence, nowNs));
+        }
+        outbox = null;
         lastSentNs = nowNs;
         unappliedSendTimesNs.enqueue(nowNs);
         recentSendTimesNs.enqueue(nowNs);
     }
 
-    /** Returns whether {@code report} is known to be recent, which needs no synchronized clocks. */
+    /**
+     * Returns whether {@code report} is known to be recent, which needs no synchronized clocks. A stall of this process
+     * looks like congestion, so only the answer to a query gets {@code congestionNs} more.
+     */
     public boolean isCurrent(Report report, long congestionNs, long nowNs) {
-        while (!recentSendTimesNs.isEmpty() && nowNs - recentSendTimesNs.firstLong() > MAX_ECHO_AGE_NS + congestionNs) {
+        while (!recentSendTimesNs.isEmpty() && nowNs - recentSendTimesNs.firstLong() > MAX_ECHO_AGE_NS) {
             recentSendTimesNs.dequeueLong();
         }
-        return !report.hasReceivedSequence() || report.getReceivedSequence() > sentSequence - recentSendTimesNs.size();
+        while (!recentQueries.isEmpty() && nowNs - recentQueries.element().sentNs() > MAX_ECHO_AGE_NS + congestionNs) {
+            recentQueries.remove();
+        }
+        long echo = report.getReceivedSequence();
+        return !report.hasReceivedSequence()
+                || echo > sentSequence - recentSendTimesNs.size()
+                || (!recentQueries.isEmpty() && echo >= recentQueries.element().sequence());
     }
 }

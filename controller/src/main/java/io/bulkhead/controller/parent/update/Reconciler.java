@@ -21,6 +21,7 @@ final class Reconciler {
     private final EngineContext context;
     private final ActiveUpdates updates;
     private final Committer committer;
+    private final Retirer retirer;
     private final Refusals refusals;
     private final HealthTracker health;
     private final DelayQueue<Wait> waits;
@@ -32,11 +33,13 @@ final class Reconciler {
             EngineContext context,
             ActiveUpdates updates,
             Committer committer,
+            Retirer retirer,
             Refusals refusals,
             HealthTracker health) {
         this.context = context;
         this.updates = updates;
         this.committer = committer;
+        this.retirer = retirer;
         this.refusals = refusals;
         this.health = health;
         waits = new DelayQueue<>(context.settings.endpointTimeoutNs());
@@ -79,6 +82,8 @@ final class Reconciler {
             if (flow.getState() != FlowState.DELETED) {
                 flow.getDirections().forEach(committer::sendRemoval);
                 waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
+                // It may have been superseded while it waited only for its own predecessor.
+                retirer.completeDelete(flow);
             }
             return false;
         }

@@ -38,7 +38,7 @@ final class Retirer {
     }
 
     /** A flow is deleted once no switch forwards it, nor an earlier flow with its ID. */
-    private void completeDelete(Flow flow) {
+    void completeDelete(Flow flow) {
         FlowTable flows = context.parent.flows();
         if (flow.getDirections().stream().allMatch(Flow::isRemoved) && !flows.hasPredecessor(flow)) {
             context.requests.completeDelete(flow);

@@ -142,6 +142,7 @@ final class Synchronizer {
                     Stream.concat(direction.getPaths().stream(), Stream.of(path))
                             .toList(),
                     direction.getPathsRevision());
+            context.log.publishFlow(direction.owner);
         }
     }
 }

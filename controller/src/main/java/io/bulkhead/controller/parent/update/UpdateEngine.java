@@ -59,7 +59,7 @@ public final class UpdateEngine {
         planner = new Planner(context, updates, installer, refusals);
         retirer = new Retirer(context, failures);
         health = new HealthTracker(context);
-        reconciler = new Reconciler(context, updates, committer, refusals, health);
+        reconciler = new Reconciler(context, updates, committer, retirer, refusals, health);
         synchronizer = new Synchronizer(context, retirer, failures);
         damper = new FlowDamper(retirer, failures);
         validator = new PathValidator(context);
