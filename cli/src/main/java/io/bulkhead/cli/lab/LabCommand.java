@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
             JudgeCommand.class,
             GenerateCommand.class,
             SoakCommand.class,
-            ThroughputCommand.class,
+            ThroughputCommand.class, OverloadCommand.class,
             MaintenanceCommand.class,
             SimulateCommand.class,
             UpCommand.class,
