@@ -1,4 +1,7 @@
 package io.bulkhead.cli;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 
 import static io.bulkhead.cli.TestDeployment.TIMEOUT;
 import static io.bulkhead.cli.TestDeployment.runCommand;
@@ -68,8 +71,7 @@ final class DeploymentIT {
 
     private final PortAllocator ports = new PortAllocator();
 
-    /** A block of its own, since the deployment takes the ports that follow its first. */
-    private final PortAllocator switchPorts = new PortAllocator();
+    
 
     private Path root;
     private Path directory;
@@ -105,7 +107,7 @@ final class DeploymentIT {
                 .contains("parent: add domain carrier", "west: add boundary link lease-w1");
         servers.start(ProcessNames.getReplicaNames("carrier"));
 
-        startSwitches(NetworkFile.read(extendedNetwork));
+        switches = servers.startSwitches(NetworkFile.read(extendedNetwork));
         client = new BulkheadClient(ClientConfig.readFile(servers.deployment.getClientFile()), TIMEOUT);
         switches.putFlows(List.of(PHASORS));
         installFlow(PHASORS);
@@ -117,7 +119,7 @@ final class DeploymentIT {
     void stopProcesses() throws IOException {
         servers.close();
         ports.close();
-        switchPorts.close();
+        
         client.close();
         switches.close();
     }
@@ -188,7 +190,11 @@ final class DeploymentIT {
         servers.waitUntilReady(PARENTS);
         Flow saved = installAnotherFlow();
 
-        runCommand("backup", servers.deployment.getProcess(findLeader()).path(), root.resolve("parent.backup"));
+        String secret = client.sendJson("POST", "/v1/tokens", Map.of("name", "leaked", "role", "admin")).path("secret").asText();
+runCommand("backup", servers.deployment.getProcess(findLeader()).path(), root.resolve("parent.backup"));
+client.sendJson("DELETE", "/v1/tokens/leaked", null);
+List<String> gateways = servers.listServers().stream().filter(ProcessNames::isGateway).toList();
+servers.stop(gateways);
         servers.stop(PARENTS);
         for (String name : PARENTS) {
             Directories.deleteTree(servers.deployment.getProcess(name).getDataDirectory());
@@ -196,9 +202,19 @@ final class DeploymentIT {
         }
 
         servers.start(PARENTS);
+servers.start(gateways);
 
         installAnotherFlow();
         assertThat(client.getFlow(saved.id(), Duration.ZERO).revision()).isEqualTo(saved.revision());
+ClientConfig config = ClientConfig.readFile(servers.deployment.getClientFile());
+try (BulkheadClient revoked = new BulkheadClient(new ClientConfig(config.urls(), secret, config.caFile()), TIMEOUT)) {
+assertThatThrownBy(revoked::getStatus).hasMessageContaining("the token is revoked");
+}
+assertThat(client.getJson("/v1/audit", Map.of()).toString()).containsSubsequence("token.revoke", "backup.restore", "token.create");
+runCommand("backup", servers.deployment.getProcess("controller-west-1").path(), root.resolve("west.backup"));
+for (String backup : List.of("parent.backup", "west.backup")) {
+assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(backup)))).isEqualTo("rw-------");
+}
     }
 
     @Test
@@ -274,19 +290,5 @@ final class DeploymentIT {
                 .build();
     }
 
-    private void startSwitches(Network network) throws IOException, InterruptedException {
-        StateDirectory state = new StateDirectory(root.resolve("switches"));
-        state.create(
-                network,
-                new HostLayout(List.of(new Address(Address.LOOPBACK, switchPorts.allocatePort())), 1),
-                SwitchLimits.NONE);
-        HostStarter.launchHosts(directory, network.switches().size(), state, Address.LOOPBACK, servers.processes);
-        switches = new SoftwareNetwork(network, state, Address.LOOPBACK);
-        new Progress(new PrintWriter(Writer.nullWriter()))
-                .waitUntil(
-                        () -> switches.countStartingHosts() == 0
-                                ? Optional.empty()
-                                : Optional.of("the switches are starting"),
-                        TIMEOUT);
-    }
+    
 }

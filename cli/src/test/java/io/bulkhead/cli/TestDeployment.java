@@ -1,4 +1,31 @@
 package io.bulkhead.cli;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.Optional;
+import java.nio.file.Files;
+import java.io.Writer;
+import io.bulkhead.transport.PortAllocator;
+import io.bulkhead.transport.Address;
+import io.bulkhead.softswitch.host.HostLayout;
+import io.bulkhead.softswitch.core.SwitchLimits;
+import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.io.JsonFiles;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.Diversity;
+import io.bulkhead.lab.process.Directories;
+import io.bulkhead.lab.dataplane.StateDirectory;
+import io.bulkhead.lab.dataplane.SoftwareNetwork;
+import io.bulkhead.lab.dataplane.LabClock;
+import io.bulkhead.lab.dataplane.HostStarter;
+import io.bulkhead.lab.dataplane.EmulatedNetwork;
+import io.bulkhead.lab.Progress;
+import io.bulkhead.client.Flow;
+import io.bulkhead.client.ClientConfig;
+import io.bulkhead.client.BulkheadClient;
+import java.util.Map;
+import java.nio.file.attribute.PosixFilePermissions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -35,7 +62,10 @@ final class TestDeployment implements AutoCloseable {
     final Deployment deployment;
     final ProcessGroup processes;
 
-    record Result(int exitCode, String output) {}
+    /** A block of its own, since the deployment takes the ports that follow its first. */
+private final PortAllocator switchPorts = new PortAllocator();
+
+record Result(int exitCode, String output) {}
 
     TestDeployment(Path root) throws IOException {
         deployment = new Deployment(root.resolve("deployment"));
@@ -68,13 +98,13 @@ final class TestDeployment implements AutoCloseable {
         return List.copyOf(deployment.readListenAddresses().keySet());
     }
 
-    void start(List<String> names) throws IOException {
+    void start(List<String> names, String... addedOptions) throws IOException {
         for (String name : names) {
             boolean isGateway = ProcessNames.isGateway(name);
             JvmOptions options = isGateway ? JvmOptions.GATEWAY : JvmOptions.DOMAIN;
             processes.launch(
                     name,
-                    Stream.concat(options.getOptions().stream(), Stream.of("-XX:TieredStopAtLevel=1"))
+                    Stream.concat(options.getOptions().stream(), Stream.concat(Stream.of("-XX:TieredStopAtLevel=1"), Stream.of(addedOptions)))
                             .toList(),
                     Main.class,
                     List.of(
@@ -83,7 +113,24 @@ final class TestDeployment implements AutoCloseable {
         }
     }
 
-    /** Sends SIGTERM, and waits for the exits. */
+    EmulatedNetwork startSwitches(Network network) throws IOException, InterruptedException {
+        StateDirectory state = new StateDirectory(deployment.root().resolveSibling("switches"));
+        state.create(
+                network,
+                new HostLayout(List.of(new Address(Address.LOOPBACK, switchPorts.allocatePort())), 1),
+                SwitchLimits.NONE);
+        HostStarter.launchHosts(deployment.root(), network.switches().size(), state, Address.LOOPBACK, processes);
+        EmulatedNetwork switches = new SoftwareNetwork(network, state, Address.LOOPBACK);
+        new Progress(new PrintWriter(Writer.nullWriter()))
+                .waitUntil(
+                        () -> switches.countStartingHosts() == 0
+                                ? Optional.empty()
+                                : Optional.of("the switches are starting"),
+                        TIMEOUT);
+return switches;
+    }
+
+/** Sends SIGTERM, and waits for the exits. */
     void stop(List<String> names) {
         List<ProcessHandle> handles = names.stream()
                 .map(name ->
@@ -117,7 +164,6 @@ final class TestDeployment implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        processes.close();
+    public void close() throws IOException { processes.close(); switchPorts.close();
     }
 }

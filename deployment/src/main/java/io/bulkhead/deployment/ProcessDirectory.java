@@ -25,7 +25,10 @@ public record ProcessDirectory(Path path) {
         return path.resolve("data");
     }
 
-    public Path getInventoryFile() {
+    /** Only in a gateway. */
+public Path getRevokedTokensFile() { return path.resolve("revoked-tokens.pb"); }
+
+public Path getInventoryFile() {
         return path.resolve("inventory.pb");
     }
 

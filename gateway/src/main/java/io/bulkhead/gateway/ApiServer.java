@@ -1,4 +1,7 @@
 package io.bulkhead.gateway;
+import io.bulkhead.gateway.resource.LimitResource;
+import io.bulkhead.gateway.http.RevokedTokens;
+import java.nio.file.Path;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -51,14 +54,16 @@ final class ApiServer extends VerticleBase {
     private static final int IDLE_TIMEOUT_SECONDS = 90;
 
     private final GatewayConfig config;
-    private final Credentials credentials;
+    private final Path revocationFile;
+private final Credentials credentials;
     private final Transport transport;
     private final Clock clock;
     private final Duration parentTimeout;
     private volatile int port;
 
-    ApiServer(GatewayConfig config, Credentials credentials, Transport transport, Clock clock, Duration parentTimeout) {
+    ApiServer(GatewayConfig config, Path revocationFile, Credentials credentials, Transport transport, Clock clock, Duration parentTimeout) {
         this.config = config;
+this.revocationFile = revocationFile;
         this.credentials = credentials;
         this.transport = transport;
         this.clock = clock;
@@ -75,7 +80,9 @@ final class ApiServer extends VerticleBase {
         Router router = createRouter(parent);
         var protocol = new QuorumProtocol<>(
                 LeaderMessage.parser(), task -> context.runOnContext(unused -> task.run()), parent);
-        QuorumClient.connect(transport, credentials, config.parents(), protocol).setEnabled(true);
+        var client = QuorumClient.connect(transport, credentials, config.parents(), protocol);
+parent.setParentHeapSupplier(client::getMaxHeapBytes);
+client.setEnabled(true);
         HttpServerOptions options = new HttpServerOptions()
                 .setSsl(true)
                 .setSslEngineOptions(new OpenSSLEngineOptions())
@@ -91,8 +98,10 @@ final class ApiServer extends VerticleBase {
     private Router createRouter(ParentLink parent) throws IOException {
         JsonNode document = readOpenApiDocument();
         PrometheusRegistry registry = new PrometheusRegistry();
-        Tokens tokens = new Tokens(config.tokens(), parent, clock);
-        ChangeSender sender = new ChangeSender(parent);
+        RevokedTokens revokedTokens = new RevokedTokens(revocationFile, config.name(), parent);
+parent.setTokenListener(revokedTokens::mergeTokens);
+Tokens tokens = new Tokens(config.tokens(), parent, revokedTokens, clock);
+        ChangeSender sender = new ChangeSender(vertx, parent);
         EventStreams events = new EventStreams(vertx, parent, tokens);
         Authorizer authorizer = new Authorizer(tokens, new AccessFailureLog(vertx, parent, clock));
 
@@ -109,7 +118,8 @@ final class ApiServer extends VerticleBase {
         new TraceResource(parent, sender, domains).bindOperations(api);
         new AlarmResource(parent, sender).bindOperations(api);
         new TokenResource(parent, sender, tokens, clock).bindOperations(api);
-        new AuditResource(parent).bindOperations(api);
+        new LimitResource(parent).bindOperations(api);
+new AuditResource(parent).bindOperations(api);
         new MonitoringResource(parent, events, credentials, registry).bindOperations(api);
         Router router = api.buildRouter();
         new ConsoleResource().addRoutes(router);

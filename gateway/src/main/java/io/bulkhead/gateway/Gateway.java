@@ -1,4 +1,5 @@
 package io.bulkhead.gateway;
+import java.nio.file.Path;
 
 import io.bulkhead.deployment.GatewayConfig;
 import io.bulkhead.deployment.ProcessDirectory;
@@ -14,7 +15,7 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One gateway process. It stores nothing: after a restart it mirrors the parent again. */
+/** One gateway process. It stores only the revoked tokens: after a restart it mirrors the parent again. */
 public final class Gateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
@@ -31,7 +32,7 @@ public final class Gateway implements AutoCloseable {
     private final Vertx vertx;
     private final ApiServer server;
 
-    Gateway(GatewayConfig config, Credentials credentials, Clock clock, Duration parentTimeout) throws IOException {
+    Gateway(GatewayConfig config, Path revocationFile, Credentials credentials, Clock clock, Duration parentTimeout) throws IOException {
         this.credentials = credentials;
         transport = new Transport(credentials, 1);
         vertx = Vertx.vertx(new VertxOptions()
@@ -39,7 +40,7 @@ public final class Gateway implements AutoCloseable {
                 .setMaxEventLoopExecuteTime(BLOCKED_LOOP_WARNING_DELAY.toNanos())
                 .setWorkerPoolSize(WORKER_THREAD_COUNT)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        server = new ApiServer(config, credentials, transport, clock, parentTimeout);
+        server = new ApiServer(config, revocationFile, credentials, transport, clock, parentTimeout);
         try {
             vertx.deployVerticle(server)
                     .toCompletionStage()
@@ -59,7 +60,7 @@ public final class Gateway implements AutoCloseable {
     /** Returns once the API listens. It answers 503 until the parent group has a leader. */
     public static Gateway start(ProcessDirectory directory) throws IOException {
         return new Gateway(
-                directory.readConfig(GatewayConfig.class),
+                directory.readConfig(GatewayConfig.class), directory.getRevokedTokensFile(),
                 directory.loadCredentials(),
                 Clock.systemUTC(),
                 PARENT_TIMEOUT);

@@ -124,6 +124,18 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/BatchResults"}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/limits:
+    get:
+      operationId: getLimits
+      tags: [flows]
+      x-role: viewer
+      summary: Get how many flows the deployment's heaps hold, in all and for each domain in which they start
+      responses:
+        "200":
+          description: The limits.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/events:
     get:
       operationId: streamEvents
@@ -516,12 +528,12 @@ components:
       name: Idempotency-Key
       in: header
       schema: {type: string}
-      description: A unique value, repeated on each retry. The change then takes effect once, on any gateway.
+      description: A unique value, repeated on each retry. For 15 minutes, the change then takes effect once, on any gateway.
 
   responses:
     Problem:
       description: >-
-        400 invalid, 401 no valid token, 403 role too low, 404 unknown, 409 duplicate, 412 other revision,
+        400 invalid, 401 no valid token, 403 role too low, 404 unknown, 409 duplicate or flow limit, 412 other revision,
         413 too large, 422 reused idempotency key, 429 overloaded, 503 no leader. Retry 429 and 503.
       headers:
         Retry-After: {schema: {type: integer}, description: "Seconds, on 429 and 503."}
@@ -715,6 +727,23 @@ components:
         active_update_count: {type: integer, description: Flows that are queued or in an update.}
         route_count: {type: integer}
         alarm_count: {type: integer}
+
+    Limits:
+      type: object
+      required: [flow_count, max_flow_count, domains]
+      properties:
+        flow_count: {type: integer}
+        max_flow_count: {type: integer}
+        domains: {type: array, items: {$ref: "#/components/schemas/DomainLimit"}}
+
+    DomainLimit:
+      type: object
+      description: The flows that start in a domain or, with regions, in a region. A bidirectional flow starts at both ends.
+      required: [id, flow_count, max_flow_count]
+      properties:
+        id: {type: string}
+        flow_count: {type: integer}
+        max_flow_count: {type: integer}
 
     CountsByState: {type: object, additionalProperties: {type: integer}}
 

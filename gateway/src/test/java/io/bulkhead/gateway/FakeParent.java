@@ -1,4 +1,5 @@
 package io.bulkhead.gateway;
+import io.bulkhead.replication.Write;
 
 import io.bulkhead.controller.DrainSet;
 import io.bulkhead.controller.Environment;
@@ -39,7 +40,7 @@ import java.util.random.RandomGenerator;
  * The parent's side of gateway.proto, with real access services and no routing: flows stay pending until a test
  * changes them.
  */
-final class FakeParent implements Environment {
+final class FakeParent implements Environment, LeaderLog {
     private static final int FEED_MESSAGE_SIZE = 2_000;
 
     private final DrainSet drains = new DrainSet();
@@ -82,7 +83,8 @@ final class FakeParent implements Environment {
         cursors.clear();
     }
 
-    synchronized long getTerm() {
+    @Override
+public synchronized long getTerm() {
         return term;
     }
 
@@ -300,7 +302,10 @@ final class FakeParent implements Environment {
     }
 
     @Override
-    public LeaderLog getLog() {
+    public LeaderLog getLog() { return this; }
+
+@Override
+public void append(List<Write> writes, Runnable onCommit) {
         throw new AssertionError("the access services write through their writer");
     }
 

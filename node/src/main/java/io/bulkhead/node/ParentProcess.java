@@ -68,7 +68,7 @@ public final class ParentProcess extends ReplicaProcess {
         PeerEndpoint peers = new PeerEndpoint(
                 agreement,
                 new CertificateSigner(credentials),
-                System.currentTimeMillis(),
+                System.currentTimeMillis(), Runtime.getRuntime().maxMemory(),
                 () -> agreement.getStatus().generation());
         ParentInventory inventory = directory.readParentInventory();
         ParentServices services =

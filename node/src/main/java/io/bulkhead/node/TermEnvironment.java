@@ -43,6 +43,9 @@ final class TermEnvironment implements Environment, LeaderLog {
     }
 
     @Override
+public long getMaxHeapBytes() { return Runtime.getRuntime().maxMemory(); }
+
+@Override
     public LeaderLog getLog() {
         return this;
     }

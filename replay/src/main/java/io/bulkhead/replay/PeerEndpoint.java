@@ -46,6 +46,7 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
 
     private final Ordering ordering;
     private final InputSigner signer;
+private final long maxHeapBytes;
 
     private final Map<Connection<ReplicaOutput>, Link> links = new ConcurrentHashMap<>();
     private final Map<String, Connection<ReplicaOutput>> connectionsByOrigin = new LinkedHashMap<>();
@@ -62,10 +63,11 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
      * @param reportSession the session of this replica's own inputs; higher at every start of the process
      * @param currentGeneration returns the generation whose inputs this replica orders, whether or not it executes them
      */
-    public PeerEndpoint(Ordering ordering, InputSigner signer, long reportSession, LongSupplier currentGeneration) {
+    public PeerEndpoint(Ordering ordering, InputSigner signer, long reportSession, long maxHeapBytes, LongSupplier currentGeneration) {
         this.ordering = ordering;
         this.signer = signer;
         this.reportSession = reportSession;
+this.maxHeapBytes = maxHeapBytes;
         this.currentGeneration = currentGeneration;
     }
 
@@ -152,7 +154,7 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
 
     private void sendOffer(String origin) {
         Offer.Builder offer = Offer.newBuilder()
-                .setGeneration(offeredGeneration)
+                .setGeneration(offeredGeneration).setMaxHeapBytes(maxHeapBytes)
                 .setLastSession(lastSessionsByOrigin.getOrDefault(origin, 0L));
         sendMessage(origin, ReplicaOutput.newBuilder().setOffer(offer));
     }

@@ -57,7 +57,7 @@ final class ReplayFixture
 
     ReplayFixture() {
         Executor direct = Runnable::run;
-        PeerEndpoint peers = new PeerEndpoint(this, SignedInput.Builder::build, 1, () -> GENERATION);
+        PeerEndpoint peers = new PeerEndpoint(this, SignedInput.Builder::build, 1, 0, () -> GENERATION);
         replay = new Replay(
                 new ReplayContext(
                         REPLICAS,

@@ -1,4 +1,5 @@
 package io.bulkhead.replication;
+import java.nio.file.attribute.PosixFilePermissions;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +51,9 @@ public final class ReplicaStorage {
         Map<Path, InputStream> files = openFiles(directory);
         Path partialFile = Path.of(backupFile + ".partial");
         try {
-            try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partialFile))) {
+            Files.deleteIfExists(partialFile);
+Files.createFile(partialFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partialFile))) {
                 for (Map.Entry<Path, InputStream> file : files.entrySet()) {
                     zip.putNextEntry(
                             new ZipEntry(directory.relativize(file.getKey()).toString()));

@@ -115,7 +115,7 @@ final class RegionAdvertiser {
         for (Alarm alarm : overview.getAlarmsList()) {
             builder.addAlarms(ChildAlarm.newBuilder()
                     .setKind(alarm.getKind())
-                    .setSubject(alarm.getSubject())
+                    .setSubject(alarm.getSubject()).setElementCount(alarm.getElementCount())
                     .setDetail(alarm.getDetail()));
         }
         ChildAlarms alarms = builder.build();

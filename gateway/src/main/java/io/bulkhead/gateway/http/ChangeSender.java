@@ -1,4 +1,6 @@
 package io.bulkhead.gateway.http;
+import java.util.function.Supplier;
+import io.vertx.core.Vertx;
 
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.protocol.AuditItem;
@@ -18,19 +20,22 @@ import java.util.UUID;
 /** Sends changes to the parent in the name of their caller, who appears in the audit log. */
 public final class ChangeSender {
     private final ParentLink parent;
+private final BatchWindow window;
 
-    public ChangeSender(ParentLink parent) {
+    public ChangeSender(Vertx vertx, ParentLink parent) {
+window = new BatchWindow(vertx);
         this.parent = parent;
     }
 
     /** Returns an outcome for each change. Fails as a whole if the parent was too busy for all of them. */
     public Future<List<Outcome>> submitFlowChanges(ApiRequest request, Submit submit) {
-        GatewayMessage.Builder message = GatewayMessage.newBuilder().setSubmit(submit);
+        GatewayMessage.Builder message = GatewayMessage.newBuilder().setSubmit(submit.toBuilder().setMaxFlowCount(parent.getMaxFlowCount()));
         if (!submit.getDryRun()) {
             message.setCaller(createCaller(request));
         }
-        return sendMessage(message).map(reply -> {
-            List<Outcome> outcomes = reply.getSubmitReply().getOutcomesList();
+        int changeCount = submit.getChangesCount();
+Future<LeaderMessage> response = changeCount > 1 ? window.sendBatch(changeCount, () -> sendMessage(message)) : sendMessage(message);
+return response.map(reply -> { List<Outcome> outcomes = reply.getSubmitReply().getOutcomesList();
             if (!outcomes.isEmpty()
                     && outcomes.stream().allMatch(outcome -> outcome.getCode() == Outcome.Code.OVERLOADED)) {
                 throw ProblemException.forOutcome(outcomes.get(0));
@@ -50,11 +55,20 @@ public final class ChangeSender {
         return sendMessage(message.setCaller(request.createCaller(generateKey()).setAuditItem(auditItem)));
     }
 
-    /** Audits a change that goes to a domain. The request's hash is left out: it would reveal the element's ID. */
-    public Future<LeaderMessage> auditInteriorChange(ApiRequest request, AuditItem auditItem) {
-        return sendMessage(GatewayMessage.newBuilder()
-                .setCommand(OperationCommand.getDefaultInstance())
-                .setCaller(createCaller(request).clearRequestHash().setAuditItem(auditItem)));
+    /**
+     * Audits a change that a domain or region applies, runs {@code change}, and records its success, so that a later retry
+     * does not run it again. The request's hash is left out: it would reveal the element's ID.
+     */
+    public Future<?> sendInteriorChange(ApiRequest request, AuditItem auditItem, Supplier<Future<?>> change) {
+        String key = Objects.requireNonNullElseGet(request.findHeader("Idempotency-Key"), ChangeSender::generateKey);
+        Caller.Builder caller = request.createCaller(key);
+        Caller.Builder completion = request.createCaller(key + "\n" + caller.getRequestHash());
+        return sendEmptyCommand(caller.setAuditItem(auditItem).setCompletionKey(completion.getIdempotencyKey()))
+                .compose(reply -> reply.getIsCompleted() ? Future.succeededFuture() : change.get().compose(unused -> sendEmptyCommand(completion)));
+    }
+
+    private Future<LeaderMessage> sendEmptyCommand(Caller.Builder caller) {
+        return sendMessage(GatewayMessage.newBuilder().setCommand(OperationCommand.getDefaultInstance()).setCaller(caller.clearRequestHash()));
     }
 
     /** Sends a query, which changes nothing and is not audited, and fails if the parent rejects it. */

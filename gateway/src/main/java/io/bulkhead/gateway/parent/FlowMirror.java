@@ -51,7 +51,8 @@ public final class FlowMirror {
     private final int[] stateCounts = new int[FlowState.values().length];
     private final int[] healthCounts = new int[FlowHealths.LEVELS.size()];
     private final List<Listener> listeners = new ArrayList<>();
-    private long sequence;
+    private long exclusionCount;
+private long sequence;
     private long purgedSequence;
     private boolean hasMore;
 
@@ -108,7 +109,10 @@ public final class FlowMirror {
         return flows;
     }
 
-    /** Returns whether every flow is at least as new as it was at {@code requiredSequence}. */
+    /** Returns the total length of all flows' {@code exclude_domains}. */
+long getExclusionCount() { return exclusionCount; }
+
+/** Returns whether every flow is at least as new as it was at {@code requiredSequence}. */
     boolean hasReached(long requiredSequence) {
         return !hasMore && sequence >= requiredSequence;
     }
@@ -134,6 +138,7 @@ public final class FlowMirror {
         deletions.clear();
         Arrays.fill(stateCounts, 0);
         Arrays.fill(healthCounts, 0);
+exclusionCount = 0;
         sequence = 0;
         purgedSequence = 0;
         listeners.forEach(listener -> listener.onChangesLost(Long.MAX_VALUE));
@@ -165,6 +170,7 @@ public final class FlowMirror {
     private void adjustCounts(FlowRecord record, int increment) {
         stateCounts[record.getState().getNumber()] += increment;
         if (record.getState() != FlowState.DELETED) {
+exclusionCount += (long) increment * record.getSpec().getExcludeDomainsCount();
             healthCounts[FlowHealths.computeHealth(record).getLevelValue()] += increment;
         }
     }

@@ -1,4 +1,7 @@
 package io.bulkhead.gateway.parent;
+import io.bulkhead.model.FlowLimits;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.Connection;
@@ -44,6 +47,9 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     private @Nullable Connection<GatewayMessage> leader;
     private long leaderLostAtNs = System.nanoTime();
     private long term;
+private long restoreTerm;
+private LongSupplier parentHeapSupplier = () -> 0;
+private Consumer<TokenSet> tokenListener = tokens -> {};
     private long lastRequestId;
 
     /** @param timeout how long a request waits for a leader and its answer */
@@ -52,7 +58,19 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
         this.timeout = timeout;
     }
 
-    public FlowMirror getMirror() {
+    /** {@code supplier} returns the heap limit of the parent's replicas, in bytes. */
+public void setParentHeapSupplier(LongSupplier supplier) { parentHeapSupplier = supplier; }
+
+/** {@code listener} gets each token set before any request uses it. */
+public void setTokenListener(Consumer<TokenSet> listener) { tokenListener = listener; }
+
+/** Returns how many flows both this gateway and the parent can hold. */
+public int getMaxFlowCount() {
+int flowCount = Math.min(FlowLimits.GATEWAY.computeMaxFlowCount(Runtime.getRuntime().maxMemory()), FlowLimits.PARENT.computeMaxFlowCount(parentHeapSupplier.getAsLong()));
+return (int) Math.max(0, flowCount - mirror.getExclusionCount() / FlowLimits.EXCLUSIONS_PER_FLOW);
+}
+
+public FlowMirror getMirror() {
         return mirror;
     }
 
@@ -126,20 +144,24 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
 
     private void followLeader(Connection<GatewayMessage> connection, Leadership leadership) {
         LOG.info("Following the parent's term {}", leadership.getTerm());
-        if (leadership.getTerm() < term) {
+        if (leadership.getTerm() < term || leadership.getRestoreTerm() != restoreTerm) {
             // The group was restored from a backup, so its feed does not continue the mirror.
             mirror.clear();
         }
         leader = connection;
         term = leadership.getTerm();
-        tokenSet = leadership.getTokenSet();
+        restoreTerm = leadership.getRestoreTerm();
+tokenSet = leadership.getTokenSet();
         if (!leadership.getInventory().equals(inventory.getInventory())) {
             inventory = new InventoryIndex(leadership.getInventory());
         }
         connection.send(GatewayMessage.newBuilder()
                 .setSubscribe(Subscribe.newBuilder().setAfterSequence(mirror.getSequence()))
                 .build());
-        pendingRequests.values().forEach(pending -> connection.send(pending.message()));
+        // The revocations that a restore has lost must precede the waiting requests.
+List<PendingRequest> unanswered = List.copyOf(pendingRequests.values());
+tokenListener.accept(tokenSet);
+unanswered.forEach(pending -> connection.send(pending.message()));
     }
 
     private void onLeaderMessage(LeaderMessage message) {
@@ -152,6 +174,7 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
             satisfied.forEach(waiter -> waiter.promise().tryComplete());
         } else if (message.hasTokenSet()) {
             tokenSet = message.getTokenSet();
+tokenListener.accept(tokenSet);
         } else {
             PendingRequest pending = pendingRequests.remove(message.getRequestId());
             if (pending != null) {

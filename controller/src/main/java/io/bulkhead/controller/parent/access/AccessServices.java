@@ -1,4 +1,6 @@
 package io.bulkhead.controller.parent.access;
+import com.google.protobuf.UInt64Value;
+import com.google.protobuf.ByteString;
 
 import io.bulkhead.controller.Environment;
 import io.bulkhead.protocol.Alarm;
@@ -23,7 +25,7 @@ public final class AccessServices {
     /** About 200,000 single changes, or 500,000 in batches. */
     private static final int DEFAULT_AUDIT_LOG_MIB = 32;
 
-    /** By default that keeps the replies to 95,000 single changes, which is 45 minutes at 2,000 per minute. */
+    /** By default that keeps the replies to at least 90,000 single changes, which is 45 minutes at 2,000 per minute. */
     private static final int AUDIT_BYTES_PER_REPLY_BYTE = 4;
 
     private static final long ALARM_INTERVAL_NS = 1_000_000_000;
@@ -37,7 +39,13 @@ public final class AccessServices {
             .setDetail("the token is revoked")
             .build());
 
-    private final Environment environment;
+    private static final Outcome REPLIES_FULL = Outcome.newBuilder().setCode(Outcome.Code.OVERLOADED)
+.setDetail("the replies to the changes of the last " + ReplyCache.RETENTION_MS / 60_000 + " minutes have reached their size limit").build();
+
+/** A restore from a backup raises the term by at least this much. */
+private static final long RESTORE_TERM_INCREMENT = 1_000_000;
+
+private final Environment environment;
     private final Supplier<List<Alarm>> conditionSupplier;
     private final Consumer<LeaderMessage> broadcaster;
     private final TokenTable tokens;
@@ -46,6 +54,7 @@ public final class AccessServices {
     private final AlarmLog alarms;
     private final FlowHistories histories;
     private final long firstClearTimeNs;
+private final long restoreTerm;
     private long nextAlarmTimeNs;
 
     /**
@@ -66,13 +75,28 @@ public final class AccessServices {
         this.broadcaster = broadcaster;
         tokens = new TokenTable(contents, writer);
         long auditLogBytes = (long) (auditLogMib == 0 ? DEFAULT_AUDIT_LOG_MIB : auditLogMib) << 20;
-        replies = new ReplyCache(contents, writer, auditLogBytes / AUDIT_BYTES_PER_REPLY_BYTE);
+        replies = new ReplyCache(contents, writer, auditLogBytes / AUDIT_BYTES_PER_REPLY_BYTE, environment::getTimeNs);
         auditLog = new AuditLog(contents, writer, auditLogBytes);
         alarms = new AlarmLog(contents, writer);
         histories = new FlowHistories(contents, writer);
         nextAlarmTimeNs = environment.getTimeNs() + ALARM_INTERVAL_NS;
         firstClearTimeNs = environment.getTimeNs() + (alarms.hasActiveAlarms() ? ALARM_CLEAR_DELAY_NS : 0);
-    }
+restoreTerm = recordRestore(contents, writer);
+}
+
+/** Audits the restore that this term follows, if any, and returns the term of the latest one. */
+private long recordRestore(StoreContents contents, Consumer<Write> writer) {
+ByteString stored = AccessTable.RESTORE_TERM.getEntries(contents).getOrDefault(0, ByteString.EMPTY);
+long storedTerm = AccessTable.RESTORE_TERM.parseValue(UInt64Value.parser(), stored).getValue();
+long term = environment.getLog().getTerm();
+if (term - storedTerm < RESTORE_TERM_INCREMENT) { return storedTerm; }
+writer.accept(AccessTable.RESTORE_TERM.createWrite(0, UInt64Value.of(term)));
+auditLog.appendChange(AuditRecord.newBuilder().setTimeMs(environment.getWallTimeMs()).addItems(AuditItem.newBuilder().setAction("backup.restore").setSubject("parent")
+.setDetail("term " + term + " continues from a backup; the changes and audit records after that backup are lost")).build());
+return term;
+}
+
+public long getRestoreTerm() { return restoreTerm; }
 
     /**
      * Returns the reply to {@code request}, without its request ID. The caller sends it once the current step's append
@@ -86,14 +110,17 @@ public final class AccessServices {
             return dispatchRequest(request, routingHandler);
         }
         Caller caller = request.getCaller();
-        LeaderMessage earlierReply = replies.findReply(caller);
+        if (caller.hasCompletionKey() && replies.hasReply(caller.getCompletionKey())) { return LeaderMessage.newBuilder().setIsCompleted(true).build(); }
+LeaderMessage earlierReply = replies.findReply(caller);
         if (earlierReply != null) {
             return earlierReply;
         }
         if (tokens.isRevoked(caller.getName())) {
             return TOKEN_REVOKED;
         }
-        LeaderMessage reply = dispatchRequest(request, routingHandler);
+        replies.evictExpiredReplies();
+if (!replies.hasCapacityFor(request)) { return createReply(REPLIES_FULL); }
+LeaderMessage reply = dispatchRequest(request, routingHandler);
         List<Outcome> outcomes =
                 reply.hasSubmitReply() ? reply.getSubmitReply().getOutcomesList() : List.of(reply.getOutcome());
         if (!outcomes.stream().allMatch(outcome -> outcome.getCode() == Outcome.Code.OVERLOADED)) {
@@ -178,7 +205,7 @@ public final class AccessServices {
                 .setAddress(caller.getAddress());
         for (int index = 0; index < outcomes.size(); index++) {
             Outcome outcome = outcomes.get(index);
-            if (outcome.getCode() == Outcome.Code.ACCEPTED) {
+            if (outcome.getCode() == Outcome.Code.ACCEPTED && (request.hasSubmit() || caller.hasAuditItem())) {
                 record.addItems(
                         request.hasSubmit()
                                 ? describeChange(request.getSubmit().getChanges(index), outcome.getRevision())

@@ -16,7 +16,9 @@ enum AccessTable {
     AUDIT_CHANGES(18),
     AUDIT_FAILURES(19),
     ALARMS(20),
-    HISTORIES(21);
+    HISTORIES(21),
+/** The first term after the latest restore, under key 0. */
+RESTORE_TERM(22);
 
     /** An estimate of the memory that an entry takes beside its value, for size limits. */
     static final int ENTRY_OVERHEAD_BYTES = 64;

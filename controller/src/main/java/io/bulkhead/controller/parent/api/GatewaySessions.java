@@ -71,7 +71,7 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
         Leadership leadership = Leadership.newBuilder()
                 .setTerm(term)
                 .setInventory(topology.getInventory())
-                .setTokenSet(access.getTokenSet())
+                .setTokenSet(access.getTokenSet()).setRestoreTerm(access.getRestoreTerm())
                 .build();
         connection.send(LeaderMessage.newBuilder().setLeadership(leadership).build());
     }
@@ -112,7 +112,8 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
             case GET_SEQUENCE ->
                 reply.setSequenceReply(SequenceReply.newBuilder().setSequence(feed.getSequence()));
             case COMMAND -> reply.setOutcome(operations.executeCommand(message.getCommand()));
-            case GET_OVERVIEW -> reply.setOverview(overviews.get());
+            case GET_INGRESS_USAGE -> reply.setIngressUsage(requests.getIngressUsage());
+case GET_OVERVIEW -> reply.setOverview(overviews.get());
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
             default ->
                 reply.setOutcome(RequestHandler.buildError(

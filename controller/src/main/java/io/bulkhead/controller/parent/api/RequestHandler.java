@@ -1,4 +1,10 @@
 package io.bulkhead.controller.parent.api;
+import io.bulkhead.model.FlowState;
+import java.util.List;
+import io.bulkhead.protocol.IngressUsage;
+import io.bulkhead.model.FlowLimits;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Children;
 
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
@@ -23,7 +29,14 @@ public final class RequestHandler {
     /** With more writes or updates than this outstanding, changes are turned away rather than queued. */
     private static final int MAX_BACKLOG = 200_000;
 
-    private final BoundaryTopology topology;
+    /**
+ * The limit for a batch that changes stored flows, which a client can repeat faster than they install. It is a few
+ * seconds of work, so a client that waits for Retry-After leaves the controller busy.
+ */
+private static final int MAX_BATCH_BACKLOG = 50_000;
+
+private final BoundaryTopology topology;
+private final Children children;
     private final FlowTable flows;
     private final UpdateEngine engine;
     private final LogBatch batch;
@@ -33,34 +46,43 @@ public final class RequestHandler {
         flows = context.flows();
         batch = context.batch();
         this.engine = engine;
+children = context.children();
     }
 
     /** The reply must not be sent before this step is committed. */
     public SubmitReply handleSubmit(Submit submit) {
-        boolean isOverloaded = engine.getQueuedCount() + batch.getUncommittedWriteCount() > MAX_BACKLOG;
-        SubmitReply.Builder reply = SubmitReply.newBuilder();
-        for (FlowChange change : submit.getChangesList()) {
-            reply.addOutcomes(
-                    isOverloaded
-                            ? buildError(
-                                    Outcome.Code.OVERLOADED,
-                                    "",
-                                    "",
-                                    "more than " + MAX_BACKLOG + " changes are waiting")
-                            : handleChange(change, submit.getDryRun()));
-        }
-        return reply.build();
-    }
+        int backlog = engine.getQueuedCount() + batch.getUncommittedWriteCount();
+boolean isOverloaded = backlog > MAX_BACKLOG || (backlog > MAX_BATCH_BACKLOG && submit.getChangesCount() > 1 && submit.getChangesList().stream().anyMatch(this::changesStoredFlow));
+FlowQuota quota = new FlowQuota(submit, flows.countFlows(FlowState.PENDING) + flows.countFlows(FlowState.INSTALLED) + flows.countFlows(FlowState.REFUSED));
+SubmitReply.Builder reply = SubmitReply.newBuilder();
+for (FlowChange change : submit.getChangesList()) {
+reply.addOutcomes(isOverloaded ? buildError(Outcome.Code.OVERLOADED, "", "", backlog + " changes are waiting") : handleChange(change, submit.getDryRun(), quota));
+}
+return reply.build();
+}
 
-    private Outcome handleChange(FlowChange change, boolean isDryRun) {
+IngressUsage getIngressUsage() {
+IngressUsage.Builder usage = IngressUsage.newBuilder();
+for (Child child : children.getAll()) {
+usage.addEntriesBuilder().setDomain(child.id).setFlowCount(child.ingressFlows.size()).setMaxFlowCount(FlowQuota.getMaxFlowCount(child));
+}
+return usage.build();
+}
+
+private boolean changesStoredFlow(FlowChange change) {
+Flow stored = flows.findById(change.hasPut() ? change.getPut().getId() : change.getDelete());
+return stored != null && !stored.getSpec().equals(change.getPut());
+}
+
+private Outcome handleChange(FlowChange change, boolean isDryRun, FlowQuota quota) {
         try {
-            return change.hasPut() ? handlePut(change, isDryRun) : handleDelete(change, isDryRun);
+            return change.hasPut() ? handlePut(change, isDryRun, quota) : handleDelete(change, isDryRun);
         } catch (InvalidFieldException e) {
             return buildError(Outcome.Code.INVALID, e.getField(), e.getValue(), e.getDetail());
         }
     }
 
-    private Outcome handlePut(FlowChange change, boolean isDryRun) {
+    private Outcome handlePut(FlowChange change, boolean isDryRun, FlowQuota quota) {
         FlowSpec spec = FlowSpecs.validate(change.getPut());
         checkNames(spec);
         EndpointEntry source = Objects.requireNonNull(topology.findEndpoint(spec.getSource()));
@@ -84,15 +106,16 @@ public final class RequestHandler {
             return buildDuplicate(spec, oppositeMatch);
         }
         flows.groups.checkMemberCount(spec.getDiversityGroup(), live);
-        if (isDryRun) {
-            return buildAcceptance(0);
-        }
-        return buildAcceptance(
-                sameMatch != null
-                                && sameMatch.source.equals(source)
-                                && sameMatch.getSpec().getBidirectional() == spec.getBidirectional()
-                        ? engine.requests.modifyFlow(sameMatch, spec)
-                        : engine.requests.createFlow(spec));
+        Flow flow = sameMatch != null && sameMatch.source.equals(source) && sameMatch.getSpec().getBidirectional() == spec.getBidirectional() ? sameMatch : null;
+if (flow == null) {
+Child ingress = children.getChild(source.getDomain());
+Outcome rejection = quota.tryAddFlow(spec.getBidirectional() ? List.of(ingress, children.getChild(destination.getDomain())) : List.of(ingress));
+if (rejection != null) { return rejection; }
+} else if (quota.isFull() && spec.getExcludeDomainsCount() > Math.max(FlowLimits.EXCLUSIONS_PER_FLOW, flow.getSpec().getExcludeDomainsCount())) {
+return quota.createTotalRejection();
+}
+if (isDryRun) { return buildAcceptance(0); }
+return buildAcceptance(flow == null ? engine.requests.createFlow(spec) : engine.requests.modifyFlow(flow, spec));
     }
 
     private Outcome handleDelete(FlowChange change, boolean isDryRun) {

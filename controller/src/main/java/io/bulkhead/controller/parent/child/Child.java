@@ -33,6 +33,7 @@ public final class Child {
 
     private long sessionLostNs;
     private long lastFlowStatusNs;
+private long maxHeapBytes;
     private List<ChildAlarm> alarms = List.of();
 
     /** What a region says of the domains in it, unchecked. */
@@ -82,7 +83,12 @@ public final class Child {
         this.lastFlowStatusNs = lastFlowStatusNs;
     }
 
-    public List<ChildAlarm> getAlarms() {
+    /** Returns what its last Hello said, or 0. */
+public long getMaxHeapBytes() { return maxHeapBytes; }
+
+public void setMaxHeapBytes(long maxHeapBytes) { this.maxHeapBytes = maxHeapBytes; }
+
+public List<ChildAlarm> getAlarms() {
         return alarms;
     }
 

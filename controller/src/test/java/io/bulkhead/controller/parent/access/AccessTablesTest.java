@@ -1,4 +1,7 @@
 package io.bulkhead.controller.parent.access;
+import io.bulkhead.protocol.StoredReply;
+import io.bulkhead.protocol.GatewayMessage;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each table stays within its limit, and a new leader continues from what the previous one wrote. */
 class AccessTablesTest {
-    private static final long MAX_REPLY_BYTES = 8 << 20;
+    private static final long MIN_REPLY_BYTES = 8 << 20;
 
     private static final String LONG_TEXT = "x".repeat(100_000);
 
@@ -35,7 +38,9 @@ class AccessTablesTest {
     private final StoreContents store =
             table -> tables.computeIfAbsent(table, unused -> new Long2ObjectOpenHashMap<>());
 
-    @Test
+    private long timeNs;
+
+@Test
     void revocationSurvivesFailover() {
         TokenRecord token = TokenRecord.newBuilder().setName("alice").build();
         TokenTable first = new TokenTable(store, this::applyWrite);
@@ -50,20 +55,51 @@ class AccessTablesTest {
     }
 
     @Test
-    void newLeaderRepeatsRepliesAndEvictsOldestFirst() {
-        LeaderMessage reply = LeaderMessage.newBuilder()
-                .setOutcome(Outcome.newBuilder().setDetail(LONG_TEXT))
-                .build();
-        for (long key = 100; key > 0; key--) {
-            new ReplyCache(store, this::applyWrite, MAX_REPLY_BYTES).addReply(createCaller(key), reply);
+    void keepsEveryReplyForRetentionTimeAndRefusesBatchesFirst() {
+        LeaderMessage reply = LeaderMessage.newBuilder().setOutcome(Outcome.newBuilder().setDetail(LONG_TEXT)).build();
+        GatewayMessage.Builder request = GatewayMessage.newBuilder();
+        request.getSubmitBuilder().addChangesBuilder();
+        GatewayMessage single = request.build();
+        request.getSubmitBuilder().addChangesBuilder();
+        GatewayMessage batch = request.build();
+        ReplyCache first = createReplyCache();
+        long lastKey = 0;
+        while (first.hasCapacityFor(batch)) {
+            first.addReply(createCaller(--lastKey), reply);
+            first.evictExpiredReplies();
         }
+        assertThat(first.hasCapacityFor(single)).isTrue();
+        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(ReplyCache.MAX_BATCH_BYTES + LONG_TEXT.length());
 
-        ReplyCache cache = new ReplyCache(store, this::applyWrite, MAX_REPLY_BYTES);
+        timeNs += Duration.ofDays(1).toNanos();
+        ReplyCache second = createReplyCache();
+        timeNs += ReplyCache.RETENTION_MS * 1_000_000;
+        second.evictExpiredReplies();
+        assertThat(second.findReply(createCaller(-1))).isEqualTo(reply);
+        assertThat(second.hasCapacityFor(batch)).isFalse();
 
-        assertThat(cache.findReply(createCaller(1))).isEqualTo(reply);
-        assertThat(cache.findReply(createCaller(80))).isEqualTo(reply);
-        assertThat(cache.findReply(createCaller(100))).isNull();
-        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(MAX_REPLY_BYTES);
+        timeNs += 1_000_000;
+        second.evictExpiredReplies();
+        assertThat(second.hasCapacityFor(batch)).isTrue();
+        assertThat(second.findReply(createCaller(-1))).isNull();
+        assertThat(second.findReply(createCaller(lastKey + 80))).isEqualTo(reply);
+        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(MIN_REPLY_BYTES);
+    }
+
+    @Test
+    void storesBatchReplyInOneBytePerChangeAndReadsUnencodedOne() {
+        LeaderMessage.Builder builder = LeaderMessage.newBuilder();
+        for (int index = 0; index < 2_500; index++) {
+            builder.getSubmitReplyBuilder().addOutcomesBuilder().setRevision(1_000_000 + index - 3 * (index % 2));
+            builder.getSubmitReplyBuilder().addOutcomesBuilder().setCode(Outcome.Code.FLOW_LIMIT).setDetail("domain " + index % 3);
+        }
+        LeaderMessage reply = builder.build();
+        createReplyCache().addReply(createCaller(1), reply);
+        assertThat(countBytes(AccessTable.REPLIES)).isLessThan(5_100);
+        applyWrite(AccessTable.REPLIES.createWrite(2, StoredReply.newBuilder().setReply(reply.toByteString()).build()));
+
+        assertThat(createReplyCache().findReply(createCaller(1))).isEqualTo(reply);
+        assertThat(createReplyCache().findReply(createCaller(2))).isEqualTo(reply);
     }
 
     @Test
@@ -156,7 +192,9 @@ class AccessTablesTest {
         assertThat(AccessTable.HISTORIES.getEntries(store)).isEmpty();
     }
 
-    private void applyWrite(Write write) {
+    private ReplyCache createReplyCache() { return new ReplyCache(store, this::applyWrite, MIN_REPLY_BYTES, () -> timeNs); }
+
+private void applyWrite(Write write) {
         MessageLite value = write.value();
         if (value == null) {
             store.getTable(write.table()).remove(write.key());

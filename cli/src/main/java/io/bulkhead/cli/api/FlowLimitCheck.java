@@ -1,0 +1,45 @@
+package io.bulkhead.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.bulkhead.client.BulkheadClient;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.bulkhead.model.FlowSpec;
+
+/** Refuses an import as a whole if the API would reject its last flows for lack of memory. */
+final class FlowLimitCheck {
+    private FlowLimitCheck() {}
+
+    static void checkLimits(BulkheadClient client, List<FlowSpec> newFlows) throws IOException {
+        JsonNode limits = client.getJson("/v1/limits", Map.of());
+        checkLimit(limits, newFlows.size(), "", "the parent's replicas and the gateways");
+        Map<String, String> domainsByEndpoint = new HashMap<>();
+        for (JsonNode endpoint : client.getJson("/v1/endpoints", Map.of()).path("endpoints")) {
+            domainsByEndpoint.put(endpoint.path("id").asText(), endpoint.path("domain").asText());
+        }
+        Multiset<String> ingressDomains = HashMultiset.create();
+        for (FlowSpec spec : newFlows) {
+            ingressDomains.add(domainsByEndpoint.getOrDefault(spec.getSource(), ""));
+            if (spec.getBidirectional()) {
+                ingressDomains.add(domainsByEndpoint.getOrDefault(spec.getDestination(), ""));
+            }
+        }
+        for (JsonNode limit : limits.path("domains")) {
+            String id = limit.path("id").asText();
+            checkLimit(limit, ingressDomains.count(id), " that start in " + id, "the replicas of " + id);
+        }
+    }
+
+    private static void checkLimit(JsonNode limit, int newCount, String scope, String processes) throws IOException {
+        int storedCount = limit.path("flow_count").asInt();
+        int maxCount = limit.path("max_flow_count").asInt();
+        if (newCount > 0 && newCount > maxCount - storedCount) {
+            throw new IOException("nothing was imported: " + newCount + " new and " + storedCount + " stored flows" + scope
+                    + " exceed the limit of " + maxCount + "; raise the heap limit of " + processes);
+        }
+    }
+}
