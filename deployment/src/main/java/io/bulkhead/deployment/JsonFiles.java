@@ -1,4 +1,5 @@
 package io.bulkhead.deployment;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -41,16 +42,21 @@ public final class JsonFiles {
             String field = e.getPath().stream()
                     .map(step -> step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName())
                     .collect(Collectors.joining());
-            String problem = e.getCause() instanceof IllegalArgumentException cause
-                    ? cause.getMessage()
-                    : e.getOriginalMessage();
-            throw new IOException(file + ": $" + field + ": " + problem, e);
+            
+            throw new IOException(file + ": $" + field + ": " + describeError(e), e);
         } catch (JsonProcessingException e) {
             throw new IOException(file + ", line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage(), e);
         }
     }
 
-    /** Writes a file that only its owner can read. */
+    private static String describeError(JsonMappingException error) {
+if (error.getCause() instanceof IllegalArgumentException cause) { return String.valueOf(cause.getMessage()); }
+if (error instanceof UnrecognizedPropertyException) { return "is not a field of this version; correct its name, or run the version of Bulkhead that wrote the file"; }
+return error.getOriginalMessage().contains(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES.name())
+ ? "is missing; if a version before 0.2.0 wrote the file, run 'bulkhead init' again" : error.getOriginalMessage();
+}
+
+/** Writes a file that only its owner can read. */
     public static void write(Path file, Object value) throws IOException {
         PrivateFiles.write(file, MAPPER.writeValueAsBytes(value));
     }

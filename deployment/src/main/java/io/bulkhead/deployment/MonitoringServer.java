@@ -1,4 +1,7 @@
 package io.bulkhead.deployment;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -29,9 +32,18 @@ public final class MonitoringServer implements AutoCloseable {
         Object getStatus();
     }
 
-    private final Consumer<PrometheusRegistry> registerMetrics;
+    /** A request holds a thread from its first byte. The server closes a connection that gets none. */
+private static final int MAX_THREAD_COUNT = 128;
+
+static {
+// In seconds. The JDK's server has no other way to set its timeouts.
+System.setProperty("sun.net.httpserver.maxReqTime", "10");
+System.setProperty("sun.net.httpserver.maxRspTime", "60");
+}
+
+private final Consumer<PrometheusRegistry> registerMetrics;
     private final HttpServer server;
-    private final ExecutorService executor = Executors.newFixedThreadPool(2, new DefaultThreadFactory("http", true));
+    private final ExecutorService executor = new ThreadPoolExecutor(0, MAX_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new DefaultThreadFactory("http", true));
     private @Nullable MetricsHandler metricsHandler;
 
     /** {@code registerMetrics} runs at the first scrape, so that a start does not load the metrics library and JMX. */

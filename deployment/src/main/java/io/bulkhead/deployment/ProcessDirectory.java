@@ -1,4 +1,6 @@
 package io.bulkhead.deployment;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 
 import com.google.protobuf.MessageLite;
 import io.bulkhead.model.DomainInventory;
@@ -40,7 +42,19 @@ public Path getInventoryFile() {
         JsonFiles.write(getConfigFile(), config);
     }
 
-    public Credentials loadCredentials() throws IOException {
+    /** Has native libraries unpacked here if the temporary directory is mounted noexec. Must precede their first use. */
+public void selectNativeLibraryDirectory() throws IOException {
+Path probe = Files.createTempFile("bulkhead", null, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+boolean isExecutable = Files.isExecutable(probe);
+Files.delete(probe);
+if (!isExecutable) {
+for (String library : List.of("io.netty", "org.apache.ratis.thirdparty.io.netty", "org.conscrypt")) {
+System.getProperties().putIfAbsent(library + ".native.workdir", path.toAbsolutePath().toString());
+}
+}
+}
+
+public Credentials loadCredentials() throws IOException {
         return Credentials.load(getCredentialsDirectory());
     }
 

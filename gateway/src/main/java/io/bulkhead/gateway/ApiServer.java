@@ -116,7 +116,7 @@ Tokens tokens = new Tokens(config.tokens(), parent, revokedTokens, clock);
         new ReoptimizationResource(parent, sender).bindOperations(api);
         new WhatIfResource(parent, sender, domains).bindOperations(api);
         new TraceResource(parent, sender, domains).bindOperations(api);
-        new AlarmResource(parent, sender).bindOperations(api);
+        new AlarmResource(parent, sender, domains).bindOperations(api);
         new TokenResource(parent, sender, tokens, clock).bindOperations(api);
         new LimitResource(parent).bindOperations(api);
 new AuditResource(parent).bindOperations(api);

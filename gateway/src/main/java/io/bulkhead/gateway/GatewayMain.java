@@ -14,7 +14,8 @@ public final class GatewayMain {
     }
 
     public static void serveUntilTerminated(ProcessDirectory directory) throws IOException, InterruptedException {
-        Gateway.start(directory);
+        directory.selectNativeLibraryDirectory();
+Gateway.start(directory);
         Thread.currentThread().join();
     }
 }

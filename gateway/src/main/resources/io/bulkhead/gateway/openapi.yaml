@@ -843,6 +843,17 @@ components:
         acknowledged_by: {type: string, nullable: true}
         acknowledged_at_ms: {type: integer, format: int64, nullable: true}
         cleared_at_ms: {type: integer, format: int64, nullable: true}
+        elements:
+          type: array
+          description: Up to 100 interior elements that the alarm is about. Empty unless their domain shares its interior and answers.
+          items: {$ref: "#/components/schemas/AlarmElement"}
+
+    AlarmElement:
+      type: object
+      required: [id, detail]
+      properties:
+        id: {type: string, description: "A switch, link or endpoint."}
+        detail: {type: string}
 
     Role: {type: string, enum: [viewer, operator, admin]}
 

@@ -1,4 +1,5 @@
 package io.bulkhead.cli.api;
+import java.util.List;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.client.BulkheadClient;
@@ -30,9 +31,12 @@ public final class AlarmCommand {
                             .addColumn("KIND", Table.selectText("kind"))
                             .addColumn("SUBJECT", Table.selectText("subject"))
                             .addColumn("ACKNOWLEDGED BY", Table.selectText("acknowledged_by"))
-                            .addColumn("DETAIL", Table.selectText("detail")));
-            return 0;
-        }
+                            .addColumn("DETAIL", ListAlarms::formatDetail)); return 0; }
+
+private static String formatDetail(JsonNode alarm) {
+List<String> ids = alarm.path("elements").findValuesAsText("id");
+return alarm.path("detail").asText() + (ids.isEmpty() ? "" : " (" + String.join(", ", ids) + ")");
+}
     }
 
     @Command(name = "acknowledge", description = "Record that you know of an alarm. It clears when its condition ends.")

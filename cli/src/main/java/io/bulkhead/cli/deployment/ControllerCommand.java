@@ -1,4 +1,5 @@
 package io.bulkhead.cli.deployment;
+import io.bulkhead.deployment.ProcessDirectory;
 
 import io.bulkhead.node.ControllerProcess;
 import io.bulkhead.node.DomainFactory;
@@ -15,7 +16,8 @@ public final class ControllerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ControllerProcess.run(directory, DomainFactory.STANDARD);
+        new ProcessDirectory(directory).selectNativeLibraryDirectory();
+ControllerProcess.run(directory, DomainFactory.STANDARD);
         return 0;
     }
 }

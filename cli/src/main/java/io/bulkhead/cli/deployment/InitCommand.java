@@ -58,7 +58,7 @@ public final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Network network = NetworkFile.read(networkFile);
+        Network network = NetworkChecks.readNetwork(networkFile);
         HostList hosts = placement.readHosts(network);
         Set<String> externalDomains = placement.getExternalDomains(network);
         Inventories split = splitNetwork(network);

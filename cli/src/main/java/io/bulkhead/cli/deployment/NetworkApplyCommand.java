@@ -50,7 +50,7 @@ final class NetworkApplyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Network network = NetworkFile.read(networkFile);
+        Network network = NetworkChecks.readNetwork(networkFile);
         HostList hosts = placement.readHosts(network);
         Deployment deployment = Deployment.open(directory);
         PrintWriter output = spec.commandLine().getOut();

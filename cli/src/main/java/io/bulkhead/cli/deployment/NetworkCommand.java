@@ -21,7 +21,7 @@ public final class NetworkCommand {
     @Command(name = "validate", description = "Checks a network file, and prints its size.")
     void validateNetwork(@Parameters(paramLabel = "NETWORK", description = "The network.json file.") Path file)
             throws IOException {
-        Network network = NetworkFile.read(file);
+        Network network = NetworkChecks.readNetwork(file);
         spec.commandLine()
                 .getOut()
                 .printf(

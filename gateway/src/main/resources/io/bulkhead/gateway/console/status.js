@@ -52,6 +52,7 @@ export function showAlarms(alarms, onAcknowledge) {
         createElement("button", { disabled: !onAcknowledge, onclick: () => onAcknowledge(alarm.id) }, "Acknowledge"),
       createElement("strong", {}, `${alarm.kind} ${alarm.subject}`),
       createElement("div", {}, alarm.detail),
+      ...alarm.elements.map(({ id, detail }) => createHint(`${id}: ${detail}`)),
       createElement(
         "div",
         { className: "hint" },

@@ -34,7 +34,7 @@ public final class Network {
     private final IdIndex endpointIndex;
     private final Map<String, List<Link>> srlgLinks = new LinkedHashMap<>();
 
-    /** Throws an {@link IllegalArgumentException} that names the first invalid element, field and value. */
+    /** Throws an {@link IllegalArgumentException} that names the invalid elements, fields and values. */
     public Network(List<Domain> domains, List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
         this(domains, switches, links, endpoints, 0);
     }
@@ -47,7 +47,9 @@ public final class Network {
         linkIndex = new IdIndex("link", links, Link::id);
         endpointIndex = new IdIndex("endpoint", endpoints, Endpoint::id);
         checkDomains(domains, domainIndex);
-        checkReferences(switches, links, endpoints);
+        ElementErrors errors = new ElementErrors();
+checkReferences(switches, links, endpoints, errors);
+errors.throwIfAny();
 
         List<NumberPool> ports = reservePorts(switches, links, endpoints);
         this.domains = List.copyOf(domains);
@@ -161,11 +163,14 @@ public final class Network {
         }
     }
 
-    private void checkReferences(List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
-        for (Switch element : switches) {
-            domainIndex.checkReference("switch " + element.id(), "domain", element.domain());
-        }
-        for (Link link : links) {
+    private void checkReferences(List<Switch> switches, List<Link> links, List<Endpoint> endpoints, ElementErrors errors) {
+for (Switch element : switches) { errors.runCheck("", () -> domainIndex.checkReference("switch " + element.id(), "domain", element.domain())); }
+for (Link link : links) { errors.runCheck("", () -> checkLink(link)); }
+Map<Integer, String> endpointsByIp = new HashMap<>();
+for (Endpoint endpoint : endpoints) { errors.runCheck("", () -> checkEndpoint(endpoint, endpointsByIp)); }
+}
+
+private void checkLink(Link link) {
             String owner = "link " + link.id();
             switchIndex.checkReference(owner, "a", link.a());
             switchIndex.checkReference(owner, "b", link.b());
@@ -173,9 +178,9 @@ public final class Network {
                 throw new IllegalArgumentException(owner + ": b=\"" + link.b() + "\"; expected another switch than a");
             }
             link.srlgs().forEach(srlg -> IdIndex.checkSyntax(owner + ": srlgs", srlg));
-        }
-        Map<Integer, String> endpointsByIp = new HashMap<>();
-        for (Endpoint endpoint : endpoints) {
+}
+
+private void checkEndpoint(Endpoint endpoint, Map<Integer, String> endpointsByIp) {
             String owner = "endpoint " + endpoint.id();
             switchIndex.checkReference(owner, "switch", endpoint.switchId());
             String other = endpointsByIp.putIfAbsent(endpoint.ip(), endpoint.id());
@@ -183,10 +188,9 @@ public final class Network {
                 throw new IllegalArgumentException(
                         owner + ": ip=\"" + Addresses.formatIp(endpoint.ip()) + "\" belongs to endpoint " + other);
             }
-        }
-    }
+}
 
-    private List<NumberPool> reservePorts(List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
+private List<NumberPool> reservePorts(List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
         List<NumberPool> ports =
                 switches.stream().map(element -> new NumberPool(1)).toList();
         for (Link link : links) {

@@ -1,4 +1,6 @@
 package io.bulkhead.model.network;
+import java.util.function.Function;
+import java.util.ArrayList;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -35,11 +37,7 @@ public final class NetworkFile {
      */
     public static Network read(Path file) throws IOException {
         return JsonFiles.readObject(file, fields -> {
-            Network network = new Network(
-                    fields.getObjects("domains", NetworkFile::parseDomain),
-                    fields.getObjects("switches", NetworkFile::parseSwitch),
-                    fields.getObjects("links", NetworkFile::parseLink),
-                    fields.getObjects("endpoints", NetworkFile::parseEndpoint));
+            Network network = parseElements(fields);
             return fields.has("audit_log_mib")
                     ? network.withAuditLogMib(fields.getInt("audit_log_mib", 1, MAX_AUDIT_LOG_MIB))
                     : network;
@@ -59,7 +57,28 @@ public final class NetworkFile {
         JsonFiles.writeObject(file, root);
     }
 
-    private static Domain parseDomain(JsonFields fields) {
+    private static Network parseElements(JsonFields fields) {
+ElementErrors errors = new ElementErrors();
+List<Domain> domains = parseArray(fields, "domains", NetworkFile::parseDomain, errors);
+List<Switch> switches = parseArray(fields, "switches", NetworkFile::parseSwitch, errors);
+// Otherwise each reference to an invalid domain or switch would be reported too.
+boolean canCheckReferences = errors.isEmpty();
+List<Link> links = parseArray(fields, "links", NetworkFile::parseLink, errors);
+List<Endpoint> endpoints = parseArray(fields, "endpoints", NetworkFile::parseEndpoint, errors);
+if (canCheckReferences && !errors.isEmpty()) { errors.runCheck("", () -> new Network(domains, switches, links, endpoints)); }
+errors.throwIfAny();
+return new Network(domains, switches, links, endpoints);
+}
+
+/** Returns the valid elements. */
+private static <T> List<T> parseArray(JsonFields fields, String name, Function<JsonFields, T> parser, ElementErrors errors) {
+List<T> elements = new ArrayList<>();
+int index = 0;
+for (JsonFields element : fields.getObjects(name, Function.identity())) { errors.runCheck(name + "[" + index++ + "]: ", () -> elements.add(parser.apply(element))); }
+return elements;
+}
+
+private static Domain parseDomain(JsonFields fields) {
         String kind = fields.has("kind") ? fields.getString("kind").toLowerCase(Locale.ROOT) : null;
         if (kind != null && !DOMAIN_KINDS.contains(kind)) {
             throw fields.reject("kind", "one of " + DOMAIN_KINDS);
