@@ -101,9 +101,11 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     }
 
     /** Thread-safe. Returns the heap limit that all replicas but one have at least, or 0 before the first session. */
-public long getMaxHeapBytes() { return links.getMaxHeapBytes(); }
+    public long getMaxHeapBytes() {
+        return links.getMaxHeapBytes();
+    }
 
-/** Must be called every {@link #TICK_INTERVAL_MS}. A session that has ended is replaced only here. */
+    /** Must be called every {@link #TICK_INTERVAL_MS}. A session that has ended is replaced only here. */
     public void tick() {
         if (session != null) {
             session.checkProgress();

@@ -27,7 +27,7 @@ final class ReplicaLinks {
 
     private final Map<Connection<SignedInput>, Link> links = new LinkedHashMap<>();
     private volatile List<Connection<SignedInput>> connections = List.of();
-private volatile long maxHeapBytes;
+    private volatile long maxHeapBytes;
 
     /** Replaces any other connection to {@code replica}, so that no replica counts twice. */
     void addConnection(Connection<SignedInput> connection, String replica) {
@@ -54,13 +54,23 @@ private volatile long maxHeapBytes;
 
     void setOffer(Connection<SignedInput> connection, Offer offer) {
         Objects.requireNonNull(links.get(connection)).offer = offer;
-// The second smallest of three or four is at least one honest replica's, and at most another's.
-long[] heapSizes = links.values().stream().mapToLong(link -> link.offer.getMaxHeapBytes()).filter(size -> size > 0).sorted().toArray();
-if (heapSizes.length > QUORUM_SIZE) { maxHeapBytes = heapSizes[1]; } else if (heapSizes.length == QUORUM_SIZE && maxHeapBytes == 0) { maxHeapBytes = heapSizes[0]; }
-}
+        // The second smallest of three or four is at least one honest replica's, and at most another's.
+        long[] heapSizes = links.values().stream()
+                .mapToLong(link -> link.offer.getMaxHeapBytes())
+                .filter(size -> size > 0)
+                .sorted()
+                .toArray();
+        if (heapSizes.length > QUORUM_SIZE) {
+            maxHeapBytes = heapSizes[1];
+        } else if (heapSizes.length == QUORUM_SIZE && maxHeapBytes == 0) {
+            maxHeapBytes = heapSizes[0];
+        }
+    }
 
-/** Thread-safe. */
-long getMaxHeapBytes() { return maxHeapBytes; }
+    /** Thread-safe. */
+    long getMaxHeapBytes() {
+        return maxHeapBytes;
+    }
 
     /** Returns the highest generation that a quorum offers, or 0. */
     long findGeneration() {

@@ -66,10 +66,13 @@ public final class Main {
                         && arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
                 .toList();
-        try { System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments)); } catch (OutOfMemoryError e) {
-System.err.println("bulkhead: the heap of " + (Runtime.getRuntime().maxMemory() >> 20) + " MiB is too small (" + e.getMessage() + "); raise it with -Xmx in BULKHEAD_JAVA_OPTIONS");
-System.exit(CommandLine.ExitCode.SOFTWARE);
-}
+        try {
+            System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
+        } catch (OutOfMemoryError e) {
+            System.err.println("bulkhead: the heap of " + (Runtime.getRuntime().maxMemory() >> 20)
+                    + " MiB is too small (" + e.getMessage() + "); raise it with -Xmx in BULKHEAD_JAVA_OPTIONS");
+            System.exit(CommandLine.ExitCode.SOFTWARE);
+        }
     }
 
     static CommandLine createCommandLine() {

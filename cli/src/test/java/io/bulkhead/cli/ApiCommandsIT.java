@@ -1,12 +1,4 @@
 package io.bulkhead.cli;
-import java.util.concurrent.Callable;
-import okhttp3.tls.HandshakeCertificates;
-import okhttp3.tls.Certificates;
-import okhttp3.Response;
-import okhttp3.RequestBody;
-import okhttp3.Request;
-import okhttp3.OkHttpClient;
-import io.bulkhead.client.ClientConfig;
 
 import static io.bulkhead.cli.TestDeployment.runCommand;
 import static io.bulkhead.cli.TestDeployment.tryCommand;
@@ -15,10 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.cli.TestDeployment.Result;
 import io.bulkhead.client.ApiJson;
+import io.bulkhead.client.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import okhttp3.tls.Certificates;
+import okhttp3.tls.HandshakeCertificates;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -169,23 +169,35 @@ final class ApiCommandsIT {
     }
 
     @Test
-void lateRetryDoesNotRepeatInteriorDrain() throws IOException {
-ClientConfig config = ClientConfig.readFile(root.resolve("lab/client.json"));
-HandshakeCertificates trust = new HandshakeCertificates.Builder().addTrustedCertificate(Certificates.decodeCertificatePem(Files.readString(config.caFile()))).build();
-OkHttpClient client = new OkHttpClient.Builder().sslSocketFactory(trust.sslSocketFactory(), trust.trustManager()).build();
-Request drain = new Request.Builder().url(config.urls().get(0) + "/v1/drains/link/carrier-ring-1?domain=carrier")
-.header("Authorization", "Bearer " + config.token()).header("Idempotency-Key", "drain").put(RequestBody.create(new byte[0])).build();
-Callable<Boolean> attempt = () -> { try (Response response = client.newCall(drain).execute()) { return response.code() == 204; } };
-TestDeployment.waitUntil("the drain is accepted", attempt);
-assertThat(runApiCommand(0, "drain list")).contains("carrier-ring-1");
-runApiCommand(0, "drain end link carrier-ring-1 --domain carrier");
+    void lateRetryDoesNotRepeatInteriorDrain() throws IOException {
+        ClientConfig config = ClientConfig.readFile(root.resolve("lab/client.json"));
+        HandshakeCertificates trust = new HandshakeCertificates.Builder()
+                .addTrustedCertificate(Certificates.decodeCertificatePem(Files.readString(config.caFile())))
+                .build();
+        OkHttpClient client = new OkHttpClient.Builder()
+                .sslSocketFactory(trust.sslSocketFactory(), trust.trustManager())
+                .build();
+        Request drain = new Request.Builder()
+                .url(config.urls().get(0) + "/v1/drains/link/carrier-ring-1?domain=carrier")
+                .header("Authorization", "Bearer " + config.token())
+                .header("Idempotency-Key", "drain")
+                .put(RequestBody.create(new byte[0]))
+                .build();
+        Callable<Boolean> attempt = () -> {
+            try (Response response = client.newCall(drain).execute()) {
+                return response.code() == 204;
+            }
+        };
+        TestDeployment.waitUntil("the drain is accepted", attempt);
+        assertThat(runApiCommand(0, "drain list")).contains("carrier-ring-1");
+        runApiCommand(0, "drain end link carrier-ring-1 --domain carrier");
 
-TestDeployment.waitUntil("the retry is answered", attempt);
+        TestDeployment.waitUntil("the retry is answered", attempt);
 
-assertThat(runApiCommand(0, "drain list")).doesNotContain("carrier-ring-1");
-}
+        assertThat(runApiCommand(0, "drain list")).doesNotContain("carrier-ring-1");
+    }
 
-@Test
+    @Test
     void createsAndRevokesToken() {
         assertThat(runApiCommand(0, "token create dashboard --role viewer --lifetime 8h")
                         .strip())

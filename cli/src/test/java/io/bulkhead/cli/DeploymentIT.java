@@ -1,43 +1,32 @@
 package io.bulkhead.cli;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Map;
 
 import static io.bulkhead.cli.TestDeployment.TIMEOUT;
 import static io.bulkhead.cli.TestDeployment.runCommand;
 import static io.bulkhead.cli.TestDeployment.tryCommand;
 import static io.bulkhead.cli.TestDeployment.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.ClientConfig;
 import io.bulkhead.client.Flow;
 import io.bulkhead.deployment.ProcessNames;
-import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.dataplane.EmulatedNetwork;
-import io.bulkhead.lab.dataplane.HostStarter;
 import io.bulkhead.lab.dataplane.LabClock;
-import io.bulkhead.lab.dataplane.SoftwareNetwork;
-import io.bulkhead.lab.dataplane.StateDirectory;
 import io.bulkhead.lab.process.Directories;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.io.JsonFiles;
-import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.NetworkFile;
-import io.bulkhead.softswitch.core.SwitchLimits;
-import io.bulkhead.softswitch.host.HostLayout;
-import io.bulkhead.transport.Address;
 import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -70,8 +59,6 @@ final class DeploymentIT {
             "{\"id\": \"rtu\", \"switch\": \"east-3\", \"port\": 9, \"ip\": \"10.99.0.3\"},";
 
     private final PortAllocator ports = new PortAllocator();
-
-    
 
     private Path root;
     private Path directory;
@@ -119,7 +106,7 @@ final class DeploymentIT {
     void stopProcesses() throws IOException {
         servers.close();
         ports.close();
-        
+
         client.close();
         switches.close();
     }
@@ -190,11 +177,14 @@ final class DeploymentIT {
         servers.waitUntilReady(PARENTS);
         Flow saved = installAnotherFlow();
 
-        String secret = client.sendJson("POST", "/v1/tokens", Map.of("name", "leaked", "role", "admin")).path("secret").asText();
-runCommand("backup", servers.deployment.getProcess(findLeader()).path(), root.resolve("parent.backup"));
-client.sendJson("DELETE", "/v1/tokens/leaked", null);
-List<String> gateways = servers.listServers().stream().filter(ProcessNames::isGateway).toList();
-servers.stop(gateways);
+        String secret = client.sendJson("POST", "/v1/tokens", Map.of("name", "leaked", "role", "admin"))
+                .path("secret")
+                .asText();
+        runCommand("backup", servers.deployment.getProcess(findLeader()).path(), root.resolve("parent.backup"));
+        client.sendJson("DELETE", "/v1/tokens/leaked", null);
+        List<String> gateways =
+                servers.listServers().stream().filter(ProcessNames::isGateway).toList();
+        servers.stop(gateways);
         servers.stop(PARENTS);
         for (String name : PARENTS) {
             Directories.deleteTree(servers.deployment.getProcess(name).getDataDirectory());
@@ -202,19 +192,22 @@ servers.stop(gateways);
         }
 
         servers.start(PARENTS);
-servers.start(gateways);
+        servers.start(gateways);
 
         installAnotherFlow();
         assertThat(client.getFlow(saved.id(), Duration.ZERO).revision()).isEqualTo(saved.revision());
-ClientConfig config = ClientConfig.readFile(servers.deployment.getClientFile());
-try (BulkheadClient revoked = new BulkheadClient(new ClientConfig(config.urls(), secret, config.caFile()), TIMEOUT)) {
-assertThatThrownBy(revoked::getStatus).hasMessageContaining("the token is revoked");
-}
-assertThat(client.getJson("/v1/audit", Map.of()).toString()).containsSubsequence("token.revoke", "backup.restore", "token.create");
-runCommand("backup", servers.deployment.getProcess("controller-west-1").path(), root.resolve("west.backup"));
-for (String backup : List.of("parent.backup", "west.backup")) {
-assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(backup)))).isEqualTo("rw-------");
-}
+        ClientConfig config = ClientConfig.readFile(servers.deployment.getClientFile());
+        try (BulkheadClient revoked =
+                new BulkheadClient(new ClientConfig(config.urls(), secret, config.caFile()), TIMEOUT)) {
+            assertThatThrownBy(revoked::getStatus).hasMessageContaining("the token is revoked");
+        }
+        assertThat(client.getJson("/v1/audit", Map.of()).toString())
+                .containsSubsequence("token.revoke", "backup.restore", "token.create");
+        runCommand("backup", servers.deployment.getProcess("controller-west-1").path(), root.resolve("west.backup"));
+        for (String backup : List.of("parent.backup", "west.backup")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(backup))))
+                    .isEqualTo("rw-------");
+        }
     }
 
     @Test
@@ -289,6 +282,4 @@ assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.reso
                 .setMaxLatencyUs(20_000)
                 .build();
     }
-
-    
 }

@@ -1,31 +1,4 @@
 package io.bulkhead.cli;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Optional;
-import java.nio.file.Files;
-import java.io.Writer;
-import io.bulkhead.transport.PortAllocator;
-import io.bulkhead.transport.Address;
-import io.bulkhead.softswitch.host.HostLayout;
-import io.bulkhead.softswitch.core.SwitchLimits;
-import io.bulkhead.model.network.NetworkFile;
-import io.bulkhead.model.network.Network;
-import io.bulkhead.model.io.JsonFiles;
-import io.bulkhead.model.FlowState;
-import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.Diversity;
-import io.bulkhead.lab.process.Directories;
-import io.bulkhead.lab.dataplane.StateDirectory;
-import io.bulkhead.lab.dataplane.SoftwareNetwork;
-import io.bulkhead.lab.dataplane.LabClock;
-import io.bulkhead.lab.dataplane.HostStarter;
-import io.bulkhead.lab.dataplane.EmulatedNetwork;
-import io.bulkhead.lab.Progress;
-import io.bulkhead.client.Flow;
-import io.bulkhead.client.ClientConfig;
-import io.bulkhead.client.BulkheadClient;
-import java.util.Map;
-import java.nio.file.attribute.PosixFilePermissions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -37,11 +10,22 @@ import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.JvmOptions;
 import io.bulkhead.deployment.ProcessNames;
 import io.bulkhead.deployment.Service;
+import io.bulkhead.lab.Progress;
+import io.bulkhead.lab.dataplane.EmulatedNetwork;
+import io.bulkhead.lab.dataplane.HostStarter;
+import io.bulkhead.lab.dataplane.SoftwareNetwork;
+import io.bulkhead.lab.dataplane.StateDirectory;
 import io.bulkhead.lab.process.ProcessGroup;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.softswitch.core.SwitchLimits;
+import io.bulkhead.softswitch.host.HostLayout;
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.PortAllocator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
@@ -50,6 +34,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 
@@ -63,9 +48,9 @@ final class TestDeployment implements AutoCloseable {
     final ProcessGroup processes;
 
     /** A block of its own, since the deployment takes the ports that follow its first. */
-private final PortAllocator switchPorts = new PortAllocator();
+    private final PortAllocator switchPorts = new PortAllocator();
 
-record Result(int exitCode, String output) {}
+    record Result(int exitCode, String output) {}
 
     TestDeployment(Path root) throws IOException {
         deployment = new Deployment(root.resolve("deployment"));
@@ -104,7 +89,9 @@ record Result(int exitCode, String output) {}
             JvmOptions options = isGateway ? JvmOptions.GATEWAY : JvmOptions.DOMAIN;
             processes.launch(
                     name,
-                    Stream.concat(options.getOptions().stream(), Stream.concat(Stream.of("-XX:TieredStopAtLevel=1"), Stream.of(addedOptions)))
+                    Stream.concat(
+                                    options.getOptions().stream(),
+                                    Stream.concat(Stream.of("-XX:TieredStopAtLevel=1"), Stream.of(addedOptions)))
                             .toList(),
                     Main.class,
                     List.of(
@@ -127,10 +114,10 @@ record Result(int exitCode, String output) {}
                                 ? Optional.empty()
                                 : Optional.of("the switches are starting"),
                         TIMEOUT);
-return switches;
+        return switches;
     }
 
-/** Sends SIGTERM, and waits for the exits. */
+    /** Sends SIGTERM, and waits for the exits. */
     void stop(List<String> names) {
         List<ProcessHandle> handles = names.stream()
                 .map(name ->
@@ -164,6 +151,8 @@ return switches;
     }
 
     @Override
-    public void close() throws IOException { processes.close(); switchPorts.close();
+    public void close() throws IOException {
+        processes.close();
+        switchPorts.close();
     }
 }

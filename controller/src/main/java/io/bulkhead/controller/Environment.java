@@ -27,8 +27,10 @@ public interface Environment {
         return Settings.DEFAULTS;
     }
 
-/** Returns this replica's heap limit, or 0 where decisions must not depend on it. */
-default long getMaxHeapBytes() { return 0; }
+    /** Returns this replica's heap limit, or 0 where decisions must not depend on it. */
+    default long getMaxHeapBytes() {
+        return 0;
+    }
 
     /** Returns the present alarms about the group's own replicas, without their times. */
     default List<Alarm> listReplicaAlarms() {

@@ -1,5 +1,4 @@
 package io.bulkhead.deployment;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -12,6 +11,7 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.PrivateFiles;
@@ -42,7 +42,7 @@ public final class JsonFiles {
             String field = e.getPath().stream()
                     .map(step -> step.getFieldName() == null ? "[" + step.getIndex() + "]" : "." + step.getFieldName())
                     .collect(Collectors.joining());
-            
+
             throw new IOException(file + ": $" + field + ": " + describeError(e), e);
         } catch (JsonProcessingException e) {
             throw new IOException(file + ", line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage(), e);
@@ -50,13 +50,18 @@ public final class JsonFiles {
     }
 
     private static String describeError(JsonMappingException error) {
-if (error.getCause() instanceof IllegalArgumentException cause) { return String.valueOf(cause.getMessage()); }
-if (error instanceof UnrecognizedPropertyException) { return "is not a field of this version; correct its name, or run the version of Bulkhead that wrote the file"; }
-return error.getOriginalMessage().contains(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES.name())
- ? "is missing; if a version before 0.2.0 wrote the file, run 'bulkhead init' again" : error.getOriginalMessage();
-}
+        if (error.getCause() instanceof IllegalArgumentException cause) {
+            return String.valueOf(cause.getMessage());
+        }
+        if (error instanceof UnrecognizedPropertyException) {
+            return "is not a field of this version; correct its name, or run the version of Bulkhead that wrote the file";
+        }
+        return error.getOriginalMessage().contains(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES.name())
+                ? "is missing; if a version before 0.2.0 wrote the file, run 'bulkhead init' again"
+                : error.getOriginalMessage();
+    }
 
-/** Writes a file that only its owner can read. */
+    /** Writes a file that only its owner can read. */
     public static void write(Path file, Object value) throws IOException {
         PrivateFiles.write(file, MAPPER.writeValueAsBytes(value));
     }

@@ -1,7 +1,4 @@
 package io.bulkhead.deployment;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.SynchronousQueue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -15,7 +12,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +32,18 @@ public final class MonitoringServer implements AutoCloseable {
     }
 
     /** A request holds a thread from its first byte. The server closes a connection that gets none. */
-private static final int MAX_THREAD_COUNT = 128;
+    private static final int MAX_THREAD_COUNT = 128;
 
-static {
-// In seconds. The JDK's server has no other way to set its timeouts.
-System.setProperty("sun.net.httpserver.maxReqTime", "10");
-System.setProperty("sun.net.httpserver.maxRspTime", "60");
-}
+    static {
+        // In seconds. The JDK's server has no other way to set its timeouts.
+        System.setProperty("sun.net.httpserver.maxReqTime", "10");
+        System.setProperty("sun.net.httpserver.maxRspTime", "60");
+    }
 
-private final Consumer<PrometheusRegistry> registerMetrics;
+    private final Consumer<PrometheusRegistry> registerMetrics;
     private final HttpServer server;
-    private final ExecutorService executor = new ThreadPoolExecutor(0, MAX_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new DefaultThreadFactory("http", true));
+    private final ExecutorService executor = new ThreadPoolExecutor(
+            0, MAX_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new DefaultThreadFactory("http", true));
     private @Nullable MetricsHandler metricsHandler;
 
     /** {@code registerMetrics} runs at the first scrape, so that a start does not load the metrics library and JMX. */

@@ -1,6 +1,4 @@
 package io.bulkhead.deployment;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
 
 import com.google.protobuf.MessageLite;
 import io.bulkhead.model.DomainInventory;
@@ -10,6 +8,8 @@ import io.bulkhead.transport.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 
 /** All the files of one process. No file in it holds a path, so it can be moved to another host. */
 public record ProcessDirectory(Path path) {
@@ -28,9 +28,11 @@ public record ProcessDirectory(Path path) {
     }
 
     /** Only in a gateway. */
-public Path getRevokedTokensFile() { return path.resolve("revoked-tokens.pb"); }
+    public Path getRevokedTokensFile() {
+        return path.resolve("revoked-tokens.pb");
+    }
 
-public Path getInventoryFile() {
+    public Path getInventoryFile() {
         return path.resolve("inventory.pb");
     }
 
@@ -43,18 +45,22 @@ public Path getInventoryFile() {
     }
 
     /** Has native libraries unpacked here if the temporary directory is mounted noexec. Must precede their first use. */
-public void selectNativeLibraryDirectory() throws IOException {
-Path probe = Files.createTempFile("bulkhead", null, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-boolean isExecutable = Files.isExecutable(probe);
-Files.delete(probe);
-if (!isExecutable) {
-for (String library : List.of("io.netty", "org.apache.ratis.thirdparty.io.netty", "org.conscrypt")) {
-System.getProperties().putIfAbsent(library + ".native.workdir", path.toAbsolutePath().toString());
-}
-}
-}
+    public void selectNativeLibraryDirectory() throws IOException {
+        Path probe = Files.createTempFile(
+                "bulkhead", null, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        boolean isExecutable = Files.isExecutable(probe);
+        Files.delete(probe);
+        if (!isExecutable) {
+            for (String library : List.of("io.netty", "org.apache.ratis.thirdparty.io.netty", "org.conscrypt")) {
+                System.getProperties()
+                        .putIfAbsent(
+                                library + ".native.workdir",
+                                path.toAbsolutePath().toString());
+            }
+        }
+    }
 
-public Credentials loadCredentials() throws IOException {
+    public Credentials loadCredentials() throws IOException {
         return Credentials.load(getCredentialsDirectory());
     }
 

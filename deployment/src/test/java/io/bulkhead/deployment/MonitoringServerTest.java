@@ -1,16 +1,17 @@
 package io.bulkhead.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.bulkhead.transport.Address;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class MonitoringServerTest implements MonitoringServer.Probes {
     @Test
@@ -21,7 +22,9 @@ class MonitoringServerTest implements MonitoringServer.Probes {
                 idleClients.add(new Socket(Address.LOOPBACK, server.getPort()));
                 idleClients.get(index).getOutputStream().write('G');
             }
-            URLConnection probe = URI.create("http://" + Address.LOOPBACK + ":" + server.getPort() + "/healthz").toURL().openConnection();
+            URLConnection probe = URI.create("http://" + Address.LOOPBACK + ":" + server.getPort() + "/healthz")
+                    .toURL()
+                    .openConnection();
             probe.setReadTimeout(60_000);
 
             assertThat(probe.getInputStream()).asString(StandardCharsets.UTF_8).contains("healthy");
@@ -33,11 +36,17 @@ class MonitoringServerTest implements MonitoringServer.Probes {
     }
 
     @Override
-    public boolean isHealthy() { return true; }
+    public boolean isHealthy() {
+        return true;
+    }
 
     @Override
-    public boolean isReady() { return true; }
+    public boolean isReady() {
+        return true;
+    }
 
     @Override
-    public Object getStatus() { return Map.of(); }
+    public Object getStatus() {
+        return Map.of();
+    }
 }

@@ -1,7 +1,4 @@
 package io.bulkhead.gateway;
-import io.bulkhead.gateway.resource.LimitResource;
-import io.bulkhead.gateway.http.RevokedTokens;
-import java.nio.file.Path;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
@@ -13,6 +10,7 @@ import io.bulkhead.gateway.http.AccessFailureLog;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.http.Authorizer;
 import io.bulkhead.gateway.http.ChangeSender;
+import io.bulkhead.gateway.http.RevokedTokens;
 import io.bulkhead.gateway.http.Tokens;
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.gateway.resource.AlarmResource;
@@ -22,6 +20,7 @@ import io.bulkhead.gateway.resource.DrainResource;
 import io.bulkhead.gateway.resource.EventStreams;
 import io.bulkhead.gateway.resource.FlowChanges;
 import io.bulkhead.gateway.resource.FlowQueries;
+import io.bulkhead.gateway.resource.LimitResource;
 import io.bulkhead.gateway.resource.MonitoringResource;
 import io.bulkhead.gateway.resource.NetworkResource;
 import io.bulkhead.gateway.resource.ReoptimizationResource;
@@ -41,6 +40,7 @@ import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -55,15 +55,21 @@ final class ApiServer extends VerticleBase {
 
     private final GatewayConfig config;
     private final Path revocationFile;
-private final Credentials credentials;
+    private final Credentials credentials;
     private final Transport transport;
     private final Clock clock;
     private final Duration parentTimeout;
     private volatile int port;
 
-    ApiServer(GatewayConfig config, Path revocationFile, Credentials credentials, Transport transport, Clock clock, Duration parentTimeout) {
+    ApiServer(
+            GatewayConfig config,
+            Path revocationFile,
+            Credentials credentials,
+            Transport transport,
+            Clock clock,
+            Duration parentTimeout) {
         this.config = config;
-this.revocationFile = revocationFile;
+        this.revocationFile = revocationFile;
         this.credentials = credentials;
         this.transport = transport;
         this.clock = clock;
@@ -81,8 +87,8 @@ this.revocationFile = revocationFile;
         var protocol = new QuorumProtocol<>(
                 LeaderMessage.parser(), task -> context.runOnContext(unused -> task.run()), parent);
         var client = QuorumClient.connect(transport, credentials, config.parents(), protocol);
-parent.setParentHeapSupplier(client::getMaxHeapBytes);
-client.setEnabled(true);
+        parent.setParentHeapSupplier(client::getMaxHeapBytes);
+        client.setEnabled(true);
         HttpServerOptions options = new HttpServerOptions()
                 .setSsl(true)
                 .setSslEngineOptions(new OpenSSLEngineOptions())
@@ -99,8 +105,8 @@ client.setEnabled(true);
         JsonNode document = readOpenApiDocument();
         PrometheusRegistry registry = new PrometheusRegistry();
         RevokedTokens revokedTokens = new RevokedTokens(revocationFile, config.name(), parent);
-parent.setTokenListener(revokedTokens::mergeTokens);
-Tokens tokens = new Tokens(config.tokens(), parent, revokedTokens, clock);
+        parent.setTokenListener(revokedTokens::mergeTokens);
+        Tokens tokens = new Tokens(config.tokens(), parent, revokedTokens, clock);
         ChangeSender sender = new ChangeSender(vertx, parent);
         EventStreams events = new EventStreams(vertx, parent, tokens);
         Authorizer authorizer = new Authorizer(tokens, new AccessFailureLog(vertx, parent, clock));
@@ -119,7 +125,7 @@ Tokens tokens = new Tokens(config.tokens(), parent, revokedTokens, clock);
         new AlarmResource(parent, sender, domains).bindOperations(api);
         new TokenResource(parent, sender, tokens, clock).bindOperations(api);
         new LimitResource(parent).bindOperations(api);
-new AuditResource(parent).bindOperations(api);
+        new AuditResource(parent).bindOperations(api);
         new MonitoringResource(parent, events, credentials, registry).bindOperations(api);
         Router router = api.buildRouter();
         new ConsoleResource().addRoutes(router);

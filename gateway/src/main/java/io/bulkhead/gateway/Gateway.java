@@ -1,5 +1,4 @@
 package io.bulkhead.gateway;
-import java.nio.file.Path;
 
 import io.bulkhead.deployment.GatewayConfig;
 import io.bulkhead.deployment.ProcessDirectory;
@@ -9,6 +8,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
@@ -32,7 +32,8 @@ public final class Gateway implements AutoCloseable {
     private final Vertx vertx;
     private final ApiServer server;
 
-    Gateway(GatewayConfig config, Path revocationFile, Credentials credentials, Clock clock, Duration parentTimeout) throws IOException {
+    Gateway(GatewayConfig config, Path revocationFile, Credentials credentials, Clock clock, Duration parentTimeout)
+            throws IOException {
         this.credentials = credentials;
         transport = new Transport(credentials, 1);
         vertx = Vertx.vertx(new VertxOptions()
@@ -60,7 +61,8 @@ public final class Gateway implements AutoCloseable {
     /** Returns once the API listens. It answers 503 until the parent group has a leader. */
     public static Gateway start(ProcessDirectory directory) throws IOException {
         return new Gateway(
-                directory.readConfig(GatewayConfig.class), directory.getRevokedTokensFile(),
+                directory.readConfig(GatewayConfig.class),
+                directory.getRevokedTokensFile(),
                 directory.loadCredentials(),
                 Clock.systemUTC(),
                 PARENT_TIMEOUT);

@@ -15,7 +15,7 @@ public final class GatewayMain {
 
     public static void serveUntilTerminated(ProcessDirectory directory) throws IOException, InterruptedException {
         directory.selectNativeLibraryDirectory();
-Gateway.start(directory);
+        Gateway.start(directory);
         Thread.currentThread().join();
     }
 }

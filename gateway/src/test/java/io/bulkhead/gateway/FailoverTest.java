@@ -1,9 +1,4 @@
 package io.bulkhead.gateway;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.CompletionService;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.List;
 
 import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
 import static io.bulkhead.gateway.TestCluster.SPEC_JSON;
@@ -17,7 +12,12 @@ import io.bulkhead.client.Change;
 import io.bulkhead.gateway.TestCluster.Response;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest extends GatewayTestBase {
@@ -82,7 +82,9 @@ class FailoverTest extends GatewayTestBase {
 
     @Test
     void refusesBatchesBeyondWindowWithoutEffect() throws Exception {
-        String body = IntStream.range(0, BulkheadClient.MAX_BATCH_SIZE).mapToObj("{\"op\": \"delete\", \"id\": \"f%d\"}"::formatted).collect(Collectors.joining(",", "{\"requests\": [", "]}"));
+        String body = IntStream.range(0, BulkheadClient.MAX_BATCH_SIZE)
+                .mapToObj("{\"op\": \"delete\", \"id\": \"f%d\"}"::formatted)
+                .collect(Collectors.joining(",", "{\"requests\": [", "]}"));
         CompletionService<Response> responses = new ExecutorCompletionService<>(task -> new Thread(task).start());
         cluster.parent.setPaused(true);
         for (int count = 0; count < 3; count++) {
@@ -94,12 +96,14 @@ class FailoverTest extends GatewayTestBase {
 
         assertThat(refused.getStatus()).isEqualTo(429);
         assertThat(refused.getHeader("Retry-After")).isEqualTo("1");
-        assertThat(List.of(responses.take().get(), responses.take().get())).map(Response::getStatus).containsOnly(200);
+        assertThat(List.of(responses.take().get(), responses.take().get()))
+                .map(Response::getStatus)
+                .containsOnly(200);
         assertThat(cluster.send("POST", "/v1/flows:batch", body).getStatus()).isEqualTo(200);
         assertThat(cluster.parent.getSubmitCount()).isEqualTo(3);
     }
 
-@Test
+    @Test
     void clientMovesToNextGateway() throws Exception {
         cluster.startGateway(Clock.systemUTC(), TIMEOUT);
         BulkheadClient client = cluster.createClient();

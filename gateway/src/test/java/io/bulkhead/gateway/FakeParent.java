@@ -1,5 +1,4 @@
 package io.bulkhead.gateway;
-import io.bulkhead.replication.Write;
 
 import io.bulkhead.controller.DrainSet;
 import io.bulkhead.controller.Environment;
@@ -25,6 +24,7 @@ import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.protocol.SubmitReply;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.LeaderLog;
+import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,7 +84,7 @@ final class FakeParent implements Environment, LeaderLog {
     }
 
     @Override
-public synchronized long getTerm() {
+    public synchronized long getTerm() {
         return term;
     }
 
@@ -302,10 +302,12 @@ public synchronized long getTerm() {
     }
 
     @Override
-    public LeaderLog getLog() { return this; }
+    public LeaderLog getLog() {
+        return this;
+    }
 
-@Override
-public void append(List<Write> writes, Runnable onCommit) {
+    @Override
+    public void append(List<Write> writes, Runnable onCommit) {
         throw new AssertionError("the access services write through their writer");
     }
 

@@ -101,7 +101,12 @@ final class TestCluster implements AutoCloseable {
         List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(ADMIN_TOKEN)));
         GatewayConfig config =
                 new GatewayConfig(name, new Address(Address.LOOPBACK, 0), parentAddresses, Map.of(), tokens);
-        gateways.add(new Gateway(config, directory.resolve(name + "-revoked.pb"), issueCredentials(Role.GATEWAY, name), clock, parentTimeout));
+        gateways.add(new Gateway(
+                config,
+                directory.resolve(name + "-revoked.pb"),
+                issueCredentials(Role.GATEWAY, name),
+                clock,
+                parentTimeout));
         await().atMost(TIMEOUT)
                 .until(() -> sendRequest(index, "", "GET", "/readyz", "").getStatus() == 200);
         return index;

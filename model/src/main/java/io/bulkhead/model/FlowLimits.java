@@ -1,6 +1,5 @@
 package io.bulkhead.model;
 
-
 /**
  * How many flows a process's heap holds. Each budget is about three times the measured live size of a flow, which leaves
  * room for long paths, full histories, a restart and the collector: see journal/admission-control.md.

@@ -68,7 +68,8 @@ public final class ParentProcess extends ReplicaProcess {
         PeerEndpoint peers = new PeerEndpoint(
                 agreement,
                 new CertificateSigner(credentials),
-                System.currentTimeMillis(), Runtime.getRuntime().maxMemory(),
+                System.currentTimeMillis(),
+                Runtime.getRuntime().maxMemory(),
                 () -> agreement.getStatus().generation());
         ParentInventory inventory = directory.readParentInventory();
         ParentServices services =

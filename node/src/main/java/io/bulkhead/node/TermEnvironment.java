@@ -43,9 +43,11 @@ final class TermEnvironment implements Environment, LeaderLog {
     }
 
     @Override
-public long getMaxHeapBytes() { return Runtime.getRuntime().maxMemory(); }
+    public long getMaxHeapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
 
-@Override
+    @Override
     public LeaderLog getLog() {
         return this;
     }

@@ -46,7 +46,7 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
 
     private final Ordering ordering;
     private final InputSigner signer;
-private final long maxHeapBytes;
+    private final long maxHeapBytes;
 
     private final Map<Connection<ReplicaOutput>, Link> links = new ConcurrentHashMap<>();
     private final Map<String, Connection<ReplicaOutput>> connectionsByOrigin = new LinkedHashMap<>();
@@ -63,11 +63,16 @@ private final long maxHeapBytes;
      * @param reportSession the session of this replica's own inputs; higher at every start of the process
      * @param currentGeneration returns the generation whose inputs this replica orders, whether or not it executes them
      */
-    public PeerEndpoint(Ordering ordering, InputSigner signer, long reportSession, long maxHeapBytes, LongSupplier currentGeneration) {
+    public PeerEndpoint(
+            Ordering ordering,
+            InputSigner signer,
+            long reportSession,
+            long maxHeapBytes,
+            LongSupplier currentGeneration) {
         this.ordering = ordering;
         this.signer = signer;
         this.reportSession = reportSession;
-this.maxHeapBytes = maxHeapBytes;
+        this.maxHeapBytes = maxHeapBytes;
         this.currentGeneration = currentGeneration;
     }
 
@@ -154,7 +159,8 @@ this.maxHeapBytes = maxHeapBytes;
 
     private void sendOffer(String origin) {
         Offer.Builder offer = Offer.newBuilder()
-                .setGeneration(offeredGeneration).setMaxHeapBytes(maxHeapBytes)
+                .setGeneration(offeredGeneration)
+                .setMaxHeapBytes(maxHeapBytes)
                 .setLastSession(lastSessionsByOrigin.getOrDefault(origin, 0L));
         sendMessage(origin, ReplicaOutput.newBuilder().setOffer(offer));
     }

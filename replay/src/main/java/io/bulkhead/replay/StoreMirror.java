@@ -23,11 +23,15 @@ import java.util.concurrent.Executor;
 final class StoreMirror {
     private static final int MAX_UNAPPLIED_WRITE_COUNT = 200_000;
 
+    /** One write may hold megabytes, as the audit record of a batch does. */
+    private static final int MAX_UNAPPLIED_APPEND_COUNT = 64;
+
     private final StoreContents initialContents;
     private final Executor workers;
     private final Queue<List<Write>> unappliedAppends = new ConcurrentLinkedQueue<>();
     private final Int2ObjectMap<Long2ObjectMap<Write>> writesByTable = new Int2ObjectOpenHashMap<>();
     private int unappliedWriteCount;
+    private int unappliedAppendCount;
 
     StoreMirror(StoreContents initialContents, Executor workers) {
         this.initialContents = initialContents;
@@ -37,7 +41,8 @@ final class StoreMirror {
     void append(List<Write> writes) {
         unappliedAppends.add(writes);
         unappliedWriteCount += writes.size();
-        if (unappliedWriteCount > MAX_UNAPPLIED_WRITE_COUNT) {
+        if (++unappliedAppendCount > MAX_UNAPPLIED_APPEND_COUNT || unappliedWriteCount > MAX_UNAPPLIED_WRITE_COUNT) {
+            unappliedAppendCount = 0;
             unappliedWriteCount = 0;
             workers.execute(this::applyAppends);
         }

@@ -1,5 +1,4 @@
 package io.bulkhead.replication;
-import java.nio.file.attribute.PosixFilePermissions;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -52,8 +52,9 @@ public final class ReplicaStorage {
         Path partialFile = Path.of(backupFile + ".partial");
         try {
             Files.deleteIfExists(partialFile);
-Files.createFile(partialFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partialFile))) {
+            Files.createFile(
+                    partialFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(partialFile))) {
                 for (Map.Entry<Path, InputStream> file : files.entrySet()) {
                     zip.putNextEntry(
                             new ZipEntry(directory.relativize(file.getKey()).toString()));

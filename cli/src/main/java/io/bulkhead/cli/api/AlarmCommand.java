@@ -1,9 +1,9 @@
 package io.bulkhead.cli.api;
-import java.util.List;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.client.BulkheadClient;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,12 +31,14 @@ public final class AlarmCommand {
                             .addColumn("KIND", Table.selectText("kind"))
                             .addColumn("SUBJECT", Table.selectText("subject"))
                             .addColumn("ACKNOWLEDGED BY", Table.selectText("acknowledged_by"))
-                            .addColumn("DETAIL", ListAlarms::formatDetail)); return 0; }
+                            .addColumn("DETAIL", ListAlarms::formatDetail));
+            return 0;
+        }
 
-private static String formatDetail(JsonNode alarm) {
-List<String> ids = alarm.path("elements").findValuesAsText("id");
-return alarm.path("detail").asText() + (ids.isEmpty() ? "" : " (" + String.join(", ", ids) + ")");
-}
+        private static String formatDetail(JsonNode alarm) {
+            List<String> ids = alarm.path("elements").findValuesAsText("id");
+            return alarm.path("detail").asText() + (ids.isEmpty() ? "" : " (" + String.join(", ", ids) + ")");
+        }
     }
 
     @Command(name = "acknowledge", description = "Record that you know of an alarm. It clears when its condition ends.")

@@ -1,9 +1,4 @@
 package io.bulkhead.cli.api;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletionException;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -20,7 +15,6 @@ import io.bulkhead.model.FlowSheet.RowError;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,8 +47,8 @@ final class FlowImportCommand extends ApiCommand {
     private static final int MAX_PRINTED_ID_COUNT = 50;
     private static final long POLL_INTERVAL_MS = 200;
 
-/** Well below the 10 batches that a gateway accepts at once. */
-private static final int VALIDATION_THREAD_COUNT = 6;
+    /** Well below the 10 batches that a gateway accepts at once. */
+    private static final int VALIDATION_THREAD_COUNT = 6;
 
     private record Summary(
             boolean dryRun,
@@ -102,8 +101,13 @@ private static final int VALIDATION_THREAD_COUNT = 6;
                 flow -> storedFlows.put(
                         flow.id(),
                         new StoredFlow(flow.spec(), flow.state() == FlowState.PENDING ? null : flow.revision())));
-        FlowLimitCheck.checkLimits(client, sheet.getRows().stream().map(Row::spec).filter(spec -> !storedFlows.containsKey(spec.getId())).toList());
-List<Row> validRows = validateRows(client, sheet.getRows());
+        FlowLimitCheck.checkLimits(
+                client,
+                sheet.getRows().stream()
+                        .map(Row::spec)
+                        .filter(spec -> !storedFlows.containsKey(spec.getId()))
+                        .toList());
+        List<Row> validRows = validateRows(client, sheet.getRows());
         List<Row> importedRows =
                 !dryRun && (errors.isEmpty() || skipInvalid) ? importRows(client, validRows) : List.of();
         States states =
@@ -128,14 +132,22 @@ List<Row> validRows = validateRows(client, sheet.getRows());
 
     /** Returns the valid rows. Validation changes nothing, so the batches are sent in parallel. */
     private List<Row> validateRows(BulkheadClient client, List<Row> rows) throws IOException, InterruptedException {
-ExecutorService executor = Executors.newFixedThreadPool(VALIDATION_THREAD_COUNT);
-try {
-List<Future<List<ChangeResult>>> responses = Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE).stream().map(batch -> executor.submit(() -> client.submitBatch(createPuts(batch), true))).toList();
-List<ChangeResult> results = new ArrayList<>();
-for (Future<List<ChangeResult>> response : responses) { results.addAll(response.get()); }
-return collectAcceptedRows(rows, results);
-} catch (ExecutionException e) { throw new CompletionException(e.getCause()); } finally { executor.shutdownNow(); }
-}
+        ExecutorService executor = Executors.newFixedThreadPool(VALIDATION_THREAD_COUNT);
+        try {
+            List<Future<List<ChangeResult>>> responses = Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE).stream()
+                    .map(batch -> executor.submit(() -> client.submitBatch(createPuts(batch), true)))
+                    .toList();
+            List<ChangeResult> results = new ArrayList<>();
+            for (Future<List<ChangeResult>> response : responses) {
+                results.addAll(response.get());
+            }
+            return collectAcceptedRows(rows, results);
+        } catch (ExecutionException e) {
+            throw new CompletionException(e.getCause());
+        } finally {
+            executor.shutdownNow();
+        }
+    }
 
     /** Returns the imported rows. Batches are sent in file order, which decides the flows that get scarce capacity. */
     private List<Row> importRows(BulkheadClient client, List<Row> rows) throws IOException {

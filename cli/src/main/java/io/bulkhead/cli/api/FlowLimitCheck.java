@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.model.FlowSpec;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.bulkhead.model.FlowSpec;
 
 /** Refuses an import as a whole if the API would reject its last flows for lack of memory. */
 final class FlowLimitCheck {
@@ -19,7 +19,8 @@ final class FlowLimitCheck {
         checkLimit(limits, newFlows.size(), "", "the parent's replicas and the gateways");
         Map<String, String> domainsByEndpoint = new HashMap<>();
         for (JsonNode endpoint : client.getJson("/v1/endpoints", Map.of()).path("endpoints")) {
-            domainsByEndpoint.put(endpoint.path("id").asText(), endpoint.path("domain").asText());
+            domainsByEndpoint.put(
+                    endpoint.path("id").asText(), endpoint.path("domain").asText());
         }
         Multiset<String> ingressDomains = HashMultiset.create();
         for (FlowSpec spec : newFlows) {
@@ -38,8 +39,8 @@ final class FlowLimitCheck {
         int storedCount = limit.path("flow_count").asInt();
         int maxCount = limit.path("max_flow_count").asInt();
         if (newCount > 0 && newCount > maxCount - storedCount) {
-            throw new IOException("nothing was imported: " + newCount + " new and " + storedCount + " stored flows" + scope
-                    + " exceed the limit of " + maxCount + "; raise the heap limit of " + processes);
+            throw new IOException("nothing was imported: " + newCount + " new and " + storedCount + " stored flows"
+                    + scope + " exceed the limit of " + maxCount + "; raise the heap limit of " + processes);
         }
     }
 }

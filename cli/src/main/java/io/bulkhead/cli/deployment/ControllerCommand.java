@@ -1,6 +1,6 @@
 package io.bulkhead.cli.deployment;
-import io.bulkhead.deployment.ProcessDirectory;
 
+import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.node.ControllerProcess;
 import io.bulkhead.node.DomainFactory;
 import java.io.IOException;
@@ -17,7 +17,7 @@ public final class ControllerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         new ProcessDirectory(directory).selectNativeLibraryDirectory();
-ControllerProcess.run(directory, DomainFactory.STANDARD);
+        ControllerProcess.run(directory, DomainFactory.STANDARD);
         return 0;
     }
 }

@@ -52,7 +52,8 @@ final class NetworkChecks {
         checks.network.endpoints().forEach(checks::checkAddress);
         checks.borderSwitchesByDomain.values().forEach(checks::checkCoordinates);
         if (!checks.errors.isEmpty()) {
-            throw new IllegalArgumentException(file + ": " + String.join("\n  ", Iterables.limit(checks.errors, MAX_LISTED_COUNT)));
+            throw new IllegalArgumentException(
+                    file + ": " + String.join("\n  ", Iterables.limit(checks.errors, MAX_LISTED_COUNT)));
         }
         return checks.network;
     }
@@ -74,8 +75,9 @@ final class NetworkChecks {
             long latencyUs = latenciesUs.getOrDefault(to.id(), Long.MAX_VALUE);
             int lightLatencyUs = SpeedOfLight.computeLatencyUs(createSite(from), createSite(to));
             if (latencyUs < lightLatencyUs && from.id().compareTo(to.id()) < 0) {
-                errors.add("switches " + from.id() + " and " + to.id() + ": their links take " + latencyUs + " us, but light takes "
-                        + lightLatencyUs + " us between their coordinates; check whether latitude and longitude are swapped");
+                errors.add("switches " + from.id() + " and " + to.id() + ": their links take " + latencyUs
+                        + " us, but light takes " + lightLatencyUs
+                        + " us between their coordinates; check whether latitude and longitude are swapped");
             }
         }
     }
@@ -88,7 +90,9 @@ final class NetworkChecks {
             Map.Entry<String, Long> nearest = queue.remove();
             if (latenciesUs.putIfAbsent(nearest.getKey(), nearest.getValue()) == null) {
                 for (Link link : interiorLinksBySwitch.get(nearest.getKey())) {
-                    queue.add(Map.entry(link.a().equals(nearest.getKey()) ? link.b() : link.a(), nearest.getValue() + link.latencyUs()));
+                    queue.add(Map.entry(
+                            link.a().equals(nearest.getKey()) ? link.b() : link.a(),
+                            nearest.getValue() + link.latencyUs()));
                 }
             }
         }
@@ -97,6 +101,9 @@ final class NetworkChecks {
 
     private static Site createSite(Switch element) {
         Location location = Objects.requireNonNull(element.location());
-        return Site.newBuilder().setLatitude(location.latitude()).setLongitude(location.longitude()).build();
+        return Site.newBuilder()
+                .setLatitude(location.latitude())
+                .setLongitude(location.longitude())
+                .build();
     }
 }

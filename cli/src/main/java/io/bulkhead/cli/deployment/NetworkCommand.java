@@ -2,7 +2,6 @@ package io.bulkhead.cli.deployment;
 
 import io.bulkhead.cli.lab.NetworkImportCommand;
 import io.bulkhead.model.network.Network;
-import io.bulkhead.model.network.NetworkFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

@@ -1,14 +1,14 @@
 package io.bulkhead.cli.deployment;
-import java.util.zip.ZipInputStream;
-import java.nio.file.Files;
 
 import io.bulkhead.agreement.DiskStore;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.replication.ReplicaStorage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.zip.ZipInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -29,17 +29,21 @@ public final class RestoreCommand implements Callable<Integer> {
         ProcessDirectory replica = new ProcessDirectory(directory);
         if (replica.readConfig(ControllerConfig.class).isParent()) {
             rejectRaftBackup();
-DiskStore.restore(file, replica.getDataDirectory());
+            DiskStore.restore(file, replica.getDataDirectory());
         } else {
             ReplicaStorage.restore(file, replica.getDataDirectory());
         }
         return 0;
     }
 
-/** The Raft groups write ZIP files, as the parent did in version 0.1.0. */
-private void rejectRaftBackup() throws IOException {
-try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(file))) {
-if (zip.getNextEntry() != null) { throw new IOException("file " + file + " is a backup of a domain or region, or of a parent before version 0.2.0, which this version cannot restore to a parent replica"); }
-}
-}
+    /** The Raft groups write ZIP files, as the parent did in version 0.1.0. */
+    private void rejectRaftBackup() throws IOException {
+        try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(file))) {
+            if (zip.getNextEntry() != null) {
+                throw new IOException(
+                        "file " + file
+                                + " is a backup of a domain or region, or of a parent before version 0.2.0, which this version cannot restore to a parent replica");
+            }
+        }
+    }
 }

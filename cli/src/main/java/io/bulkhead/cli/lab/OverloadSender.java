@@ -2,15 +2,15 @@ package io.bulkhead.cli.lab;
 
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.RateLimiter;
-import java.io.IOException;
-import java.time.Duration;
-import io.bulkhead.model.FlowSpec;
 import io.bulkhead.client.ApiException;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
 import io.bulkhead.client.ChangeResult;
 import io.bulkhead.client.ClientConfig;
 import io.bulkhead.client.Flow;
+import io.bulkhead.model.FlowSpec;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,7 +66,9 @@ final class OverloadSender implements Callable<Void> {
     }
 
     long countWrongRevisions(Map<String, Long> revisions) {
-        return expectedRevisions.entrySet().stream().filter(expected -> !expected.getValue().equals(revisions.get(expected.getKey()))).count();
+        return expectedRevisions.entrySet().stream()
+                .filter(expected -> !expected.getValue().equals(revisions.get(expected.getKey())))
+                .count();
     }
 
     private boolean awaitNextBatch() {
@@ -81,7 +83,8 @@ final class OverloadSender implements Callable<Void> {
             throttledCount += BATCH_SIZE;
             return;
         }
-        answeredBatches.add(new AnsweredBatch(number, ImmutableLongArray.copyOf(results.stream().mapToLong(ChangeResult::revision))));
+        answeredBatches.add(new AnsweredBatch(
+                number, ImmutableLongArray.copyOf(results.stream().mapToLong(ChangeResult::revision))));
         for (ChangeResult result : results) {
             if (result.problem() == null) {
                 acknowledgedCount++;
@@ -97,17 +100,23 @@ final class OverloadSender implements Callable<Void> {
         AnsweredBatch batch = answeredBatches.get(batchIndex);
         List<ChangeResult> results = sendBatch(client, batch.number(), false);
         repeatedCount += BATCH_SIZE;
-        differentReplyCount += IntStream.range(0, BATCH_SIZE).filter(index -> results.get(index).revision() != batch.revisions().get(index)).count();
+        differentReplyCount += IntStream.range(0, BATCH_SIZE)
+                .filter(index ->
+                        results.get(index).revision() != batch.revisions().get(index))
+                .count();
     }
 
     /** Returns no results if the first attempt of a new batch gets 429. After any other failure its outcome is unknown. */
-    private List<ChangeResult> sendBatch(BulkheadClient client, int number, boolean isNew) throws IOException, InterruptedException {
+    private List<ChangeResult> sendBatch(BulkheadClient client, int number, boolean isNew)
+            throws IOException, InterruptedException {
         List<Change> changes = createChanges(number);
         for (boolean isFirstAttempt = isNew; ; isFirstAttempt = false) {
             try {
                 return client.submitBatch(changes, keyPrefix + number);
             } catch (IOException e) {
-                if (isFirstAttempt && e instanceof ApiException error && error.getProblem().status() == 429) {
+                if (isFirstAttempt
+                        && e instanceof ApiException error
+                        && error.getProblem().status() == 429) {
                     return List.of();
                 }
                 if (System.nanoTime() - deadlineNs > RETRY_TIMEOUT.toNanos()) {
@@ -126,7 +135,9 @@ final class OverloadSender implements Callable<Void> {
             if (changes.size() % CHANGES_PER_DELETE == 0) {
                 changes.add(Change.createDelete(spec.getId()));
             }
-            changes.add(Change.createPut(spec.toBuilder().setMaxLatencyUs(spec.getMaxLatencyUs() + number + index).build()));
+            changes.add(Change.createPut(spec.toBuilder()
+                    .setMaxLatencyUs(spec.getMaxLatencyUs() + number + index)
+                    .build()));
         }
         return changes;
     }

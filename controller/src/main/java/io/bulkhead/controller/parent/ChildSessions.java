@@ -124,7 +124,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         long nowNs = environment.getTimeNs();
         Session session = new Session(connection, hello.getChildTerm(), peer.welcomedNs, nowNs);
         peer.hasSaidHello = true;
-child.setMaxHeapBytes(hello.getMaxHeapBytes());
+        child.setMaxHeapBytes(hello.getMaxHeapBytes());
         child.setSession(session);
         // A child that stays away may delay the others' flows by one deadline at most.
         if (2

@@ -115,7 +115,8 @@ final class RegionAdvertiser {
         for (Alarm alarm : overview.getAlarmsList()) {
             builder.addAlarms(ChildAlarm.newBuilder()
                     .setKind(alarm.getKind())
-                    .setSubject(alarm.getSubject()).setElementCount(alarm.getElementCount())
+                    .setSubject(alarm.getSubject())
+                    .setElementCount(alarm.getElementCount())
                     .setDetail(alarm.getDetail()));
         }
         ChildAlarms alarms = builder.build();

@@ -119,7 +119,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         }
         current.state = State.OPEN;
         current.reportedAtNs = nowNs;
-        Hello.Builder hello = Hello.newBuilder().setMaxHeapBytes(environment.getMaxHeapBytes())
+        Hello.Builder hello = Hello.newBuilder()
+                .setMaxHeapBytes(environment.getMaxHeapBytes())
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());
         child.describeState(hello, nowNs);

@@ -65,6 +65,7 @@ final class BatchWindow {
     }
 
     private ProblemException createOverloadError() {
-        return new ProblemException(429, "the gateway has " + (sentChangeCount + queuedChangeCount) + " changes of batches in progress");
+        return new ProblemException(
+                429, "the gateway has " + (sentChangeCount + queuedChangeCount) + " changes of batches in progress");
     }
 }

@@ -1,6 +1,4 @@
 package io.bulkhead.gateway.http;
-import java.util.function.Supplier;
-import io.vertx.core.Vertx;
 
 import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.protocol.AuditItem;
@@ -13,29 +11,34 @@ import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.vertx.core.Future;
+import io.vertx.core.Vertx;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Supplier;
 
 /** Sends changes to the parent in the name of their caller, who appears in the audit log. */
 public final class ChangeSender {
     private final ParentLink parent;
-private final BatchWindow window;
+    private final BatchWindow window;
 
     public ChangeSender(Vertx vertx, ParentLink parent) {
-window = new BatchWindow(vertx);
+        window = new BatchWindow(vertx);
         this.parent = parent;
     }
 
     /** Returns an outcome for each change. Fails as a whole if the parent was too busy for all of them. */
     public Future<List<Outcome>> submitFlowChanges(ApiRequest request, Submit submit) {
-        GatewayMessage.Builder message = GatewayMessage.newBuilder().setSubmit(submit.toBuilder().setMaxFlowCount(parent.getMaxFlowCount()));
+        GatewayMessage.Builder message =
+                GatewayMessage.newBuilder().setSubmit(submit.toBuilder().setMaxFlowCount(parent.getMaxFlowCount()));
         if (!submit.getDryRun()) {
             message.setCaller(createCaller(request));
         }
         int changeCount = submit.getChangesCount();
-Future<LeaderMessage> response = changeCount > 1 ? window.sendBatch(changeCount, () -> sendMessage(message)) : sendMessage(message);
-return response.map(reply -> { List<Outcome> outcomes = reply.getSubmitReply().getOutcomesList();
+        Future<LeaderMessage> response =
+                changeCount > 1 ? window.sendBatch(changeCount, () -> sendMessage(message)) : sendMessage(message);
+        return response.map(reply -> {
+            List<Outcome> outcomes = reply.getSubmitReply().getOutcomesList();
             if (!outcomes.isEmpty()
                     && outcomes.stream().allMatch(outcome -> outcome.getCode() == Outcome.Code.OVERLOADED)) {
                 throw ProblemException.forOutcome(outcomes.get(0));
@@ -64,11 +67,15 @@ return response.map(reply -> { List<Outcome> outcomes = reply.getSubmitReply().g
         Caller.Builder caller = request.createCaller(key);
         Caller.Builder completion = request.createCaller(key + "\n" + caller.getRequestHash());
         return sendEmptyCommand(caller.setAuditItem(auditItem).setCompletionKey(completion.getIdempotencyKey()))
-                .compose(reply -> reply.getIsCompleted() ? Future.succeededFuture() : change.get().compose(unused -> sendEmptyCommand(completion)));
+                .compose(reply -> reply.getIsCompleted()
+                        ? Future.succeededFuture()
+                        : change.get().compose(unused -> sendEmptyCommand(completion)));
     }
 
     private Future<LeaderMessage> sendEmptyCommand(Caller.Builder caller) {
-        return sendMessage(GatewayMessage.newBuilder().setCommand(OperationCommand.getDefaultInstance()).setCaller(caller.clearRequestHash()));
+        return sendMessage(GatewayMessage.newBuilder()
+                .setCommand(OperationCommand.getDefaultInstance())
+                .setCaller(caller.clearRequestHash()));
     }
 
     /** Sends a query, which changes nothing and is not audited, and fails if the parent rejects it. */

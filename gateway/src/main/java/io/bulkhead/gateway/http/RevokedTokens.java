@@ -3,21 +3,21 @@ package io.bulkhead.gateway.http;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.gateway.parent.ParentLink;
+import io.bulkhead.protocol.Caller;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.TokenRecord;
+import io.bulkhead.protocol.TokenSet;
 import io.bulkhead.transport.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import io.bulkhead.protocol.Caller;
-import io.bulkhead.protocol.GatewayMessage;
-import io.bulkhead.protocol.TokenRecord;
-import io.bulkhead.protocol.TokenSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The gateway's own durable copy of the revocations. A parent that is restored from a backup has lost the later ones, so
@@ -53,10 +53,12 @@ public final class RevokedTokens {
         if (savedCount < tokensByHash.size()) {
             saveTokens();
         }
-        Map<String, TokenRecord> storedByName = parentTokens.getTokensList().stream().collect(Collectors.toMap(TokenRecord::getName, token -> token));
+        Map<String, TokenRecord> storedByName =
+                parentTokens.getTokensList().stream().collect(Collectors.toMap(TokenRecord::getName, token -> token));
         for (TokenRecord token : tokensByHash.values()) {
             TokenRecord stored = storedByName.get(token.getName());
-            boolean isLost = stored == null || (!stored.getRevoked() && stored.getSecretHash().equals(token.getSecretHash()));
+            boolean isLost = stored == null
+                    || (!stored.getRevoked() && stored.getSecretHash().equals(token.getSecretHash()));
             if (isLost && pendingHashes.add(token.getSecretHash())) {
                 sendRevocation(token);
             }
@@ -68,13 +70,20 @@ public final class RevokedTokens {
     }
 
     private void addRevokedTokens(TokenSet tokens) {
-        tokens.getTokensList().stream().filter(TokenRecord::getRevoked).forEach(token -> tokensByHash.put(token.getSecretHash(), token));
+        tokens.getTokensList().stream()
+                .filter(TokenRecord::getRevoked)
+                .forEach(token -> tokensByHash.put(token.getSecretHash(), token));
     }
 
     /** Blocks the event loop, so that the file is durable before the revocation is acknowledged. */
     private void saveTokens() {
         try {
-            PrivateFiles.write(file, TokenSet.newBuilder().addAllTokens(tokensByHash.values()).build().toByteArray());
+            PrivateFiles.write(
+                    file,
+                    TokenSet.newBuilder()
+                            .addAllTokens(tokensByHash.values())
+                            .build()
+                            .toByteArray());
             savedCount = tokensByHash.size();
         } catch (IOException e) {
             LOG.error("Cannot write {}; a restore of the parent may revive revoked tokens", file, e);
@@ -86,7 +95,8 @@ public final class RevokedTokens {
         Caller.Builder caller = Caller.newBuilder()
                 .setAddress(gatewayName)
                 .setIdempotencyKey(token.getSecretHash().asReadOnlyByteBuffer().getLong())
-                .setAuditItem(ChangeSender.createAuditItem("token.revoke", token.getName(), "repeated after a restore"));
+                .setAuditItem(
+                        ChangeSender.createAuditItem("token.revoke", token.getName(), "repeated after a restore"));
         parent.sendRequest(GatewayMessage.newBuilder().setPutToken(token).setCaller(caller))
                 .onComplete(unused -> pendingHashes.remove(token.getSecretHash()));
     }

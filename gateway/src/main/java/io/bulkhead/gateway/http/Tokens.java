@@ -26,13 +26,13 @@ public final class Tokens {
     private final List<TokenRecord> configuredTokens;
     private final ParentLink parent;
     private final RevokedTokens revokedTokens;
-private final Clock clock;
+    private final Clock clock;
     private final Map<String, TokenRecord> tokensByName = new TreeMap<>();
     private final Map<ByteString, TokenRecord> tokensByHash = new HashMap<>();
     private @Nullable TokenSet indexedSet;
 
     public Tokens(List<ApiToken> configuredTokens, ParentLink parent, RevokedTokens revokedTokens, Clock clock) {
-this.revokedTokens = revokedTokens;
+        this.revokedTokens = revokedTokens;
         this.configuredTokens = configuredTokens.stream()
                 .map(token -> TokenRecord.newBuilder()
                         .setName(token.name())
@@ -68,7 +68,9 @@ this.revokedTokens = revokedTokens;
     /** Returns the present state of {@code token}, which may be an earlier copy. */
     public State getState(TokenRecord token) {
         TokenRecord current = findByName(token.getName());
-        if (current == null || revokedTokens.isRevoked(current) || !current.getSecretHash().equals(token.getSecretHash())) {
+        if (current == null
+                || revokedTokens.isRevoked(current)
+                || !current.getSecretHash().equals(token.getSecretHash())) {
             return State.REVOKED;
         }
         return current.getExpiresAtMs() != 0 && current.getExpiresAtMs() <= clock.millis()

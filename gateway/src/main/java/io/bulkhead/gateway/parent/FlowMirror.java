@@ -52,7 +52,7 @@ public final class FlowMirror {
     private final int[] healthCounts = new int[FlowHealths.LEVELS.size()];
     private final List<Listener> listeners = new ArrayList<>();
     private long exclusionCount;
-private long sequence;
+    private long sequence;
     private long purgedSequence;
     private boolean hasMore;
 
@@ -110,9 +110,11 @@ private long sequence;
     }
 
     /** Returns the total length of all flows' {@code exclude_domains}. */
-long getExclusionCount() { return exclusionCount; }
+    long getExclusionCount() {
+        return exclusionCount;
+    }
 
-/** Returns whether every flow is at least as new as it was at {@code requiredSequence}. */
+    /** Returns whether every flow is at least as new as it was at {@code requiredSequence}. */
     boolean hasReached(long requiredSequence) {
         return !hasMore && sequence >= requiredSequence;
     }
@@ -138,7 +140,7 @@ long getExclusionCount() { return exclusionCount; }
         deletions.clear();
         Arrays.fill(stateCounts, 0);
         Arrays.fill(healthCounts, 0);
-exclusionCount = 0;
+        exclusionCount = 0;
         sequence = 0;
         purgedSequence = 0;
         listeners.forEach(listener -> listener.onChangesLost(Long.MAX_VALUE));
@@ -170,7 +172,7 @@ exclusionCount = 0;
     private void adjustCounts(FlowRecord record, int increment) {
         stateCounts[record.getState().getNumber()] += increment;
         if (record.getState() != FlowState.DELETED) {
-exclusionCount += (long) increment * record.getSpec().getExcludeDomainsCount();
+            exclusionCount += (long) increment * record.getSpec().getExcludeDomainsCount();
             healthCounts[FlowHealths.computeHealth(record).getLevelValue()] += increment;
         }
     }

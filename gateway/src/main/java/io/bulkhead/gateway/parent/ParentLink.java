@@ -1,8 +1,6 @@
 package io.bulkhead.gateway.parent;
-import io.bulkhead.model.FlowLimits;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.GatewayMessage;
@@ -21,6 +19,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,9 +47,9 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     private @Nullable Connection<GatewayMessage> leader;
     private long leaderLostAtNs = System.nanoTime();
     private long term;
-private long restoreTerm;
-private LongSupplier parentHeapSupplier = () -> 0;
-private Consumer<TokenSet> tokenListener = tokens -> {};
+    private long restoreTerm;
+    private LongSupplier parentHeapSupplier = () -> 0;
+    private Consumer<TokenSet> tokenListener = tokens -> {};
     private long lastRequestId;
 
     /** @param timeout how long a request waits for a leader and its answer */
@@ -59,18 +59,24 @@ private Consumer<TokenSet> tokenListener = tokens -> {};
     }
 
     /** {@code supplier} returns the heap limit of the parent's replicas, in bytes. */
-public void setParentHeapSupplier(LongSupplier supplier) { parentHeapSupplier = supplier; }
+    public void setParentHeapSupplier(LongSupplier supplier) {
+        parentHeapSupplier = supplier;
+    }
 
-/** {@code listener} gets each token set before any request uses it. */
-public void setTokenListener(Consumer<TokenSet> listener) { tokenListener = listener; }
+    /** {@code listener} gets each token set before any request uses it. */
+    public void setTokenListener(Consumer<TokenSet> listener) {
+        tokenListener = listener;
+    }
 
-/** Returns how many flows both this gateway and the parent can hold. */
-public int getMaxFlowCount() {
-int flowCount = Math.min(FlowLimits.GATEWAY.computeMaxFlowCount(Runtime.getRuntime().maxMemory()), FlowLimits.PARENT.computeMaxFlowCount(parentHeapSupplier.getAsLong()));
-return (int) Math.max(0, flowCount - mirror.getExclusionCount() / FlowLimits.EXCLUSIONS_PER_FLOW);
-}
+    /** Returns how many flows both this gateway and the parent can hold. */
+    public int getMaxFlowCount() {
+        int flowCount = Math.min(
+                FlowLimits.GATEWAY.computeMaxFlowCount(Runtime.getRuntime().maxMemory()),
+                FlowLimits.PARENT.computeMaxFlowCount(parentHeapSupplier.getAsLong()));
+        return (int) Math.max(0, flowCount - mirror.getExclusionCount() / FlowLimits.EXCLUSIONS_PER_FLOW);
+    }
 
-public FlowMirror getMirror() {
+    public FlowMirror getMirror() {
         return mirror;
     }
 
@@ -151,7 +157,7 @@ public FlowMirror getMirror() {
         leader = connection;
         term = leadership.getTerm();
         restoreTerm = leadership.getRestoreTerm();
-tokenSet = leadership.getTokenSet();
+        tokenSet = leadership.getTokenSet();
         if (!leadership.getInventory().equals(inventory.getInventory())) {
             inventory = new InventoryIndex(leadership.getInventory());
         }
@@ -159,9 +165,9 @@ tokenSet = leadership.getTokenSet();
                 .setSubscribe(Subscribe.newBuilder().setAfterSequence(mirror.getSequence()))
                 .build());
         // The revocations that a restore has lost must precede the waiting requests.
-List<PendingRequest> unanswered = List.copyOf(pendingRequests.values());
-tokenListener.accept(tokenSet);
-unanswered.forEach(pending -> connection.send(pending.message()));
+        List<PendingRequest> unanswered = List.copyOf(pendingRequests.values());
+        tokenListener.accept(tokenSet);
+        unanswered.forEach(pending -> connection.send(pending.message()));
     }
 
     private void onLeaderMessage(LeaderMessage message) {
@@ -174,7 +180,7 @@ unanswered.forEach(pending -> connection.send(pending.message()));
             satisfied.forEach(waiter -> waiter.promise().tryComplete());
         } else if (message.hasTokenSet()) {
             tokenSet = message.getTokenSet();
-tokenListener.accept(tokenSet);
+            tokenListener.accept(tokenSet);
         } else {
             PendingRequest pending = pendingRequests.remove(message.getRequestId());
             if (pending != null) {

@@ -113,7 +113,10 @@ public final class DrainResource {
                 change.getDrain().getReason());
         String region = target.region();
         if (region != null) {
-            return sender.sendInteriorChange(request, auditItem, () -> sender.sendQuery(OperationQuery.newBuilder()
+            return sender.sendInteriorChange(
+                    request,
+                    auditItem,
+                    () -> sender.sendQuery(OperationQuery.newBuilder()
                             .setSetRegionDrain(
                                     RegionDrain.newBuilder().setRegion(region).setChange(change))));
         }
@@ -141,11 +144,12 @@ public final class DrainResource {
     private Future<?> setInteriorDrain(ApiRequest request, Target target, String domain, SetDrain change) {
         AuditItem auditItem = ChangeSender.createAuditItem("interior" + getActionSuffix(change), domain, "");
         return fetchFootprint(target, domain)
-                .compose(unused -> sender.sendInteriorChange(request, auditItem, () -> sendDomainDrain(target, domain, change)));
-}
+                .compose(unused ->
+                        sender.sendInteriorChange(request, auditItem, () -> sendDomainDrain(target, domain, change)));
+    }
 
-private Future<?> sendDomainDrain(Target target, String domain, SetDrain change) {
-return domains.sendRequest(domain, InteriorRequest.newBuilder().setSetDrain(change))
+    private Future<?> sendDomainDrain(Target target, String domain, SetDrain change) {
+        return domains.sendRequest(domain, InteriorRequest.newBuilder().setSetDrain(change))
                 .map(reply -> {
                     if (reply.getCode() == InteriorReply.Code.TOO_MANY_DRAINS) {
                         throw ProblemException.forField(400, "domain", domain, "has reached its limit of drains");

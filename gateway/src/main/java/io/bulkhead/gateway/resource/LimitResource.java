@@ -1,14 +1,14 @@
 package io.bulkhead.gateway.resource;
-import io.bulkhead.protocol.GatewayMessage;
 
 import io.bulkhead.gateway.http.ApiRequest;
 import io.bulkhead.gateway.http.ApiRouter;
 import io.bulkhead.gateway.parent.FlowHealths;
 import io.bulkhead.gateway.parent.ParentLink;
-import io.vertx.core.Future;
-import java.util.List;
+import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.GetIngressUsage;
 import io.bulkhead.protocol.IngressUsage;
+import io.vertx.core.Future;
+import java.util.List;
 
 /** How many flows the processes' heaps hold, so that a client can check an import before it changes anything. */
 public final class LimitResource {
@@ -18,18 +18,29 @@ public final class LimitResource {
 
     private final ParentLink parent;
 
-    public LimitResource(ParentLink parent) { this.parent = parent; }
+    public LimitResource(ParentLink parent) {
+        this.parent = parent;
+    }
 
-    public void bindOperations(ApiRouter router) { router.bindOperation("getLimits", this::getLimits); }
+    public void bindOperations(ApiRouter router) {
+        router.bindOperation("getLimits", this::getLimits);
+    }
 
     private Future<?> getLimits(ApiRequest request) {
         return parent.awaitCurrentMirror()
-                .compose(unused -> parent.sendRequest(GatewayMessage.newBuilder().setGetIngressUsage(GetIngressUsage.getDefaultInstance())))
+                .compose(unused -> parent.sendRequest(
+                        GatewayMessage.newBuilder().setGetIngressUsage(GetIngressUsage.getDefaultInstance())))
                 .compose(reply -> request.sendJson(200, createLimits(reply.getIngressUsage())));
     }
 
     private Limits createLimits(IngressUsage usage) {
-        return new Limits(FlowHealths.LEVELS.stream().mapToInt(parent.getMirror()::getFlowCount).sum(), parent.getMaxFlowCount(),
-                usage.getEntriesList().stream().map(entry -> new DomainLimit(entry.getDomain(), entry.getFlowCount(), entry.getMaxFlowCount())).toList());
+        return new Limits(
+                FlowHealths.LEVELS.stream()
+                        .mapToInt(parent.getMirror()::getFlowCount)
+                        .sum(),
+                parent.getMaxFlowCount(),
+                usage.getEntriesList().stream()
+                        .map(entry -> new DomainLimit(entry.getDomain(), entry.getFlowCount(), entry.getMaxFlowCount()))
+                        .toList());
     }
 }

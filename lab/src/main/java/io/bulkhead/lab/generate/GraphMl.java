@@ -61,7 +61,8 @@ record GraphMl(Map<String, Map<String, String>> nodes, List<Edge> edges) {
             builder.setErrorHandler(new DefaultHandler());
             return builder.parse(input).getDocumentElement();
         } catch (SAXException | ParserConfigurationException e) {
-            throw new IllegalArgumentException("invalid XML; expected GraphML, so convert another format such as GML first: " + e.getMessage(), e);
+            throw new IllegalArgumentException(
+                    "invalid XML; expected GraphML, so convert another format such as GML first: " + e.getMessage(), e);
         }
     }
 

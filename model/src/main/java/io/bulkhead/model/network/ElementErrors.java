@@ -21,11 +21,14 @@ final class ElementErrors {
         }
     }
 
-    boolean isEmpty() { return errorCount == 0; }
+    boolean isEmpty() {
+        return errorCount == 0;
+    }
 
-void throwIfAny() {
+    void throwIfAny() {
         if (errorCount > 0) {
-            String omitted = errorCount > messages.size() ? "\n  and " + (errorCount - messages.size()) + " more errors" : "";
+            String omitted =
+                    errorCount > messages.size() ? "\n  and " + (errorCount - messages.size()) + " more errors" : "";
             throw new IllegalArgumentException(String.join("\n  ", messages) + omitted);
         }
     }

@@ -48,8 +48,8 @@ public final class Network {
         endpointIndex = new IdIndex("endpoint", endpoints, Endpoint::id);
         checkDomains(domains, domainIndex);
         ElementErrors errors = new ElementErrors();
-checkReferences(switches, links, endpoints, errors);
-errors.throwIfAny();
+        checkReferences(switches, links, endpoints, errors);
+        errors.throwIfAny();
 
         List<NumberPool> ports = reservePorts(switches, links, endpoints);
         this.domains = List.copyOf(domains);
@@ -163,34 +163,41 @@ errors.throwIfAny();
         }
     }
 
-    private void checkReferences(List<Switch> switches, List<Link> links, List<Endpoint> endpoints, ElementErrors errors) {
-for (Switch element : switches) { errors.runCheck("", () -> domainIndex.checkReference("switch " + element.id(), "domain", element.domain())); }
-for (Link link : links) { errors.runCheck("", () -> checkLink(link)); }
-Map<Integer, String> endpointsByIp = new HashMap<>();
-for (Endpoint endpoint : endpoints) { errors.runCheck("", () -> checkEndpoint(endpoint, endpointsByIp)); }
-}
+    private void checkReferences(
+            List<Switch> switches, List<Link> links, List<Endpoint> endpoints, ElementErrors errors) {
+        for (Switch element : switches) {
+            errors.runCheck("", () -> domainIndex.checkReference("switch " + element.id(), "domain", element.domain()));
+        }
+        for (Link link : links) {
+            errors.runCheck("", () -> checkLink(link));
+        }
+        Map<Integer, String> endpointsByIp = new HashMap<>();
+        for (Endpoint endpoint : endpoints) {
+            errors.runCheck("", () -> checkEndpoint(endpoint, endpointsByIp));
+        }
+    }
 
-private void checkLink(Link link) {
-            String owner = "link " + link.id();
-            switchIndex.checkReference(owner, "a", link.a());
-            switchIndex.checkReference(owner, "b", link.b());
-            if (link.a().equals(link.b())) {
-                throw new IllegalArgumentException(owner + ": b=\"" + link.b() + "\"; expected another switch than a");
-            }
-            link.srlgs().forEach(srlg -> IdIndex.checkSyntax(owner + ": srlgs", srlg));
-}
+    private void checkLink(Link link) {
+        String owner = "link " + link.id();
+        switchIndex.checkReference(owner, "a", link.a());
+        switchIndex.checkReference(owner, "b", link.b());
+        if (link.a().equals(link.b())) {
+            throw new IllegalArgumentException(owner + ": b=\"" + link.b() + "\"; expected another switch than a");
+        }
+        link.srlgs().forEach(srlg -> IdIndex.checkSyntax(owner + ": srlgs", srlg));
+    }
 
-private void checkEndpoint(Endpoint endpoint, Map<Integer, String> endpointsByIp) {
-            String owner = "endpoint " + endpoint.id();
-            switchIndex.checkReference(owner, "switch", endpoint.switchId());
-            String other = endpointsByIp.putIfAbsent(endpoint.ip(), endpoint.id());
-            if (other != null) {
-                throw new IllegalArgumentException(
-                        owner + ": ip=\"" + Addresses.formatIp(endpoint.ip()) + "\" belongs to endpoint " + other);
-            }
-}
+    private void checkEndpoint(Endpoint endpoint, Map<Integer, String> endpointsByIp) {
+        String owner = "endpoint " + endpoint.id();
+        switchIndex.checkReference(owner, "switch", endpoint.switchId());
+        String other = endpointsByIp.putIfAbsent(endpoint.ip(), endpoint.id());
+        if (other != null) {
+            throw new IllegalArgumentException(
+                    owner + ": ip=\"" + Addresses.formatIp(endpoint.ip()) + "\" belongs to endpoint " + other);
+        }
+    }
 
-private List<NumberPool> reservePorts(List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
+    private List<NumberPool> reservePorts(List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
         List<NumberPool> ports =
                 switches.stream().map(element -> new NumberPool(1)).toList();
         for (Link link : links) {

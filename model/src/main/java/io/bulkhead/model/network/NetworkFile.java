@@ -1,6 +1,4 @@
 package io.bulkhead.model.network;
-import java.util.function.Function;
-import java.util.ArrayList;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -10,10 +8,12 @@ import io.bulkhead.model.io.JsonFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** The {@code network.json} format. */
 public final class NetworkFile {
@@ -58,27 +58,32 @@ public final class NetworkFile {
     }
 
     private static Network parseElements(JsonFields fields) {
-ElementErrors errors = new ElementErrors();
-List<Domain> domains = parseArray(fields, "domains", NetworkFile::parseDomain, errors);
-List<Switch> switches = parseArray(fields, "switches", NetworkFile::parseSwitch, errors);
-// Otherwise each reference to an invalid domain or switch would be reported too.
-boolean canCheckReferences = errors.isEmpty();
-List<Link> links = parseArray(fields, "links", NetworkFile::parseLink, errors);
-List<Endpoint> endpoints = parseArray(fields, "endpoints", NetworkFile::parseEndpoint, errors);
-if (canCheckReferences && !errors.isEmpty()) { errors.runCheck("", () -> new Network(domains, switches, links, endpoints)); }
-errors.throwIfAny();
-return new Network(domains, switches, links, endpoints);
-}
+        ElementErrors errors = new ElementErrors();
+        List<Domain> domains = parseArray(fields, "domains", NetworkFile::parseDomain, errors);
+        List<Switch> switches = parseArray(fields, "switches", NetworkFile::parseSwitch, errors);
+        // Otherwise each reference to an invalid domain or switch would be reported too.
+        boolean canCheckReferences = errors.isEmpty();
+        List<Link> links = parseArray(fields, "links", NetworkFile::parseLink, errors);
+        List<Endpoint> endpoints = parseArray(fields, "endpoints", NetworkFile::parseEndpoint, errors);
+        if (canCheckReferences && !errors.isEmpty()) {
+            errors.runCheck("", () -> new Network(domains, switches, links, endpoints));
+        }
+        errors.throwIfAny();
+        return new Network(domains, switches, links, endpoints);
+    }
 
-/** Returns the valid elements. */
-private static <T> List<T> parseArray(JsonFields fields, String name, Function<JsonFields, T> parser, ElementErrors errors) {
-List<T> elements = new ArrayList<>();
-int index = 0;
-for (JsonFields element : fields.getObjects(name, Function.identity())) { errors.runCheck(name + "[" + index++ + "]: ", () -> elements.add(parser.apply(element))); }
-return elements;
-}
+    /** Returns the valid elements. */
+    private static <T> List<T> parseArray(
+            JsonFields fields, String name, Function<JsonFields, T> parser, ElementErrors errors) {
+        List<T> elements = new ArrayList<>();
+        int index = 0;
+        for (JsonFields element : fields.getObjects(name, Function.identity())) {
+            errors.runCheck(name + "[" + index++ + "]: ", () -> elements.add(parser.apply(element)));
+        }
+        return elements;
+    }
 
-private static Domain parseDomain(JsonFields fields) {
+    private static Domain parseDomain(JsonFields fields) {
         String kind = fields.has("kind") ? fields.getString("kind").toLowerCase(Locale.ROOT) : null;
         if (kind != null && !DOMAIN_KINDS.contains(kind)) {
             throw fields.reject("kind", "one of " + DOMAIN_KINDS);

@@ -109,7 +109,8 @@ public final class ReplicatedParent {
         PeerEndpoint endpoint = new PeerEndpoint(
                 instance,
                 SimulatedKeys.ofReplica(process.getIndex()),
-                ++instanceCount, 0,
+                ++instanceCount,
+                0,
                 () -> instance.getStatus().generation());
         if (instance.equals(process.getInstances().get(0))) {
             Server server = new Server(process, endpoint);

@@ -1,7 +1,7 @@
 package io.bulkhead.controller.parent.access;
-import com.google.protobuf.UInt64Value;
-import com.google.protobuf.ByteString;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.AuditItem;
@@ -39,13 +39,16 @@ public final class AccessServices {
             .setDetail("the token is revoked")
             .build());
 
-    private static final Outcome REPLIES_FULL = Outcome.newBuilder().setCode(Outcome.Code.OVERLOADED)
-.setDetail("the replies to the changes of the last " + ReplyCache.RETENTION_MS / 60_000 + " minutes have reached their size limit").build();
+    private static final Outcome REPLIES_FULL = Outcome.newBuilder()
+            .setCode(Outcome.Code.OVERLOADED)
+            .setDetail("the replies to the changes of the last " + ReplyCache.RETENTION_MS / 60_000
+                    + " minutes have reached their size limit")
+            .build();
 
-/** A restore from a backup raises the term by at least this much. */
-private static final long RESTORE_TERM_INCREMENT = 1_000_000;
+    /** A restore from a backup raises the term by at least this much. */
+    private static final long RESTORE_TERM_INCREMENT = 1_000_000;
 
-private final Environment environment;
+    private final Environment environment;
     private final Supplier<List<Alarm>> conditionSupplier;
     private final Consumer<LeaderMessage> broadcaster;
     private final TokenTable tokens;
@@ -54,7 +57,7 @@ private final Environment environment;
     private final AlarmLog alarms;
     private final FlowHistories histories;
     private final long firstClearTimeNs;
-private final long restoreTerm;
+    private final long restoreTerm;
     private long nextAlarmTimeNs;
 
     /**
@@ -81,22 +84,34 @@ private final long restoreTerm;
         histories = new FlowHistories(contents, writer);
         nextAlarmTimeNs = environment.getTimeNs() + ALARM_INTERVAL_NS;
         firstClearTimeNs = environment.getTimeNs() + (alarms.hasActiveAlarms() ? ALARM_CLEAR_DELAY_NS : 0);
-restoreTerm = recordRestore(contents, writer);
-}
+        restoreTerm = recordRestore(contents, writer);
+    }
 
-/** Audits the restore that this term follows, if any, and returns the term of the latest one. */
-private long recordRestore(StoreContents contents, Consumer<Write> writer) {
-ByteString stored = AccessTable.RESTORE_TERM.getEntries(contents).getOrDefault(0, ByteString.EMPTY);
-long storedTerm = AccessTable.RESTORE_TERM.parseValue(UInt64Value.parser(), stored).getValue();
-long term = environment.getLog().getTerm();
-if (term - storedTerm < RESTORE_TERM_INCREMENT) { return storedTerm; }
-writer.accept(AccessTable.RESTORE_TERM.createWrite(0, UInt64Value.of(term)));
-auditLog.appendChange(AuditRecord.newBuilder().setTimeMs(environment.getWallTimeMs()).addItems(AuditItem.newBuilder().setAction("backup.restore").setSubject("parent")
-.setDetail("term " + term + " continues from a backup; the changes and audit records after that backup are lost")).build());
-return term;
-}
+    /** Audits the restore that this term follows, if any, and returns the term of the latest one. */
+    private long recordRestore(StoreContents contents, Consumer<Write> writer) {
+        ByteString stored = AccessTable.RESTORE_TERM.getEntries(contents).getOrDefault(0, ByteString.EMPTY);
+        long storedTerm = AccessTable.RESTORE_TERM
+                .parseValue(UInt64Value.parser(), stored)
+                .getValue();
+        long term = environment.getLog().getTerm();
+        if (term - storedTerm < RESTORE_TERM_INCREMENT) {
+            return storedTerm;
+        }
+        writer.accept(AccessTable.RESTORE_TERM.createWrite(0, UInt64Value.of(term)));
+        auditLog.appendChange(AuditRecord.newBuilder()
+                .setTimeMs(environment.getWallTimeMs())
+                .addItems(AuditItem.newBuilder()
+                        .setAction("backup.restore")
+                        .setSubject("parent")
+                        .setDetail("term " + term
+                                + " continues from a backup; the changes and audit records after that backup are lost"))
+                .build());
+        return term;
+    }
 
-public long getRestoreTerm() { return restoreTerm; }
+    public long getRestoreTerm() {
+        return restoreTerm;
+    }
 
     /**
      * Returns the reply to {@code request}, without its request ID. The caller sends it once the current step's append
@@ -110,8 +125,10 @@ public long getRestoreTerm() { return restoreTerm; }
             return dispatchRequest(request, routingHandler);
         }
         Caller caller = request.getCaller();
-        if (caller.hasCompletionKey() && replies.hasReply(caller.getCompletionKey())) { return LeaderMessage.newBuilder().setIsCompleted(true).build(); }
-LeaderMessage earlierReply = replies.findReply(caller);
+        if (caller.hasCompletionKey() && replies.hasReply(caller.getCompletionKey())) {
+            return LeaderMessage.newBuilder().setIsCompleted(true).build();
+        }
+        LeaderMessage earlierReply = replies.findReply(caller);
         if (earlierReply != null) {
             return earlierReply;
         }
@@ -119,8 +136,10 @@ LeaderMessage earlierReply = replies.findReply(caller);
             return TOKEN_REVOKED;
         }
         replies.evictExpiredReplies();
-if (!replies.hasCapacityFor(request)) { return createReply(REPLIES_FULL); }
-LeaderMessage reply = dispatchRequest(request, routingHandler);
+        if (!replies.hasCapacityFor(request)) {
+            return createReply(REPLIES_FULL);
+        }
+        LeaderMessage reply = dispatchRequest(request, routingHandler);
         List<Outcome> outcomes =
                 reply.hasSubmitReply() ? reply.getSubmitReply().getOutcomesList() : List.of(reply.getOutcome());
         if (!outcomes.stream().allMatch(outcome -> outcome.getCode() == Outcome.Code.OVERLOADED)) {

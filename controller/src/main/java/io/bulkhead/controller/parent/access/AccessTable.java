@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.access;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -17,8 +18,8 @@ enum AccessTable {
     AUDIT_FAILURES(19),
     ALARMS(20),
     HISTORIES(21),
-/** The first term after the latest restore, under key 0. */
-RESTORE_TERM(22);
+    /** The first term after the latest restore, under key 0. */
+    RESTORE_TERM(22);
 
     /** An estimate of the memory that an entry takes beside its value, for size limits. */
     static final int ENTRY_OVERHEAD_BYTES = 64;
@@ -35,6 +36,11 @@ RESTORE_TERM(22);
 
     Write createWrite(long key, @Nullable MessageLite value) {
         return new Write(number, key, value);
+    }
+
+    /** A replica retains the value of each write, and a message of unknown fields is far smaller than the decoded one. */
+    Write createEncodedWrite(long key, ByteString value) {
+        return createWrite(key, parseValue(Empty.parser(), value));
     }
 
     <M> M parseValue(Parser<M> parser, ByteString bytes) {

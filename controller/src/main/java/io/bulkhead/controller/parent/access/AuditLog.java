@@ -106,7 +106,7 @@ final class AuditLog {
             records.put(sequence, bytes);
             sequences.add(sequence);
             byteCount += getSize(bytes);
-            writer.accept(table.createWrite(sequence, record));
+            writer.accept(table.createEncodedWrite(sequence, bytes));
             if (byteCount > maxBytes) {
                 evictOldestRecords();
             }

@@ -54,9 +54,10 @@ final class FlowHistories {
                 histories.remove(key);
                 writer.accept(AccessTable.HISTORIES.createWrite(key, null));
             } else {
-                FlowHistory history = appendEntry(loadHistory(key), change.flow());
-                histories.put(key, history.toByteString());
-                writer.accept(AccessTable.HISTORIES.createWrite(key, history));
+                ByteString history =
+                        appendEntry(loadHistory(key), change.flow()).toByteString();
+                histories.put(key, history);
+                writer.accept(AccessTable.HISTORIES.createEncodedWrite(key, history));
             }
         }
     }

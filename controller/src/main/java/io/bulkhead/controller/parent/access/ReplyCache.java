@@ -1,8 +1,7 @@
 package io.bulkhead.controller.parent.access;
-import io.bulkhead.protocol.GatewayMessage;
-import java.util.function.LongSupplier;
 
 import io.bulkhead.protocol.Caller;
+import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.StoredReply;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +24,16 @@ final class ReplyCache {
 
     static final long RETENTION_MS = 15 * 60_000;
 
-/** For the retention time, that is 3.3 million changes a minute in batches. */
-static final long MAX_BATCH_BYTES = 48 << 20;
+    /** For the retention time, that is 3.3 million changes a minute in batches. */
+    static final long MAX_BATCH_BYTES = 48 << 20;
 
-/** Single flow changes may use this much more, and all other changes as much again, so no import blocks a revocation. */
-private static final long RESERVED_BYTES = 8 << 20;
+    /** Single flow changes may use this much more, and all other changes as much again, so no import blocks a revocation. */
+    private static final long RESERVED_BYTES = 8 << 20;
 
-/** Bounds the writes that one request adds to its step. */
-private static final int MAX_EVICTIONS_PER_REQUEST = 10_000;
+    /** Bounds the writes that one request adds to its step. */
+    private static final int MAX_EVICTIONS_PER_REQUEST = 10_000;
 
-private static final LeaderMessage KEY_REUSED = LeaderMessage.newBuilder()
+    private static final LeaderMessage KEY_REUSED = LeaderMessage.newBuilder()
             .setOutcome(Outcome.newBuilder()
                     .setCode(Outcome.Code.IDEMPOTENCY_KEY_REUSED)
                     .setField("Idempotency-Key")
@@ -42,22 +42,26 @@ private static final LeaderMessage KEY_REUSED = LeaderMessage.newBuilder()
 
     private final Consumer<Write> writer;
     private final long minBytes;
-private final LongSupplier timeNsSupplier;
-private final long clockOffsetMs;
+    private final LongSupplier timeNsSupplier;
+    private final long clockOffsetMs;
     private final Long2ObjectLinkedOpenHashMap<StoredReply> replies = new Long2ObjectLinkedOpenHashMap<>();
     private long byteCount;
     private long lastSequence;
 
     /** @param minBytes the size below which replies stay after their retention time */
-ReplyCache(StoreContents contents, Consumer<Write> writer, long minBytes, LongSupplier timeNsSupplier) { this.minBytes = minBytes; this.timeNsSupplier = timeNsSupplier;
+    ReplyCache(StoreContents contents, Consumer<Write> writer, long minBytes, LongSupplier timeNsSupplier) {
+        this.minBytes = minBytes;
+        this.timeNsSupplier = timeNsSupplier;
         this.writer = writer;
         AccessTable.REPLIES.getEntries(contents).long2ObjectEntrySet().stream()
                 .map(entry -> Map.entry(
                         entry.getLongKey(), AccessTable.REPLIES.parseValue(StoredReply.parser(), entry.getValue())))
                 .sorted(Comparator.comparingLong(entry -> entry.getValue().getSequence()))
                 .forEachOrdered(entry -> indexReply(entry.getKey(), entry.getValue()));
-// The clock continues from the last reply, so neither an outage nor a step of the wall clock expires one.
-clockOffsetMs = (replies.isEmpty() ? 0 : replies.get(replies.lastLongKey()).getStoredAtMs()) - timeNsSupplier.getAsLong() / 1_000_000;
+        // The clock continues from the last reply, so neither an outage nor a step of the wall clock expires one.
+        clockOffsetMs =
+                (replies.isEmpty() ? 0 : replies.get(replies.lastLongKey()).getStoredAtMs())
+                        - timeNsSupplier.getAsLong() / 1_000_000;
     }
 
     /** Returns the reply to an earlier attempt of the request, or null if this is the first. */
@@ -67,42 +71,51 @@ clockOffsetMs = (replies.isEmpty() ? 0 : replies.get(replies.lastLongKey()).getS
         if (stored == null) {
             return null;
         }
-        return stored.getRequestHash() == caller.getRequestHash()
-                ? ReplyCodec.decodeReply(stored)
-                : KEY_REUSED;
+        return stored.getRequestHash() == caller.getRequestHash() ? ReplyCodec.decodeReply(stored) : KEY_REUSED;
     }
 
-    boolean hasReply(long idempotencyKey) { return replies.containsKey(idempotencyKey); }
+    boolean hasReply(long idempotencyKey) {
+        return replies.containsKey(idempotencyKey);
+    }
 
-boolean hasCapacityFor(GatewayMessage request) {
-int changeCount = request.getSubmit().getChangesCount();
-return byteCount < MAX_BATCH_BYTES + (changeCount <= 1 ? RESERVED_BYTES : 0) + (request.hasSubmit() ? 0 : RESERVED_BYTES);
-}
+    boolean hasCapacityFor(GatewayMessage request) {
+        int changeCount = request.getSubmit().getChangesCount();
+        return byteCount
+                < MAX_BATCH_BYTES
+                        + (changeCount <= 1 ? RESERVED_BYTES : 0)
+                        + (request.hasSubmit() ? 0 : RESERVED_BYTES);
+    }
 
-void addReply(Caller caller, LeaderMessage reply) {
+    void addReply(Caller caller, LeaderMessage reply) {
 
-StoredReply stored = ReplyCodec.encodeReply(reply).setStoredAtMs(getTimeMs())
+        StoredReply stored = ReplyCodec.encodeReply(reply)
+                .setStoredAtMs(getTimeMs())
                 .setSequence(lastSequence + 1)
                 .setRequestHash(caller.getRequestHash())
-                
                 .build();
         indexReply(caller.getIdempotencyKey(), stored);
         writer.accept(AccessTable.REPLIES.createWrite(caller.getIdempotencyKey(), stored));
-        }
+    }
 
-/** Must precede {@link #hasCapacityFor}. */
-void evictExpiredReplies() {
-for (int evictionCount = 0; evictionCount < MAX_EVICTIONS_PER_REQUEST && byteCount > minBytes && isOldestExpired(); evictionCount++) {
+    /** Must precede {@link #hasCapacityFor}. */
+    void evictExpiredReplies() {
+        for (int evictionCount = 0;
+                evictionCount < MAX_EVICTIONS_PER_REQUEST && byteCount > minBytes && isOldestExpired();
+                evictionCount++) {
             writer.accept(AccessTable.REPLIES.createWrite(replies.firstLongKey(), null));
             byteCount -= getSize(replies.removeFirst());
         }
     }
 
-    private boolean isOldestExpired() { return getTimeMs() - replies.get(replies.firstLongKey()).getStoredAtMs() > RETENTION_MS; }
+    private boolean isOldestExpired() {
+        return getTimeMs() - replies.get(replies.firstLongKey()).getStoredAtMs() > RETENTION_MS;
+    }
 
-private long getTimeMs() { return clockOffsetMs + timeNsSupplier.getAsLong() / 1_000_000; }
+    private long getTimeMs() {
+        return clockOffsetMs + timeNsSupplier.getAsLong() / 1_000_000;
+    }
 
-private void indexReply(long key, StoredReply stored) {
+    private void indexReply(long key, StoredReply stored) {
         replies.put(key, stored);
         byteCount += getSize(stored);
         lastSequence = stored.getSequence();

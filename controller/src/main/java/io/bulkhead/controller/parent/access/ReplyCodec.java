@@ -1,11 +1,11 @@
 package io.bulkhead.controller.parent.access;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.StoredReply;
 import io.bulkhead.protocol.SubmitReply;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** Encodes a reply for the store. An accepted change takes one byte if its revision is near that of the change before. */
 final class ReplyCodec {
@@ -23,10 +23,14 @@ final class ReplyCodec {
                 stored.addOutcomeCodes(2 * (outcome.getRevision() - revision));
                 revision = outcome.getRevision();
             } else {
-                stored.addOutcomeCodes(2L * rejectionIndexes.computeIfAbsent(outcome, unused -> rejectionIndexes.size()) + 1);
+                stored.addOutcomeCodes(
+                        2L * rejectionIndexes.computeIfAbsent(outcome, unused -> rejectionIndexes.size()) + 1);
             }
         }
-        return stored.setReply(LeaderMessage.newBuilder().setSubmitReply(SubmitReply.newBuilder().addAllOutcomes(rejectionIndexes.keySet())).build().toByteString());
+        return stored.setReply(LeaderMessage.newBuilder()
+                .setSubmitReply(SubmitReply.newBuilder().addAllOutcomes(rejectionIndexes.keySet()))
+                .build()
+                .toByteString());
     }
 
     static LeaderMessage decodeReply(StoredReply stored) {

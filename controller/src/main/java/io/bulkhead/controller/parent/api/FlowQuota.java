@@ -1,13 +1,13 @@
 package io.bulkhead.controller.parent.api;
 
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.model.FlowLimits;
+import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.Submit;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.bulkhead.model.FlowLimits;
-import io.bulkhead.protocol.Outcome;
-import io.bulkhead.protocol.Submit;
 
 /** How many flows one request may still add before the heap of the parent, a gateway or a child would be too small. */
 final class FlowQuota {
@@ -60,6 +60,10 @@ final class FlowQuota {
     }
 
     private static Outcome createRejection(String limit, String processes) {
-        return RequestHandler.buildError(Outcome.Code.FLOW_LIMIT, "", "", "the limit of " + limit + " is reached; delete flows, or raise the heap limit of " + processes);
+        return RequestHandler.buildError(
+                Outcome.Code.FLOW_LIMIT,
+                "",
+                "",
+                "the limit of " + limit + " is reached; delete flows, or raise the heap limit of " + processes);
     }
 }

@@ -71,7 +71,8 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
         Leadership leadership = Leadership.newBuilder()
                 .setTerm(term)
                 .setInventory(topology.getInventory())
-                .setTokenSet(access.getTokenSet()).setRestoreTerm(access.getRestoreTerm())
+                .setTokenSet(access.getTokenSet())
+                .setRestoreTerm(access.getRestoreTerm())
                 .build();
         connection.send(LeaderMessage.newBuilder().setLeadership(leadership).build());
     }
@@ -113,7 +114,7 @@ public final class GatewaySessions implements PeerHandler<GatewayMessage, Leader
                 reply.setSequenceReply(SequenceReply.newBuilder().setSequence(feed.getSequence()));
             case COMMAND -> reply.setOutcome(operations.executeCommand(message.getCommand()));
             case GET_INGRESS_USAGE -> reply.setIngressUsage(requests.getIngressUsage());
-case GET_OVERVIEW -> reply.setOverview(overviews.get());
+            case GET_OVERVIEW -> reply.setOverview(overviews.get());
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
             default ->
                 reply.setOutcome(RequestHandler.buildError(

@@ -75,7 +75,8 @@ public final class OverviewBuilder {
         }
         environment
                 .listReplicaAlarms()
-                .forEach(alarm -> addAlarm(alarms, alarm.getKind(), alarm.getSubject(), alarm.getDetail(), alarm.getElementCount()));
+                .forEach(alarm -> addAlarm(
+                        alarms, alarm.getKind(), alarm.getSubject(), alarm.getDetail(), alarm.getElementCount()));
         alarmsByKey = alarms;
         return overview.addAllAlarms(alarms.values());
     }
@@ -135,7 +136,8 @@ public final class OverviewBuilder {
                     alarms,
                     truncate(alarm.getKind()),
                     child.id + "/" + truncate(alarm.getSubject()),
-                    truncate(alarm.getDetail()), alarm.getElementCount());
+                    truncate(alarm.getDetail()),
+                    alarm.getElementCount());
         }
     }
 
@@ -144,10 +146,10 @@ public final class OverviewBuilder {
     }
 
     private void addAlarm(Map<String, Alarm> alarms, String kind, String subject, String detail) {
-addAlarm(alarms, kind, subject, detail, 1);
-}
+        addAlarm(alarms, kind, subject, detail, 1);
+    }
 
-private void addAlarm(Map<String, Alarm> alarms, String kind, String subject, String detail, int elementCount) {
+    private void addAlarm(Map<String, Alarm> alarms, String kind, String subject, String detail, int elementCount) {
         String key = kind + " " + subject;
         Alarm previous = alarmsByKey.get(key);
         long raisedAtMs = previous == null ? environment.getWallTimeMs() : previous.getRaisedAtMs();
@@ -157,7 +159,8 @@ private void addAlarm(Map<String, Alarm> alarms, String kind, String subject, St
                         .setKind(kind)
                         .setSubject(subject)
                         .setDetail(detail)
-                        .setElementCount(elementCount).setRaisedAtMs(raisedAtMs)
+                        .setElementCount(elementCount)
+                        .setRaisedAtMs(raisedAtMs)
                         .build());
     }
 }

@@ -1,11 +1,7 @@
 package io.bulkhead.controller.parent.api;
-import io.bulkhead.model.FlowState;
-import java.util.List;
-import io.bulkhead.protocol.IngressUsage;
-import io.bulkhead.model.FlowLimits;
+
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
-
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -13,14 +9,18 @@ import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FieldErrors;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.protocol.FlowChange;
+import io.bulkhead.protocol.IngressUsage;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.protocol.SubmitReply;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +30,13 @@ public final class RequestHandler {
     private static final int MAX_BACKLOG = 200_000;
 
     /**
- * The limit for a batch that changes stored flows, which a client can repeat faster than they install. It is a few
- * seconds of work, so a client that waits for Retry-After leaves the controller busy.
- */
-private static final int MAX_BATCH_BACKLOG = 50_000;
+     * The limit for a batch that changes stored flows, which a client can repeat faster than they install. It is a few
+     * seconds of work, so a client that waits for Retry-After leaves the controller busy.
+     */
+    private static final int MAX_BATCH_BACKLOG = 50_000;
 
-private final BoundaryTopology topology;
-private final Children children;
+    private final BoundaryTopology topology;
+    private final Children children;
     private final FlowTable flows;
     private final UpdateEngine engine;
     private final LogBatch batch;
@@ -46,35 +46,48 @@ private final Children children;
         flows = context.flows();
         batch = context.batch();
         this.engine = engine;
-children = context.children();
+        children = context.children();
     }
 
     /** The reply must not be sent before this step is committed. */
     public SubmitReply handleSubmit(Submit submit) {
         int backlog = engine.getQueuedCount() + batch.getUncommittedWriteCount();
-boolean isOverloaded = backlog > MAX_BACKLOG || (backlog > MAX_BATCH_BACKLOG && submit.getChangesCount() > 1 && submit.getChangesList().stream().anyMatch(this::changesStoredFlow));
-FlowQuota quota = new FlowQuota(submit, flows.countFlows(FlowState.PENDING) + flows.countFlows(FlowState.INSTALLED) + flows.countFlows(FlowState.REFUSED));
-SubmitReply.Builder reply = SubmitReply.newBuilder();
-for (FlowChange change : submit.getChangesList()) {
-reply.addOutcomes(isOverloaded ? buildError(Outcome.Code.OVERLOADED, "", "", backlog + " changes are waiting") : handleChange(change, submit.getDryRun(), quota));
-}
-return reply.build();
-}
+        boolean isOverloaded = backlog > MAX_BACKLOG
+                || (backlog > MAX_BATCH_BACKLOG
+                        && submit.getChangesCount() > 1
+                        && submit.getChangesList().stream().anyMatch(this::changesStoredFlow));
+        FlowQuota quota = new FlowQuota(
+                submit,
+                flows.countFlows(FlowState.PENDING)
+                        + flows.countFlows(FlowState.INSTALLED)
+                        + flows.countFlows(FlowState.REFUSED));
+        SubmitReply.Builder reply = SubmitReply.newBuilder();
+        for (FlowChange change : submit.getChangesList()) {
+            reply.addOutcomes(
+                    isOverloaded
+                            ? buildError(Outcome.Code.OVERLOADED, "", "", backlog + " changes are waiting")
+                            : handleChange(change, submit.getDryRun(), quota));
+        }
+        return reply.build();
+    }
 
-IngressUsage getIngressUsage() {
-IngressUsage.Builder usage = IngressUsage.newBuilder();
-for (Child child : children.getAll()) {
-usage.addEntriesBuilder().setDomain(child.id).setFlowCount(child.ingressFlows.size()).setMaxFlowCount(FlowQuota.getMaxFlowCount(child));
-}
-return usage.build();
-}
+    IngressUsage getIngressUsage() {
+        IngressUsage.Builder usage = IngressUsage.newBuilder();
+        for (Child child : children.getAll()) {
+            usage.addEntriesBuilder()
+                    .setDomain(child.id)
+                    .setFlowCount(child.ingressFlows.size())
+                    .setMaxFlowCount(FlowQuota.getMaxFlowCount(child));
+        }
+        return usage.build();
+    }
 
-private boolean changesStoredFlow(FlowChange change) {
-Flow stored = flows.findById(change.hasPut() ? change.getPut().getId() : change.getDelete());
-return stored != null && !stored.getSpec().equals(change.getPut());
-}
+    private boolean changesStoredFlow(FlowChange change) {
+        Flow stored = flows.findById(change.hasPut() ? change.getPut().getId() : change.getDelete());
+        return stored != null && !stored.getSpec().equals(change.getPut());
+    }
 
-private Outcome handleChange(FlowChange change, boolean isDryRun, FlowQuota quota) {
+    private Outcome handleChange(FlowChange change, boolean isDryRun, FlowQuota quota) {
         try {
             return change.hasPut() ? handlePut(change, isDryRun, quota) : handleDelete(change, isDryRun);
         } catch (InvalidFieldException e) {
@@ -106,16 +119,31 @@ private Outcome handleChange(FlowChange change, boolean isDryRun, FlowQuota quot
             return buildDuplicate(spec, oppositeMatch);
         }
         flows.groups.checkMemberCount(spec.getDiversityGroup(), live);
-        Flow flow = sameMatch != null && sameMatch.source.equals(source) && sameMatch.getSpec().getBidirectional() == spec.getBidirectional() ? sameMatch : null;
-if (flow == null) {
-Child ingress = children.getChild(source.getDomain());
-Outcome rejection = quota.tryAddFlow(spec.getBidirectional() ? List.of(ingress, children.getChild(destination.getDomain())) : List.of(ingress));
-if (rejection != null) { return rejection; }
-} else if (quota.isFull() && spec.getExcludeDomainsCount() > Math.max(FlowLimits.EXCLUSIONS_PER_FLOW, flow.getSpec().getExcludeDomainsCount())) {
-return quota.createTotalRejection();
-}
-if (isDryRun) { return buildAcceptance(0); }
-return buildAcceptance(flow == null ? engine.requests.createFlow(spec) : engine.requests.modifyFlow(flow, spec));
+        Flow flow = sameMatch != null
+                        && sameMatch.source.equals(source)
+                        && sameMatch.getSpec().getBidirectional() == spec.getBidirectional()
+                ? sameMatch
+                : null;
+        if (flow == null) {
+            Child ingress = children.getChild(source.getDomain());
+            Outcome rejection = quota.tryAddFlow(
+                    spec.getBidirectional()
+                            ? List.of(ingress, children.getChild(destination.getDomain()))
+                            : List.of(ingress));
+            if (rejection != null) {
+                return rejection;
+            }
+        } else if (quota.isFull()
+                && spec.getExcludeDomainsCount()
+                        > Math.max(
+                                FlowLimits.EXCLUSIONS_PER_FLOW, flow.getSpec().getExcludeDomainsCount())) {
+            return quota.createTotalRejection();
+        }
+        if (isDryRun) {
+            return buildAcceptance(0);
+        }
+        return buildAcceptance(
+                flow == null ? engine.requests.createFlow(spec) : engine.requests.modifyFlow(flow, spec));
     }
 
     private Outcome handleDelete(FlowChange change, boolean isDryRun) {

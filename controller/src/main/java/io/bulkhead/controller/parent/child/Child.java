@@ -33,7 +33,7 @@ public final class Child {
 
     private long sessionLostNs;
     private long lastFlowStatusNs;
-private long maxHeapBytes;
+    private long maxHeapBytes;
     private List<ChildAlarm> alarms = List.of();
 
     /** What a region says of the domains in it, unchecked. */
@@ -84,11 +84,15 @@ private long maxHeapBytes;
     }
 
     /** Returns what its last Hello said, or 0. */
-public long getMaxHeapBytes() { return maxHeapBytes; }
+    public long getMaxHeapBytes() {
+        return maxHeapBytes;
+    }
 
-public void setMaxHeapBytes(long maxHeapBytes) { this.maxHeapBytes = maxHeapBytes; }
+    public void setMaxHeapBytes(long maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
+    }
 
-public List<ChildAlarm> getAlarms() {
+    public List<ChildAlarm> getAlarms() {
         return alarms;
     }
 

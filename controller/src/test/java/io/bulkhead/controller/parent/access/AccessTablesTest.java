@@ -1,7 +1,4 @@
 package io.bulkhead.controller.parent.access;
-import io.bulkhead.protocol.StoredReply;
-import io.bulkhead.protocol.GatewayMessage;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,13 +13,16 @@ import io.bulkhead.protocol.AuditRecord;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.FlowHistory;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Outcome;
+import io.bulkhead.protocol.StoredReply;
 import io.bulkhead.protocol.TokenRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,7 @@ class AccessTablesTest {
 
     private long timeNs;
 
-@Test
+    @Test
     void revocationSurvivesFailover() {
         TokenRecord token = TokenRecord.newBuilder().setName("alice").build();
         TokenTable first = new TokenTable(store, this::applyWrite);
@@ -56,7 +56,9 @@ class AccessTablesTest {
 
     @Test
     void keepsEveryReplyForRetentionTimeAndRefusesBatchesFirst() {
-        LeaderMessage reply = LeaderMessage.newBuilder().setOutcome(Outcome.newBuilder().setDetail(LONG_TEXT)).build();
+        LeaderMessage reply = LeaderMessage.newBuilder()
+                .setOutcome(Outcome.newBuilder().setDetail(LONG_TEXT))
+                .build();
         GatewayMessage.Builder request = GatewayMessage.newBuilder();
         request.getSubmitBuilder().addChangesBuilder();
         GatewayMessage single = request.build();
@@ -91,12 +93,16 @@ class AccessTablesTest {
         LeaderMessage.Builder builder = LeaderMessage.newBuilder();
         for (int index = 0; index < 2_500; index++) {
             builder.getSubmitReplyBuilder().addOutcomesBuilder().setRevision(1_000_000 + index - 3 * (index % 2));
-            builder.getSubmitReplyBuilder().addOutcomesBuilder().setCode(Outcome.Code.FLOW_LIMIT).setDetail("domain " + index % 3);
+            builder.getSubmitReplyBuilder()
+                    .addOutcomesBuilder()
+                    .setCode(Outcome.Code.FLOW_LIMIT)
+                    .setDetail("domain " + index % 3);
         }
         LeaderMessage reply = builder.build();
         createReplyCache().addReply(createCaller(1), reply);
         assertThat(countBytes(AccessTable.REPLIES)).isLessThan(5_100);
-        applyWrite(AccessTable.REPLIES.createWrite(2, StoredReply.newBuilder().setReply(reply.toByteString()).build()));
+        applyWrite(AccessTable.REPLIES.createWrite(
+                2, StoredReply.newBuilder().setReply(reply.toByteString()).build()));
 
         assertThat(createReplyCache().findReply(createCaller(1))).isEqualTo(reply);
         assertThat(createReplyCache().findReply(createCaller(2))).isEqualTo(reply);
@@ -192,9 +198,11 @@ class AccessTablesTest {
         assertThat(AccessTable.HISTORIES.getEntries(store)).isEmpty();
     }
 
-    private ReplyCache createReplyCache() { return new ReplyCache(store, this::applyWrite, MIN_REPLY_BYTES, () -> timeNs); }
+    private ReplyCache createReplyCache() {
+        return new ReplyCache(store, this::applyWrite, MIN_REPLY_BYTES, () -> timeNs);
+    }
 
-private void applyWrite(Write write) {
+    private void applyWrite(Write write) {
         MessageLite value = write.value();
         if (value == null) {
             store.getTable(write.table()).remove(write.key());
