@@ -135,7 +135,7 @@ public interface DataPlane {
     record HopCounter(int boundaryPort, int routeLabel, long packetCount) {}
 
     interface Listener {
-        /** Starts the reason of a switch with a full table or a missing feature. The OpenFlow error follows. */
+        /** Starts the reason of a switch that rejected a rule which all flows need. The OpenFlow error follows. */
         String REJECTED_CHANGE = "rejected a change: ";
 
         /** Runs {@code onConfirmed} once a quorum has confirmed that this replica still leads. */
@@ -151,10 +151,16 @@ public interface DataPlane {
         void onSwitchReady(int switchNumber);
 
         /**
-         * The switch is disconnected, silent or has rejected a change. Its forwarding is unknown, not down. The call is
+         * The switch is disconnected, silent or lacks an essential rule. Its forwarding is unknown, not down. The call is
          * repeated when the reason changes.
          */
         void onSwitchUnavailable(int switchNumber, String reason);
+
+        /**
+         * The switch's capacity has changed, or it still lacks rules that it rejected. It stays available, and gets those
+         * rules when it accepts them. The call precedes the confirmation of the flush that put them.
+         */
+        default void onSwitchCapacity(int switchNumber, SwitchCapacity capacity) {}
 
         void onPortStatus(int switchNumber, int switchPort, boolean isUp);
 

@@ -160,25 +160,13 @@ class SynchronizationTest {
     }
 
     @Test
-    void fullTableIsReportedUntilEntriesFit() {
-        TestDomain smallDomain = new TestDomain(new SwitchLimits(40, 20, SwitchLimits.UNLIMITED));
-        TestReplica leader = new TestReplica(smallDomain);
-        DataPlane dataPlane = leader.startTerm(1);
-        for (int label = 100; label < 130; label++) {
-            dataPlane.putSegment(1, label, NO_LABEL, 1);
-        }
-        dataPlane.flush(() -> confirmations.add(leader.unavailableReasons.get(1)));
-        leader.advanceTime(5000);
-        assertThat(confirmations).containsExactly("rejected a change: FLOW_MOD_FAILED/TABLE_FULL");
-        assertThat(leader.unavailableReasons).containsOnlyKeys(1);
+    void switchThatCannotHoldItsFixedEntriesIsUnavailable() {
+        TestReplica leader = new TestReplica(new TestDomain(new SwitchLimits(2, 20, SwitchLimits.UNLIMITED)));
 
-        for (int label = 100; label < 110; label++) {
-            dataPlane.removeSegment(1, label);
-        }
-        dataPlane.flush(() -> {});
-        leader.advanceTime(5000);
-        assertThat(leader.unavailableReasons).isEmpty();
-        assertThat(smallDomain.getEntryCounts().get(1)).isEqualTo(3 * Queues.COUNT + 1 + 20);
+        leader.startTerm(1);
+
+        assertThat(leader.unavailableReasons.get(1)).isEqualTo("rejected a change: FLOW_MOD_FAILED/TABLE_FULL");
+        assertThat(leader.readySwitches).isEmpty();
     }
 
     @Test

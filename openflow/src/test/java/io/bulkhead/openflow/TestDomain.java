@@ -21,7 +21,7 @@ import java.util.Queue;
  * first and the last switch each have a boundary port and endpoints.
  */
 final class TestDomain {
-    record Output(int switchNumber, int port, byte[] frame) {}
+    record Output(int switchNumber, int port, int queueId, byte[] frame) {}
 
     static final int SWITCH_COUNT = 4;
     static final int FIRST = 0;
@@ -38,6 +38,8 @@ final class TestDomain {
     final Queue<Runnable> events = new ArrayDeque<>();
     final List<OpenFlowSwitch> switches = new ArrayList<>();
 
+    final List<Output> transmissionLog = new ArrayList<>();
+    long timeNs;
     private final Queue<Output> transmissions = new ArrayDeque<>();
     private Runnable invariant = () -> {};
 
@@ -52,7 +54,7 @@ final class TestDomain {
                     layout.getEntry().getDatapathId(),
                     limits,
                     (port, frame, nowNs) ->
-                            transmissions.add(new Output(number, port.getNumber(), frame.toByteArray())));
+                            transmissions.add(new Output(number, port.getNumber(), frame.getQueueId(), frame.toByteArray())));
             layout.getPorts().forEach(port -> device.addPort(port, 1_000_000));
             switches.add(device);
         }
@@ -91,6 +93,7 @@ final class TestDomain {
         List<Output> outputs = new ArrayList<>();
         while (!transmissions.isEmpty()) {
             Output output = transmissions.remove();
+            transmissionLog.add(output);
             if (output.port() <= SWITCH_COUNT) {
                 receiveFrame(output.port() - 1, getPortTo(output.switchNumber()), output.frame());
             } else {
@@ -108,7 +111,7 @@ final class TestDomain {
 
     private void receiveFrame(int switchNumber, int port, byte[] frame) {
         OpenFlowSwitch device = switches.get(switchNumber);
-        device.receiveFrame(device.getPort(port), new Frame(frame), 0);
+        device.receiveFrame(device.getPort(port), new Frame(frame), timeNs);
     }
 
     private static AccessPort createEndpoint(int number, int switchNumber, int port) {

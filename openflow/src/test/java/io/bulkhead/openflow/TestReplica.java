@@ -34,6 +34,7 @@ final class TestReplica implements DataPlane.Listener {
     final List<Long> asOfRounds = new ArrayList<>();
     final List<DataPlane.AuditResult> audits = new ArrayList<>();
     Set<Integer> duplicateSwitches = Set.of();
+    final Map<Integer, SwitchCapacity> capacities = new TreeMap<>();
     boolean hasQuorum = true;
 
     private final TestDomain domain;
@@ -98,6 +99,11 @@ final class TestReplica implements DataPlane.Listener {
     public void onSwitchUnavailable(int switchNumber, String reason) {
         readySwitches.remove(switchNumber);
         unavailableReasons.put(switchNumber, reason);
+    }
+
+    @Override
+    public void onSwitchCapacity(int switchNumber, SwitchCapacity capacity) {
+        capacities.put(switchNumber, capacity);
     }
 
     @Override

@@ -191,9 +191,12 @@ final class CandidateSearch {
             return Refusals.createRefusal(
                     RefusalReason.SEARCH_LIMIT, "a domain rejected legs without proof that it has none");
         }
-        return hasGroupPaths
+        refusal = hasGroupPaths
                 ? explainGroup(view, capacityLimited)
                 : explainConstraints(view, hasCapacity, capacityLimited);
+        return findings.fullSwitchDomain == BoundaryTopology.NO_DOMAIN
+                ? refusal
+                : FullSwitches.addCause(refusal, getId(findings.fullSwitchDomain));
     }
 
     /** Returns a refusal if paths may exist through a domain that is unavailable, avoided or dropped. */

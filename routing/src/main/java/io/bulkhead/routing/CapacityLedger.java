@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** The unreserved capacity of each directed interior link. It admits nothing itself: a residual may be negative. */
 public final class CapacityLedger {
+    /** Subtracted from the residual of a link that one search must not use. No credit compensates for it. */
+    static final long EXCLUSION_KBPS = 1L << 60;
+
     final long[] residualsKbps;
 
     CapacityLedger(InteriorGraph graph) {

@@ -35,6 +35,9 @@ final class Findings {
     /** The domains with a correction that depended on residual capacity. */
     final BitSet fullDomains = new BitSet();
 
+    /** The latest domain whose correction was due to a full switch, or {@link BoundaryTopology#NO_DOMAIN}. */
+    int fullSwitchDomain = BoundaryTopology.NO_DOMAIN;
+
     /** A region in which the domain of an endpoint does not answer, or {@link BoundaryTopology#NO_DOMAIN}. */
     int unavailableRegion = BoundaryTopology.NO_DOMAIN;
 
@@ -72,6 +75,9 @@ final class Findings {
         correctedRequests.add(new CorrectedRequest(domain, request, message));
         if (message.getCapacityLimited()) {
             fullDomains.set(domain);
+        }
+        if (message.getSwitchFull()) {
+            fullSwitchDomain = domain;
         }
         inconclusive |= message.getInconclusive();
         if (message.getEndpointUnavailable()) {

@@ -1,5 +1,7 @@
 package io.bulkhead.routing;
 
+import java.util.function.Supplier;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LegCredit;
@@ -98,6 +100,24 @@ public final class InteriorRouter {
             finder.watchFullLinks(shortages);
         }
         return offer;
+    }
+
+    /** Runs {@code search}, on any router with this ledger, as if the links that leave {@code switches} were full. */
+    public <T> T searchWithoutTransit(IntSet switches, Supplier<T> search) {
+        addToOutgoingLinks(switches, -CapacityLedger.EXCLUSION_KBPS);
+        try {
+            return search.get();
+        } finally {
+            addToOutgoingLinks(switches, CapacityLedger.EXCLUSION_KBPS);
+        }
+    }
+
+    private void addToOutgoingLinks(IntSet switches, long residualKbps) {
+        for (int switchNumber : switches) {
+            for (int link : graph.outgoingLinks[switchNumber]) {
+                ledger.residualsKbps[link] += residualKbps;
+            }
+        }
     }
 
     /** Returns, once, the mask of the {@link Shortage#getBandwidthClass}es for which a full link of a correction has room. */

@@ -137,6 +137,7 @@ public final class RegionNegotiation {
         request.message.getSidesList().forEach(side -> correction.addAssumedSrlgs(listAssumedSrlgs(side)));
         correction
                 .setCapacityLimited(finder.isCapacityLimited() || !findings.fullDomains.isEmpty())
+                .setSwitchFull(findings.fullSwitchDomain != BoundaryTopology.NO_DOMAIN)
                 .setEndpointUnavailable(demand.isEndDomain(findings.unavailableRegion))
                 .setInconclusive(findings.inconclusive || !findings.droppedDomains.isEmpty());
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;

@@ -21,6 +21,10 @@ final class ShortageWatch {
 
     /** Records that a request for {@code bandwidthKbps} needs {@code deficitKbps} more than the link has now. */
     void watchLink(int directedLink, long bandwidthKbps, long deficitKbps) {
+        if (deficitKbps > CapacityLedger.EXCLUSION_KBPS / 2) {
+            // The link was excluded for a full switch, which the caller watches.
+            return;
+        }
         int key = directedLink * Integer.SIZE + Shortage.getBandwidthClass(bandwidthKbps);
         thresholdsKbps.mergeLong(key, ledger.getResidualKbps(directedLink) + deficitKbps, Math::min);
     }

@@ -61,6 +61,9 @@ final class DomainAlarms {
 
     private void addSwitchAlarms(DomainContext context) {
         for (SwitchEntry entry : context.interior.inventory.getSwitchesList()) {
+            for (String problem : context.switchResources.listProblems(entry.getNumber())) {
+                addAlarm(Kind.SWITCH_REJECTED_CHANGE, entry.getId(), problem);
+            }
             if (!network.isSwitchReady(entry.getNumber())) {
                 addAlarm(Kind.SWITCH_UNAVAILABLE, entry.getId(), network.getUnavailableReason(entry.getNumber()));
                 String rejection = network.findRejection(entry.getNumber());

@@ -13,6 +13,8 @@ final class DomainContext {
     final ReportBuffer reports = new ReportBuffer();
     final Neighbours neighbours;
     final LegTable legs;
+    final SwitchResources switchResources;
+    final SwitchAdmission admission;
     final HoldTable holds;
     final RouteTable routes;
     final InteriorDrains drains;
@@ -26,7 +28,9 @@ final class DomainContext {
         pipeline = new UpdatePipeline(environment, dataPlane, interior.network);
         neighbours = new Neighbours(interior, dataPlane, environment);
         legs = new LegTable(interior, pipeline, dataPlane, environment);
-        holds = new HoldTable(interior, legs, pipeline);
+        switchResources = new SwitchResources(environment);
+        admission = new SwitchAdmission(environment, interior, legs, switchResources);
+        holds = new HoldTable(interior, legs, pipeline, admission);
         routes = new RouteTable(neighbours, reports);
         linkVerifier = new LinkVerifier(interior, dataPlane, environment);
         drains = new InteriorDrains(this);

@@ -21,6 +21,7 @@ public final class DomainController implements Controller {
     private static final long NOTIFICATION_INTERVAL_NS = 250_000_000;
     private static final long STORM_DURATION_NS = 750_000_000;
     private static final long SHORTAGE_CHECK_INTERVAL_NS = 100_000_000;
+    private static final int ALL_BANDWIDTH_CLASSES = -1;
     private static final int MAX_LOCAL_SEARCHES_PER_STEP = 32;
 
     private final DomainContext context;
@@ -65,7 +66,8 @@ public final class DomainController implements Controller {
         flows.restore(store);
         parent.restore(store);
         failures = new PathFailures(context, resources, flows);
-        switchListener = new SwitchListener(context, failures);
+        context.switchResources.setFlowSource(flows::getFlowsAt);
+        switchListener = new SwitchListener(context, failures, new RejectedRules(context, hops, flows, failures));
         dataPlane.start(environment.getLog().getTerm(), switchListener);
     }
 
@@ -96,6 +98,10 @@ public final class DomainController implements Controller {
         if (nowNs - shortagesCheckedNs >= SHORTAGE_CHECK_INTERVAL_NS) {
             shortagesCheckedNs = nowNs;
             hops.reviewOverbookedHops();
+            if (context.admission.takeResolvedShortage()) {
+                context.reports.addUnblockedBandwidths(ALL_BANDWIDTH_CLASSES);
+                routingQueue.retryCapacityLimitedFlows();
+            }
             context.reports.addUnblockedBandwidths(context.interior.router.takeUnblockedBandwidths());
         }
         context.neighbours.sendDueFrames(nowNs);

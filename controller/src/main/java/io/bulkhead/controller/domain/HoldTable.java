@@ -27,6 +27,7 @@ final class HoldTable {
     private final Interior interior;
     private final LegTable legTable;
     private final UpdatePipeline pipeline;
+    private final SwitchAdmission admission;
     private final List<Leg> newLegs = new ArrayList<>();
     private final LongFunction<@Nullable Leg> legFinder = this::findLeg;
     private final Long2ObjectMap<Hold> holds = new Long2ObjectOpenHashMap<>();
@@ -36,7 +37,8 @@ final class HoldTable {
     private long requestCount;
     private long rejectionCount;
 
-    HoldTable(Interior interior, LegTable legTable, UpdatePipeline pipeline) {
+    HoldTable(Interior interior, LegTable legTable, UpdatePipeline pipeline, SwitchAdmission admission) {
+        this.admission = admission;
         this.pipeline = pipeline;
         this.interior = interior;
         this.legTable = legTable;
@@ -46,7 +48,7 @@ final class HoldTable {
     LegAnswer reserve(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         releaseDirections(reserve);
         requestCount++;
-        LegOffer offer = findOffer(reserve, flow, reverse);
+        LegOffer offer = admission.admitOffer(reserve, flow, reverse, () -> findOffer(reserve, flow, reverse));
         if (offer.legs().isEmpty()) {
             rejectionCount++;
             return offer.answer();
@@ -142,6 +144,7 @@ final class HoldTable {
     }
 
     void release(long flowKey) {
+        admission.releaseHold(flowKey);
         Hold hold = holds.remove(flowKey);
         if (hold == null) {
             return;

@@ -50,6 +50,7 @@ final class HopTable {
     private final DataPlane dataPlane;
     private final LegTable legs;
     private final HoldTable holds;
+    private final SwitchAdmission admission;
     private final RouteTable routes;
     private final ReportBuffer reports;
     private final Long2ObjectMap<InstalledHop> hops = new Long2ObjectLinkedOpenHashMap<>();
@@ -65,6 +66,7 @@ final class HopTable {
         dataPlane = context.dataPlane;
         legs = context.legs;
         holds = context.holds;
+        admission = context.admission;
         routes = context.routes;
         reports = context.reports;
     }
@@ -115,6 +117,9 @@ final class HopTable {
         InstalledHop installed = addHop(hop, installedLeg);
         detectOverbooking(installed);
         markDirty(installed);
+        if (installedLeg.hasRejectedSegment()) {
+            routes.failRoute(hop.getRouteLabel(), nowNs);
+        }
     }
 
     /** A hop whose own hold fitted is not the cause of a negative residual, and keeps its class. */
@@ -155,6 +160,7 @@ final class HopTable {
         route.entryPorts.add(hop.getEntryPort());
         InstalledHop installed = new InstalledHop(hop, leg, route);
         hops.put(getKey(hop), installed);
+        admission.changeHopCount(leg.leg, 1);
         interior.reserve(leg.leg, hop.getRateKbps());
         return installed;
     }
@@ -249,10 +255,25 @@ final class HopTable {
     private void removeHop(InstalledHop installed) {
         Hop hop = installed.hop;
         hops.remove(getKey(hop));
+        admission.changeHopCount(installed.getLeg(), -1);
         overbookedHops.remove(installed);
         installed.route.entryPorts.remove(hop.getEntryPort());
         routes.release(installed.route);
         changeRate(installed, 0);
+    }
+
+    /** Fails the route of a hop that its switch lacks. After a rejected modification, the flows on the route stay. */
+    void rejectHop(int routeLabel, int entryPort, boolean isModification, long nowNs) {
+        InstalledHop installed = hops.get(getKey(Hop.newBuilder().setRouteLabel(routeLabel).setEntryPort(entryPort).build()));
+        if (installed == null || installed.route.isFailed()) {
+            return;
+        }
+        if (isModification) {
+            reports.addUnconfirmedRoute(routeLabel);
+        } else {
+            admission.recordRejectedHop(installed.getLeg());
+            routes.failRoute(routeLabel, nowNs);
+        }
     }
 
     /** Fails the routes of broken hops. The hops stay, with their capacity, until the parent removes them. */

@@ -66,6 +66,9 @@ final class IngressFlow {
     long programmedRevision;
     int programmedQueueClass;
 
+    /** The number of paths that were last adopted and not rejected by the switch, even if they have failed since. */
+    int adoptedEntryCount;
+
     /** A change that went to the log before the latest rollback is neither programmed nor reported. */
     int rollbackCount;
 
@@ -104,6 +107,15 @@ final class IngressFlow {
         return source.getSwitchNumber();
     }
 
+    /** Returns the number of entries of its ingress switch that no other flow may take. */
+    int getReservedEntryCount() {
+        return Math.max(adoptedEntryCount, stagedCount == 0 ? 0 : getRequiredPathCount());
+    }
+
+    private int getRequiredPathCount() {
+        return getSpec().getDiversityCount() > 0 && !isWithinOneSwitch() ? 2 : 1;
+    }
+
     boolean isWithinOneSwitch() {
         return destination != null && destination.getSwitchNumber() == getIngressSwitch();
     }
@@ -118,8 +130,7 @@ final class IngressFlow {
         if (isRemoved || destination == null || !request.getDelegated()) {
             return false;
         }
-        boolean needsStandby = getSpec().getDiversityCount() > 0 && !isWithinOneSwitch();
-        return pathsRevision != request.getRevision() || paths.size() < (needsStandby ? 2 : 1);
+        return pathsRevision != request.getRevision() || paths.size() < getRequiredPathCount();
     }
 
     List<Reservation> getReservations() {

@@ -86,6 +86,7 @@ final class IngressTable {
             resources.restoreRetiringPaths(stored.getRetiringPathsList(), flow.retiringPaths);
             stored.getReplacedPathsList().forEach(path -> resources.restoreReplacedPath(flow, path));
             flow.replacedRevision = stored.getReplacedRevision();
+            flow.adoptedEntryCount = flow.paths.size();
             flow.loggedPaths = flow.paths;
             flow.programmedRevision = flow.pathsRevision;
             flow.loggedStatus = flow.createStatus();
@@ -109,6 +110,11 @@ final class IngressTable {
     @Nullable
     IngressFlow findFlow(long key) {
         return flows.get(key);
+    }
+
+    @Nullable
+    IngressFlow findFlow(FlowMatch match) {
+        return flowsByMatch.get(match);
     }
 
     /** Adds a flow to which no Ingress has been applied yet. */
@@ -181,6 +187,7 @@ final class IngressTable {
             legs.logLeg(path.installedLeg);
         }
         flow.paths = paths;
+        flow.adoptedEntryCount = paths.size();
         flow.pathsRevision = revision;
     }
 

@@ -231,6 +231,7 @@ final class IngressUpdater {
 
     private boolean canAdopt(IngressFlow flow, FlowPath path) {
         return !path.isRouteFailed()
+                && !path.installedLeg.hasRejectedSegment()
                 && interior.isUsable(path.getLeg())
                 && !interior.conflictsWithStalePaths(path.getLeg(), flow.getReservations());
     }

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.domain;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LEGS;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
@@ -47,6 +49,15 @@ final class LegTable {
             this.leg = leg;
             this.segments = segments;
         }
+
+        boolean hasRejectedSegment() {
+            for (Segment segment : segments) {
+                if (segment.isRejected) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     private static final class Segment {
@@ -56,6 +67,7 @@ final class LegTable {
         final int switchNumber;
         final int label;
         final int outPort;
+        boolean isRejected;
         int referenceCount;
 
         Segment(long key, int switchNumber, int label, int outPort) {
@@ -74,6 +86,7 @@ final class LegTable {
     private final Long2ObjectMap<InstalledLeg> legs = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
 
+    private final IntSet rejectingSwitches = new IntOpenHashSet();
     private final List<Segment> newSegments = new ArrayList<>();
 
     /** Unreferenced legs, the oldest first. */
@@ -123,13 +136,10 @@ final class LegTable {
     }
 
     private InstalledLeg install(Leg leg, @Nullable StoredLeg stored) {
-        int outPortCount = leg.getLinkCount() + (leg.hasExitPort() ? 1 : 0);
-        Segment[] chain = new Segment[Math.max(0, outPortCount - 1)];
+        Segment[] chain = new Segment[countSegments(leg)];
         int nextLabel = NO_LABEL;
         for (int index = chain.length; index >= 1; index--) {
-            // A directed link or an exit port determines both the switch and its output port.
-            int output = index < leg.getLinkCount() ? leg.getLink(index) : ~leg.getExitPort();
-            long key = (long) output << Integer.SIZE | nextLabel;
+            long key = getSegmentKey(leg, index, nextLabel);
             Segment segment = segments.get(key);
             if (segment == null) {
                 int switchNumber = interior.getSwitch(leg, index);
@@ -150,6 +160,44 @@ final class LegTable {
         InstalledLeg installed = new InstalledLeg(leg, chain);
         legs.put(leg.getId(), installed);
         return installed;
+    }
+
+    private static int countSegments(Leg leg) {
+        int outPortCount = leg.getLinkCount() + (leg.hasExitPort() ? 1 : 0);
+        return Math.max(0, outPortCount - 1);
+    }
+
+    /** A directed link or an exit port determines both the switch and its output port. */
+    private static long getSegmentKey(Leg leg, int index, int nextLabel) {
+        int output = index < leg.getLinkCount() ? leg.getLink(index) : ~leg.getExitPort();
+        return (long) output << Integer.SIZE | nextLabel;
+    }
+
+    /** Returns how many of the leg's switches, from index 1 on, lack its segment. The rest have it for other legs. */
+    int countNewSegments(Leg leg) {
+        int nextLabel = NO_LABEL;
+        for (int index = countSegments(leg); index >= 1; index--) {
+            Segment segment = segments.get(getSegmentKey(leg, index, nextLabel));
+            if (segment == null || segment.isRejected) {
+                return index;
+            }
+            nextLabel = segment.label;
+        }
+        return 0;
+    }
+
+    /** Sets which segments a switch lacks, and marks their legs as broken. */
+    void setRejectedSegments(int switchNumber, IntSet labels) {
+        boolean wasAnyRejected = labels.isEmpty() ? rejectingSwitches.remove(switchNumber) : !rejectingSwitches.add(switchNumber);
+        if (labels.isEmpty() && !wasAnyRejected) {
+            return;
+        }
+        for (Segment segment : segments.values()) {
+            if (segment.switchNumber == switchNumber) {
+                segment.isRejected = labels.contains(segment.label);
+            }
+        }
+        markBrokenLegs();
     }
 
     /** A segment waits for a batch, or it would burden the flush of the next switchover. */
@@ -199,7 +247,7 @@ final class LegTable {
     /** Checks each leg once, however many paths and hops use it. */
     void markBrokenLegs() {
         for (InstalledLeg installed : legs.values()) {
-            installed.isBroken = interior.isBroken(installed.leg);
+            installed.isBroken = interior.isBroken(installed.leg) || (!rejectingSwitches.isEmpty() && installed.hasRejectedSegment());
         }
     }
 

@@ -18,6 +18,7 @@ final class LocalRouter {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalRouter.class);
 
     private final Interior interior;
+    private final SwitchAdmission admission;
     private final IngressTable flows;
     private final IngressUpdater updater;
     private final RoutingQueue queue;
@@ -27,6 +28,7 @@ final class LocalRouter {
 
     LocalRouter(DomainContext context, IngressTable flows, IngressUpdater updater, RoutingQueue queue) {
         this.interior = context.interior;
+        this.admission = context.admission;
         this.flows = flows;
         this.updater = updater;
         this.queue = queue;
@@ -61,7 +63,7 @@ final class LocalRouter {
 
     private void routeFlow(IngressFlow flow) {
         searchCount++;
-        LocalPlacement placement = findPlacement(flow);
+        LocalPlacement placement = admission.admitPlacement(flow, () -> findPlacement(flow));
         Refusal refusal = placement.refusal();
         // A disconnected flow takes a single path too; its next search finds the refusal that goes with it.
         if (refusal == null || (flow.isDisconnected() && !placement.legs().isEmpty())) {

@@ -64,9 +64,14 @@ final class PathFailures {
     /** Keeps the surviving old paths of each flow whose switch missed a move to paths that have failed since. */
     void resumeReplacedPaths(int switchNumber, LongSet activeVersions) {
         for (IngressFlow flow : flows.getFlowsAt(switchNumber)) {
-            if (!flow.paths.isEmpty()) {
-                continue;
-            }
+            resumeReplacedPaths(flow, activeVersions);
+        }
+    }
+
+    private void resumeReplacedPaths(IngressFlow flow, LongSet activeVersions) {
+        if (!flow.paths.isEmpty()) {
+            return;
+        }
             List<FlowPath> oldPaths = flow.replacedPaths.stream()
                     .filter(path -> activeVersions.contains(path.activeVersionBeforeMove))
                     .limit(2)
@@ -77,6 +82,19 @@ final class PathFailures {
                 flows.markChanged(flow);
                 dataPlane.flush(() -> {});
             }
+    }
+
+    /** Removes paths whose entries the switch rejected. If it kept the previous entries, their paths are resumed. */
+    void removeRejectedPaths(IngressFlow flow, List<FlowPath> paths, boolean hasPreviousEntries) {
+        for (FlowPath path : paths) {
+            if (flow.paths.contains(path)) {
+                addBrokenPath(path);
+            }
+            path.isBroken = true;
+        }
+        removeBrokenPaths(false);
+        if (hasPreviousEntries && !flow.replacedPaths.isEmpty()) {
+            resumeReplacedPaths(flow, LongSet.of(flow.replacedPaths.get(0).activeVersionBeforeMove));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -10,8 +11,10 @@ import java.util.List;
 final class SwitchListener implements DataPlane.Listener {
     private final DomainContext context;
     private final PathFailures failures;
+    private final RejectedRules rejectedRules;
 
-    SwitchListener(DomainContext context, PathFailures failures) {
+    SwitchListener(DomainContext context, PathFailures failures, RejectedRules rejectedRules) {
+        this.rejectedRules = rejectedRules;
         this.failures = failures;
         this.context = context;
     }
@@ -35,6 +38,11 @@ final class SwitchListener implements DataPlane.Listener {
     @Override
     public void onSwitchUnavailable(int switchNumber, String reason) {
         context.interior.network.setSwitchUnavailable(switchNumber, reason);
+    }
+
+    @Override
+    public void onSwitchCapacity(int switchNumber, SwitchCapacity capacity) {
+        rejectedRules.applyCapacity(switchNumber, capacity);
     }
 
     @Override

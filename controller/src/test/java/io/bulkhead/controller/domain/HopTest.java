@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.model.QueueClasses;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
@@ -24,6 +25,37 @@ class HopTest {
 
     private HopRule getHopRule(int routeLabel) {
         return Objects.requireNonNull(domain.dataPlane.hops.get(new RouteKey(WEST, routeLabel)));
+    }
+
+    @Test
+    void usesLastQueueWhileParentMarksHopAsOverbooked() {
+        long legId = domain.reserve(1, 100, WEST, EAST).get(0);
+        Hop.Builder hop = createHop(100, legId, 100).toBuilder().setQueueClass(QueueClasses.EXPEDITED);
+        domain.apply(Commands.newBuilder().addHops(hop.setIsOverbooked(true)).addReleasedHolds(1));
+        assertThat(getQueueClass(100)).isEqualTo(QueueClasses.OVERBOOKED);
+
+        domain.apply(Commands.newBuilder().addHops(hop.setIsOverbooked(false)));
+        assertThat(getQueueClass(100)).isEqualTo(QueueClasses.EXPEDITED);
+    }
+
+    @Test
+    void usesLastQueueWhileHopOverbooksInteriorLink() {
+        Hop oldHop = domain.installTransitHop(100, DomainFixture.CAPACITY_KBPS);
+        domain.apply(Commands.newBuilder().addHops(oldHop.toBuilder().setRouteLabel(101)));
+        domain.failOver();
+        domain.connectSwitches(0, 1, 2, 3, 4);
+        domain.welcome(1);
+        domain.runFor(LegTable.DRAIN_TIME_NS);
+        assertThat(getQueueClass(100)).isEqualTo(QueueClasses.STANDARD);
+        assertThat(getQueueClass(101)).isEqualTo(QueueClasses.OVERBOOKED);
+
+        domain.apply(Commands.newBuilder().addHops(oldHop.toBuilder().setRateKbps(0)));
+        domain.runFor(LegTable.DRAIN_TIME_NS);
+        assertThat(getQueueClass(101)).isEqualTo(QueueClasses.STANDARD);
+    }
+
+    private int getQueueClass(int routeLabel) {
+        return Objects.requireNonNull(domain.dataPlane.hops.get(new RouteKey(WEST, routeLabel))).queueClass();
     }
 
     @Test

@@ -1,5 +1,10 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
+import io.bulkhead.openflow.SwitchCapacity;
+import io.bulkhead.openflow.RuleId;
+import java.util.List;
+import io.bulkhead.model.QueueClasses;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.DESTINATION;
 import static io.bulkhead.controller.domain.DomainFixture.SOURCE;
@@ -24,6 +29,42 @@ class LocalRoutingTest {
     private static final long KEY = 1;
 
     private final DomainFixture domain = new DomainFixture();
+
+    @Test
+    void changesQueueClassWithPriority() {
+        domain.apply(createLocalIngress(KEY, 1, 100));
+        assertThat(domain.getRule(KEY).queueClass()).isEqualTo(QueueClasses.BULK);
+
+        Ingress.Builder raised = createLocalIngress(KEY, 2, 100);
+        raised.getSpecBuilder().setPriority(7);
+        domain.apply(raised);
+
+        assertThat(domain.getRule(KEY).queueClass()).isEqualTo(QueueClasses.EXPEDITED);
+    }
+
+    @Test
+    void keepsOldRevisionWhileSwitchRejectsItsReplacement() {
+        domain.apply(createLocalIngress(KEY, 1, 100));
+        IngressRule oldRule = domain.getRule(KEY);
+        domain.send(Commands.newBuilder().addIngresses(createLocalIngress(KEY, 2, 200)));
+        for (int count = 0; count < 100 && domain.getRule(KEY).equals(oldRule); count++) {
+            domain.dataPlane.confirmNextFlush();
+            domain.runUntilIdle(true, false);
+        }
+        RuleId id = new RuleId.IngressId(createMatch(KEY), domain.getRule(KEY).active().version());
+        List<RejectedRule> rules = List.of(new RejectedRule(id, "METER_MOD_FAILED/BAD_RATE", false, true));
+
+        domain.dataPlane.getListener().onSwitchCapacity(0, new SwitchCapacity(100, 100, 100, 100, rules));
+        assertThat(domain.getRule(KEY)).isEqualTo(oldRule);
+        domain.dataPlane.getListener().onSwitchCapacity(0, SwitchCapacity.UNLIMITED);
+        domain.runFor(SwitchResources.REJECTION_TIMEOUT_NS / 2);
+        assertThat(domain.getRule(KEY)).isEqualTo(oldRule);
+        assertThat(domain.getStatus(KEY).getRefusal().getReason()).isEqualTo(RefusalReason.NO_CAPACITY);
+        assertThat(domain.collect(Report::getIngressesList)).allMatch(status -> status.getRevision() == 1);
+
+        domain.runFor(SwitchResources.REJECTION_TIMEOUT_NS);
+        assertThat(domain.getRule(KEY).rateKbps()).isEqualTo(200);
+    }
 
     @Test
     void reportsOnlyFinalStatusOfNewFlow() {

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.pipeline;
 
+import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MessageWriter;
 import io.bulkhead.openflow.wire.Wire;
 import java.util.ArrayList;
@@ -10,9 +11,6 @@ import java.util.List;
  * replaces, and deleting a meter deletes the entries that still use it.
  */
 public final class ChangeSet {
-    /** The transaction ID of every change, and of the barriers between phases. */
-    public static final long CHANGE_XID = 0;
-
     private static final byte[] PHASE_BARRIER =
             new MessageWriter(Wire.BARRIER_REQUEST, Wire.HEADER_LENGTH).finishMessage();
 
@@ -31,6 +29,13 @@ public final class ChangeSet {
         addPhase(entryDeletions, messages);
         addPhase(meterDeletions, messages);
         return messages;
+    }
+
+    /** Turns the message that adds an entry or a meter into the one that replaces it. It may change {@code addition}. */
+    static byte[] toModification(byte[] addition) {
+        byte[] message = Wire.getType(addition) == Wire.METER_MOD ? MeterMods.createModification(addition) : addition;
+        Wire.setXid(message, ChangeXids.toModification(Wire.getXid(message)));
+        return message;
     }
 
     private static void addPhase(List<byte[]> phase, List<byte[]> messages) {

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.pipeline;
 
+import java.util.ArrayList;
 import static io.bulkhead.openflow.DataPlane.MAX_LABEL;
 import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 import static io.bulkhead.openflow.pipeline.MeterIds.NO_METER;
@@ -48,17 +49,27 @@ public final class DesiredTables {
     private final Pipeline pipeline;
     private final StagedRules rules = new StagedRules();
     private final MeterIds meterIds;
+    private final TableCapacity capacity;
     private final Long2ObjectOpenHashMap<Rule> countedEntriesByMeter = new Long2ObjectOpenHashMap<>();
     private long nextSerialNumber;
 
     public DesiredTables(SwitchLayout layout) {
         this.layout = layout;
         pipeline = new Pipeline(layout);
-        LongSummaryStatistics fixedMeterIds = new LongSummaryStatistics();
-        pipeline.compileFixedState(entry -> {}, meter -> fixedMeterIds.accept(MeterMods.getMeterId(meter)));
-        meterIds = new MeterIds((int) Math.max(0, fixedMeterIds.getMax()) + 1);
+        List<byte[]> fixedEntries = new ArrayList<>();
+        List<byte[]> fixedMeters = new ArrayList<>();
+        pipeline.compileFixedState(fixedEntries::add, fixedMeters::add);
+        long maxFixedMeterId = fixedMeters.stream().mapToLong(MeterMods::getMeterId).max().orElse(0);
+        meterIds = new MeterIds((int) maxFixedMeterId + 1);
+        capacity = new TableCapacity(rules, meterIds);
+        fixedEntries.forEach(entry -> capacity.addDesiredEntries(entry, 1));
+        capacity.addDesiredMeters(fixedMeters.size());
         layout.getInteriorPorts().forEach(port -> setPortBlocked(port, false));
         commit();
+    }
+
+    public TableCapacity getCapacity() {
+        return capacity;
     }
 
     public void putSegment(int label, int nextLabel, int outPort) {
@@ -133,13 +144,7 @@ public final class DesiredTables {
             if (newRule == null) {
                 deleteRule(requireNonNull(oldRule), changes);
             } else {
-                if (oldRule == null) {
-                    newRule.state.serialNumber = nextSerialNumber++;
-                } else {
-                    newRule.state = oldRule.state;
-                }
-                assignMeterId(key, newRule);
-                writeRule(oldRule, newRule, changes);
+                writeRule(key, oldRule, newRule, changes);
             }
         });
         // Deletions are the last phase, so an ID must not be reused within one commit.
@@ -147,7 +152,10 @@ public final class DesiredTables {
         return changes;
     }
 
-    /** Gives each rule the meter ID that its entry has in the switch, so that a takeover rewrites nothing. */
+    /**
+     * Gives each rule the meter ID that its entry has in the switch, so that a takeover rewrites nothing. The
+     * rejected rules count as missing again.
+     */
     public void adoptMeterIds(List<byte[]> actualEntries) {
         Map<ByteString, Long> actualIds = new HashMap<>();
         for (byte[] entry : actualEntries) {
@@ -155,7 +163,8 @@ public final class DesiredTables {
                 actualIds.put(Difference.getIdentity(entry), FlowMods.findMeterId(entry));
             }
         }
-        meterIds.reset(MeterIds.MAX_ID);
+        meterIds.reset(capacity.getMaxMeterId());
+        capacity.clearRejections();
         countedEntriesByMeter.clear();
         for (Rule rule : rules.getCommitted().values()) {
             if (rule.meter != null) {
@@ -170,6 +179,9 @@ public final class DesiredTables {
         Difference difference = new Difference(actualEntries, actualMeters);
         pipeline.compileFixedState(entry -> difference.expectEntry(entry, false), difference::expectMeter);
         for (Rule rule : rules.getCommitted().values()) {
+            if (rule.lacksMeterId()) {
+                continue;
+            }
             if (rule.meter != null) {
                 difference.expectMeter(rule.createMeterMessage());
             }
@@ -219,7 +231,7 @@ public final class DesiredTables {
 
     private void addMeterId(long entryKey, LongList meterIds) {
         Rule rule = rules.findCommitted(entryKey);
-        if (rule != null) {
+        if (rule != null && !capacity.isEntryAbsent(rule)) {
             meterIds.add(rule.state.meterId);
         }
     }
@@ -237,7 +249,7 @@ public final class DesiredTables {
      */
     public @Nullable HopCounter findCounter(MeterStatistics statistics, long serialNumberLimit) {
         Rule rule = countedEntriesByMeter.get(statistics.getMeterId());
-        if (rule == null || rule.state.serialNumber >= serialNumberLimit || !(rule.id instanceof RouteRuleId id)) {
+        if (rule == null || capacity.isEntryAbsent(rule) || rule.state.serialNumber >= serialNumberLimit || !(rule.id instanceof RouteRuleId id)) {
             return null;
         }
         return new HopCounter(
@@ -257,22 +269,46 @@ public final class DesiredTables {
         } else if (rule.meter != null && rule.state.meterId == NO_METER) {
             rule.state.meterId = meterIds.allocate();
         }
-        if (rule.id instanceof RouteRuleId && rule.state.meterId != NO_METER) {
+        if (rule.lacksMeterId()) {
+            capacity.rejectWithoutMeterId(rule);
+        } else if (rule.id instanceof RouteRuleId) {
             countedEntriesByMeter.put(rule.state.meterId, rule);
         }
     }
 
-    private static void writeRule(@Nullable Rule oldRule, Rule rule, ChangeSet changes) {
-        if (rule.meter != null && (oldRule == null || !Arrays.equals(oldRule.meter, rule.meter))) {
-            byte[] meter = rule.createMeterMessage();
-            changes.meterWrites.add(oldRule == null ? meter : MeterMods.createModification(meter));
+    private void writeRule(long key, @Nullable Rule oldRule, Rule rule, ChangeSet changes) {
+        boolean hasMeter = oldRule != null && !capacity.isMeterAbsent(oldRule);
+        boolean hasEntry = oldRule != null && !capacity.isEntryAbsent(oldRule);
+        Rule acceptedRule = oldRule == null || capacity.isRejected(oldRule) ? null : oldRule;
+        if (oldRule == null) {
+            rule.state.serialNumber = nextSerialNumber++;
+            countRule(rule, 1);
+        } else {
+            rule.state = oldRule.state;
+            capacity.removeRejection(oldRule);
         }
-        if (oldRule == null || !Arrays.equals(oldRule.entry, rule.entry)) {
-            changes.entryWrites.add(rule.createEntryMessage());
+        assignMeterId(key, rule);
+        if (rule.lacksMeterId()) {
+            return;
+        }
+        if (rule.meter != null && (acceptedRule == null || !Arrays.equals(acceptedRule.meter, rule.meter))) {
+            byte[] meter = rule.createMeterMessage();
+            changes.meterWrites.add(hasMeter ? ChangeSet.toModification(meter) : meter);
+        }
+        if (acceptedRule == null || !Arrays.equals(acceptedRule.entry, rule.entry)) {
+            byte[] entry = rule.createEntryMessage();
+            changes.entryWrites.add(hasEntry ? ChangeSet.toModification(entry) : entry);
         }
     }
 
+    private void countRule(Rule rule, int change) {
+        capacity.addDesiredEntries(rule.entry, change);
+        capacity.addDesiredMeters(rule.meter == null ? 0 : change);
+    }
+
     private void deleteRule(Rule rule, ChangeSet changes) {
+        countRule(rule, -1);
+        capacity.removeRejection(rule);
         changes.entryDeletions.add(FlowMods.createDeletion(rule.entry));
         if (rule.meter != null && rule.state.meterId != NO_METER) {
             countedEntriesByMeter.remove(rule.state.meterId);

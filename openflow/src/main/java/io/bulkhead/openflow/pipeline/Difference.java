@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.pipeline;
 
+import io.bulkhead.openflow.wire.Wire;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.openflow.wire.FlowMods;
@@ -62,16 +63,17 @@ public final class Difference {
     }
 
     void expectEntry(byte[] entry, boolean startsLeg) {
-        if (!Arrays.equals(entry, unmatchedEntries.remove(getIdentity(entry)))) {
-            missingEntries.add(entry);
+        byte[] actual = unmatchedEntries.remove(getIdentity(entry));
+        if (actual == null || !Wire.haveEqualBodies(entry, actual)) {
+            missingEntries.add(actual == null ? entry : ChangeSet.toModification(entry));
             startsLegs |= startsLeg;
         }
     }
 
     void expectMeter(byte[] meter) {
         byte[] actual = unmatchedMeters.remove(MeterMods.getMeterId(meter));
-        if (!Arrays.equals(meter, actual)) {
-            meterWrites.add(actual == null ? meter : MeterMods.createModification(meter));
+        if (actual == null || !Wire.haveEqualBodies(meter, actual)) {
+            meterWrites.add(actual == null ? meter : ChangeSet.toModification(meter));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.pipeline;
 
+import java.util.stream.IntStream;
 import java.util.BitSet;
 
 /** The IDs of one switch's rule meters. The lowest free ID is allocated, so IDs stay as low as the number in use. */
@@ -36,6 +37,13 @@ final class MeterIds {
         }
         used.set((int) id);
         return (int) id;
+    }
+
+    /** Returns the IDs that the next {@code maxCount} allocations would get. */
+    int[] listFreeIds(int maxCount) {
+        return IntStream.iterate(used.nextClearBit(minId), id -> id <= maxId, id -> used.nextClearBit(id + 1))
+                .limit(maxCount)
+                .toArray();
     }
 
     void release(int id) {

@@ -22,13 +22,13 @@ import java.util.function.Consumer;
  */
 final class Pipeline {
     /** Classifies by input port, and holds the flows of the access ports. */
-    private static final int PORT_TABLE = 0;
+    static final int PORT_TABLE = 0;
 
     /** Admits routes at boundary ports. */
-    private static final int HOP_TABLE = 1;
+    static final int HOP_TABLE = 1;
 
     /** Segment and endpoint labels. Only interior ports and admitted routes reach it. */
-    private static final int LABEL_TABLE = 2;
+    static final int LABEL_TABLE = 2;
 
     /** Counts and outputs what leaves the domain, and meters the probes of last hops. The metadata is the output port. */
     private static final int EXIT_TABLE = 3;
@@ -113,6 +113,14 @@ final class Pipeline {
         }
         return entry.setQueue(queueId == 0 ? Queues.getQueueId(QueueClasses.STANDARD) : queueId)
                 .goToTable(LABEL_TABLE);
+    }
+
+    /** Drops a reserved label, as a miss would, so it only occupies an entry of {@code table}. */
+    static byte[] compileTestEntry(int table, int reservedLabel) {
+        return new EntryWriter(table, 1, 0)
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_LABEL, reservedLabel)
+                .drop();
     }
 
     byte[] compileSegment(int label, int nextLabel, int outPort) {

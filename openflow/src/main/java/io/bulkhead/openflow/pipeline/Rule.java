@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.pipeline;
 
+import io.bulkhead.openflow.wire.Wire;
 import static java.util.Objects.requireNonNull;
 
 import io.bulkhead.openflow.RuleId;
@@ -46,17 +47,23 @@ final class Rule {
         return meter != null || isStandby();
     }
 
+    boolean lacksMeterId() {
+        return isMetered() && state.meterId == MeterIds.NO_METER;
+    }
+
     byte[] createEntryMessage() {
         byte[] message = entry.clone();
         if (isMetered()) {
             FlowMods.setMeterId(message, state.meterId);
         }
+        Wire.setXid(message, ChangeXids.fromRule(this));
         return message;
     }
 
     byte[] createMeterMessage() {
         byte[] message = requireNonNull(meter).clone();
         MeterMods.setMeterId(message, state.meterId);
+        Wire.setXid(message, ChangeXids.fromRule(this));
         return message;
     }
 

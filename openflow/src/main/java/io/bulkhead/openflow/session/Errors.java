@@ -1,5 +1,7 @@
 package io.bulkhead.openflow.session;
 
+import org.projectfloodlight.openflow.protocol.OFFlowModFailedCode;
+import io.bulkhead.openflow.pipeline.ChangeError;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFErrorMsg;
 import org.projectfloodlight.openflow.protocol.errormsg.OFBadActionErrorMsg;
@@ -21,6 +23,24 @@ final class Errors {
 
     static boolean isRoleLost(OFErrorMsg error) {
         return error instanceof OFBadRequestErrorMsg request && request.getCode() == OFBadRequestCode.IS_SLAVE;
+    }
+
+    static ChangeError toChangeError(OFErrorMsg error) {
+        return new ChangeError(getCause(error), describeError(error));
+    }
+
+    private static ChangeError.Cause getCause(OFErrorMsg error) {
+        if (error instanceof OFMeterModFailedErrorMsg meterError) {
+            return switch (meterError.getCode()) {
+                // IDs are allocated lowest first, so an invalid one means that the valid ones are exhausted.
+                case OUT_OF_METERS, INVALID_METER -> ChangeError.Cause.OUT_OF_METERS;
+                case METER_EXISTS, UNKNOWN_METER -> ChangeError.Cause.METER_MISMATCH;
+                default -> ChangeError.Cause.UNSUPPORTED_METER;
+            };
+        }
+        return error instanceof OFFlowModFailedErrorMsg flowError && flowError.getCode() == OFFlowModFailedCode.TABLE_FULL
+                ? ChangeError.Cause.TABLE_FULL
+                : ChangeError.Cause.UNSUPPORTED_ENTRY;
     }
 
     private static String getCodeName(OFErrorMsg error) {

@@ -1,5 +1,7 @@
 package io.bulkhead.openflow.session;
 
+import io.bulkhead.openflow.pipeline.ChangeXids;
+import io.bulkhead.openflow.SwitchCapacity;
 import static java.util.Objects.requireNonNull;
 
 import io.bulkhead.openflow.DataPlane;
@@ -45,6 +47,7 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private static final int CONNECT_TIMEOUT_TICKS = SwitchDriver.toTicks(1500);
+    private static final int CAPACITY_TEST_INTERVAL_TICKS = SwitchDriver.toTicks(1000);
     private static final int MIN_RETRY_DELAY_TICKS = SwitchDriver.toTicks(500);
     private static final int MAX_RETRY_DELAY_TICKS = SwitchDriver.toTicks(4000);
 
@@ -80,6 +83,8 @@ final class ManagedSwitch implements SessionHandler {
     private boolean hasStaleSegments;
     private int remainingConnectTicks = CONNECT_TIMEOUT_TICKS;
     private int remainingRetryTicks;
+    private int remainingCapacityTestTicks;
+    private SwitchCapacity reportedCapacity = SwitchCapacity.UNLIMITED;
     private int retryDelayTicks = MIN_RETRY_DELAY_TICKS;
 
     ManagedSwitch(SwitchLayout layout, DesiredTables tables, Term term) {
@@ -93,6 +98,7 @@ final class ManagedSwitch implements SessionHandler {
     void attachSession(SwitchSession session) {
         this.session = session;
         session.setHandler(this);
+        tables.getCapacity().setFeatures(session.getFeatures());
         startSynchronization();
     }
 
@@ -112,7 +118,8 @@ final class ManagedSwitch implements SessionHandler {
     /** Commits the staged changes, and counts them. In any phase but WRITING, the coming comparison will find them. */
     int commitChanges(Flush flush) {
         List<byte[]> changes = tables.commit().toMessages();
-        if (!changes.isEmpty()) {
+        // A rule without a meter ID has no message, but its rejection is reported at a barrier reply.
+        if (!changes.isEmpty() || tables.getCapacity().hasRejections()) {
             holdFlush(flush);
             if (phase == Phase.WRITING) {
                 getSession().sendAll(changes);
@@ -190,6 +197,35 @@ final class ManagedSwitch implements SessionHandler {
             // Checks the repair. One that did not last is repeated only at the pace of the schedule.
             startAudit();
         }
+        if (remainingCapacityTestTicks > 0) {
+            remainingCapacityTestTicks--;
+        } else if (isAuditable() && audit == null && !barriers.hasBarriers()) {
+            testCapacity();
+        }
+    }
+
+    private void testCapacity() {
+        remainingCapacityTestTicks = CAPACITY_TEST_INTERVAL_TICKS;
+        List<byte[]> changes = tables.getCapacity().startTest().toMessages();
+        if (!changes.isEmpty()) {
+            getSession().sendAll(changes);
+            barriers.sendBarrier(getSession());
+        }
+    }
+
+    /** A synchronization writes the rejected rules again. The delay lets the listener withdraw them first. */
+    private void reportCapacity() {
+        SwitchCapacity capacity = tables.getCapacity().evaluateErrors();
+        boolean hasRejections = !capacity.rejectedRules().isEmpty();
+        if (!hasRejectedChange && !(hasRejections && tables.getCapacity().isRetryUseful())) {
+            remainingRetryTicks = 0;
+        } else if (remainingRetryTicks == 0) {
+            remainingRetryTicks = MAX_RETRY_DELAY_TICKS;
+        }
+        if (hasRejections || !capacity.equals(reportedCapacity)) {
+            reportedCapacity = capacity;
+            term.listener().onSwitchCapacity(switchNumber, capacity);
+        }
     }
 
     @Override
@@ -245,6 +281,7 @@ final class ManagedSwitch implements SessionHandler {
         remainingRetryTicks = 0;
         barriers.cancelBarriers();
         counterReader.cancelRequests();
+        tables.getCapacity().discardErrors();
     }
 
     private void onRoleReply(OFRoleReply reply) {
@@ -335,6 +372,7 @@ final class ManagedSwitch implements SessionHandler {
         if (xid == stepXid) {
             settleSegments();
         } else if (barriers.confirmBarrier(xid)) {
+            reportCapacity();
             term.takeover().recordEntriesReplaced(switchNumber);
             settleSegments();
             // No flush waits for what is sent to an unavailable switch, so all of that must be confirmed first.
@@ -364,7 +402,10 @@ final class ManagedSwitch implements SessionHandler {
             return;
         } else if (Errors.isRoleLost(error)) {
             abortSynchronization("has another master");
-        } else if (error.getXid() == ChangeSet.CHANGE_XID) {
+        } else if (ChangeXids.isChange(error.getXid())) {
+            if (tables.getCapacity().recordError(error.getXid(), Errors.toChangeError(error))) {
+                return;
+            }
             // Later changes are still sent: other flows on this switch must be able to move.
             hasRejectedChange = true;
             scheduleRetry();

@@ -32,6 +32,8 @@ final class Requests {
             .setPortStatusMaskEqualMaster(EVERY_PORT_STATUS));
 
     static final byte[] FEATURES = encode(FACTORY.buildFeaturesRequest());
+    static final byte[] TABLE_FEATURES = encode(FACTORY.buildTableFeaturesStatsRequest());
+    static final byte[] METER_FEATURES = encode(FACTORY.buildMeterFeaturesStatsRequest());
     static final byte[] ECHO = encode(FACTORY.buildEchoRequest());
     static final byte[] BARRIER = encode(FACTORY.buildBarrierRequest());
     static final byte[] FLOW_READ = encode(FACTORY.buildFlowStatsRequest()

@@ -1,5 +1,7 @@
 package io.bulkhead.openflow.session;
 
+import io.bulkhead.openflow.pipeline.TableCapacity;
+import io.bulkhead.openflow.wire.SwitchFeatures;
 import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.openflow.wire.MalformedMessageException;
 import io.bulkhead.openflow.wire.Wire;
@@ -43,6 +45,7 @@ public final class SwitchSession implements ControlLink {
 
     private final SwitchDriver driver;
     private final SwitchChannel channel;
+    private final SwitchFeatures features = new SwitchFeatures(TableCapacity.TABLE_COUNT);
     private final Long2ObjectMap<Consumer<byte[]>> queriesByXid = new Long2ObjectArrayMap<>();
     private List<byte[]> outbox = new ArrayList<>();
     private @Nullable SwitchEntry switchEntry;
@@ -112,7 +115,14 @@ public final class SwitchSession implements ControlLink {
 
     void startHandshake() {
         send(Requests.HELLO);
+        // The reply to the last request ends the handshake, so no leader waits for the sizes.
+        sendQuery(Requests.TABLE_FEATURES, features::readTableFeatures);
+        sendQuery(Requests.METER_FEATURES, features::readMeterFeatures);
         sendRequest(Requests.FEATURES);
+    }
+
+    SwitchFeatures getFeatures() {
+        return features;
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.wire;
 
+import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -59,6 +60,10 @@ public final class Wire {
 
     public static void setXid(byte[] message, long xid) {
         writeU32(message, XID_OFFSET, xid);
+    }
+
+    public static boolean haveEqualBodies(byte[] first, byte[] second) {
+        return Arrays.equals(first, HEADER_LENGTH, first.length, second, HEADER_LENGTH, second.length);
     }
 
     static void writeU32(byte[] bytes, int offset, long value) {

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator.network;
 
+import io.bulkhead.softswitch.pipeline.SwitchTables;
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Switch;
@@ -116,6 +117,10 @@ public final class SwitchNode {
                 session, Messages.encode(Messages.FACTORY.buildHello().build()), nowNs);
         core.receiveMessage(session, Messages.encode(message), nowNs);
         core.disconnect(session);
+    }
+
+    public SwitchTables getTables() {
+        return core.getTables();
     }
 
     /** Returns the number of flow entries and meters. */

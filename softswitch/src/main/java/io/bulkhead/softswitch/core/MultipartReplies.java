@@ -46,6 +46,8 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
     /** A message has a 16-bit length. */
     private static final int MAX_BODY_LENGTH = 0xFFFF - HEADER_LENGTH;
 
+    private static final int TABLE_FEATURES_LENGTH = 64;
+    private static final int METADATA_MASKS_OFFSET = 40;
     private static final long DROP_BAND_TYPE = 1 << 1;
     private static final long ALL_METER_FLAGS = 0b1111;
 
@@ -70,8 +72,23 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
                         (meter, part) -> counters.writeStatistics(meter, part, nowNs));
             case OFStatsTypeSerializerVer13.METER_CONFIG_VAL ->
                 sendItems(request, session, selectMeters(request), meter -> Meter.CONFIG_LENGTH, Meter::writeConfig);
+            case OFStatsTypeSerializerVer13.TABLE_FEATURES_VAL -> sendTableFeatures(request, session);
             default -> sendParts(request, session);
         }
+    }
+
+    /** Reports each table's size, and no properties. A request with a body would change the tables' features. */
+    private void sendTableFeatures(byte[] request, ControllerSession session) throws OpenFlowException {
+        if (request.length > HEADER_LENGTH) {
+            throw new OpenFlowException(OFBadRequestCode.BAD_LEN);
+        }
+        List<Integer> tableIds = IntStream.range(0, SwitchTables.TABLE_COUNT).boxed().toList();
+        sendItems(request, session, tableIds, tableId -> TABLE_FEATURES_LENGTH, (tableId, part) -> {
+            int offset = part.position();
+            part.putShort((short) TABLE_FEATURES_LENGTH).put(tableId.byteValue());
+            part.position(offset + METADATA_MASKS_OFFSET).putLong(-1).putLong(-1);
+            part.putInt(0).putInt(tables.getMaxEntryCount(tableId));
+        });
     }
 
     private static <T> void sendItems(
@@ -137,10 +154,10 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
                 .setDpDesc(String.format("%016x", datapathId));
     }
 
-    private static OFStatsReply.Builder describeMeterFeatures() {
+    private OFStatsReply.Builder describeMeterFeatures() {
         return FACTORY.buildMeterFeaturesStatsReply()
                 .setFeatures(FACTORY.buildMeterFeatures()
-                        .setMaxMeter(MeterTable.MAX_METER_ID)
+                        .setMaxMeter(tables.getMeters().getMaxMeterId())
                         .setBandTypes(DROP_BAND_TYPE)
                         .setCapabilities(ALL_METER_FLAGS)
                         .setMaxBands((short) 1)

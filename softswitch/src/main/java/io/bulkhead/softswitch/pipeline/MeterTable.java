@@ -7,15 +7,25 @@ import org.projectfloodlight.openflow.protocol.OFMeterModFailedCode;
 
 /** The meters of one switch. */
 public final class MeterTable {
-    public static final long MAX_METER_ID = 0xFFFF_0000L;
+    private static final long MAX_METER_ID = 0xFFFF_0000L;
     private static final long ALL_METERS = 0xFFFF_FFFFL;
 
     private final Long2ObjectOpenHashMap<Meter> meters = new Long2ObjectOpenHashMap<>();
 
-    private final int maxMeterCount;
+    private int maxMeterCount;
 
     MeterTable(int maxMeterCount) {
         this.maxMeterCount = maxMeterCount;
+    }
+
+    /** As on Open vSwitch, the IDs run from 1 to the number of meters. */
+    public long getMaxMeterId() {
+        return maxMeterCount == Integer.MAX_VALUE ? MAX_METER_ID : maxMeterCount;
+    }
+
+    /** Meters beyond the new limit stay. */
+    public void setMaxMeterCount(int count) {
+        maxMeterCount = count;
     }
 
     /** Returns the meter {@code meterId} if it exists, or every meter for OFPM_ALL. */
@@ -36,7 +46,7 @@ public final class MeterTable {
     }
 
     void add(long meterId, byte[] meterMod, long nowNs) throws OpenFlowException {
-        if (meterId == 0 || meterId > MAX_METER_ID) {
+        if (meterId == 0 || meterId > getMaxMeterId()) {
             throw new OpenFlowException(OFMeterModFailedCode.INVALID_METER);
         }
         if (meters.containsKey(meterId)) {

@@ -46,6 +46,7 @@ public final class SwitchTables {
     private final GroupTable groups = new GroupTable();
     private final MeterTable meters;
     private final int maxEntryCount;
+    private final int[] maxEntryCountsByTable = new int[TABLE_COUNT];
     private final Listener listener;
     private int entryCount;
 
@@ -54,6 +55,7 @@ public final class SwitchTables {
         meters = new MeterTable(maxMeterCount);
         this.maxEntryCount = maxEntryCount;
         this.listener = listener;
+        Arrays.fill(maxEntryCountsByTable, maxEntryCount);
         Arrays.setAll(flowTables, FlowTable::new);
     }
 
@@ -71,6 +73,15 @@ public final class SwitchTables {
 
     public int getEntryCount() {
         return entryCount;
+    }
+
+    public int getMaxEntryCount(int tableId) {
+        return maxEntryCountsByTable[tableId];
+    }
+
+    /** Limits one table further. Entries beyond the new limit stay. */
+    public void setMaxEntryCount(int tableId, int count) {
+        maxEntryCountsByTable[tableId] = Math.min(count, maxEntryCount);
     }
 
     /** Executes a flow-mod, group-mod or meter-mod in wire format, which an entry may retain. */
@@ -177,7 +188,7 @@ public final class SwitchTables {
             throw new OpenFlowException(OFFlowModFailedCode.OVERLAP);
         }
         FlowEntry replaced = table.findExact(flowMod.match, entry.priority);
-        if (replaced == null && entryCount >= maxEntryCount) {
+        if (replaced == null && (entryCount >= maxEntryCount || table.getEntryCount() >= getMaxEntryCount(table.getId()))) {
             throw new OpenFlowException(OFFlowModFailedCode.TABLE_FULL);
         }
         putEntry(entry, replaced, flowMod);

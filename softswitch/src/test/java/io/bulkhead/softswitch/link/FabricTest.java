@@ -1,5 +1,12 @@
 package io.bulkhead.softswitch.link;
 
+import static io.bulkhead.softswitch.OpenFlowMessages.outputTo;
+import static io.bulkhead.softswitch.OpenFlowMessages.applyActions;
+import io.bulkhead.softswitch.pipeline.OpenFlowException;
+import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
+import org.projectfloodlight.openflow.protocol.OFMeterFlags;
+import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
+import java.util.Set;
 import static io.bulkhead.softswitch.OpenFlowMessages.createForwardingEntry;
 import static io.bulkhead.softswitch.pipeline.Messages.FACTORY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +57,53 @@ final class FabricTest {
         assertThat(deliveryTimesNs)
                 .extracting(timeNs -> timeNs / 1000)
                 .containsExactly(1000L + LATENCY_US, 2000L + LATENCY_US);
+    }
+
+    @Test
+    void sendsLowestQueueFirstAndLimitsEachQueueSeparately() throws OpenFlowException {
+        createFabrics(1);
+        putEntry(0, 2, applyActions(FACTORY.actions().setQueue(2), outputTo(1)));
+        sendFrames(2000, 1000);
+        int dropCount = drops.size();
+        putEntry(0, 2, applyActions(FACTORY.actions().setQueue(1), outputTo(1)));
+
+        sendFrames(1, 100);
+        runUntil(3 * MS);
+
+        assertThat(drops).isNotEmpty().hasSize(dropCount);
+        assertThat(deliveryTimesNs)
+                .extracting(timeNs -> timeNs / 1000 - LATENCY_US)
+                .containsExactly(1000L, 1100L, 2100L);
+    }
+
+    @Test
+    void metersFramesOfPausedPartitionAsIfTheyWereOnTime() throws OpenFlowException {
+        createFabrics(2);
+        OFMessage meter = FACTORY.buildMeterMod()
+                .setCommand(OFMeterModCommand.ADD)
+                .setMeterId(1)
+                .setFlags(Set.of(OFMeterFlags.PKTPS, OFMeterFlags.BURST))
+                .setMeters(List.of(FACTORY.meterBands().drop(100, 10)))
+                .build();
+        getSwitch(1).getTables().applyChange(Messages.encode(meter), 0);
+        putEntry(1, 1, FACTORY.instructions().meter(1), applyActions(outputTo(2)));
+        for (int index = 0; index < 300; index++) {
+            fabrics.get(0).schedule(index * 10L * MS, () -> sendFrames(1, 100));
+        }
+
+        fabrics.get(1).advanceTime(2000 * MS);
+        nowNs = 2000 * MS;
+        runUntil(5000 * MS);
+        assertThat(deliveryTimesNs).hasSize(300);
+
+        sendFrames(50, 100);
+        runUntil(6000 * MS);
+        assertThat(drops).hasSize(40).containsOnly(DropReason.METERED);
+    }
+
+    private void putEntry(int switchIndex, int inPort, OFInstruction... instructions) throws OpenFlowException {
+        OFMessage entry = createForwardingEntry(inPort, 1).createBuilder().setInstructions(List.of(instructions)).build();
+        getSwitch(switchIndex).getTables().applyChange(Messages.encode(entry), 0);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.bulkhead.lab.dataplane.ovs;
 
+import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.HopCounter;
@@ -33,6 +34,7 @@ final class DrivenSwitch implements DataPlane.Listener, SwitchChannel {
     final List<String> receivedFrames = new ArrayList<>();
     final List<HopCounter> counters = new ArrayList<>();
     String status = "unknown";
+    SwitchCapacity capacity = SwitchCapacity.UNLIMITED;
 
     private final Queue<Runnable> events = new ArrayDeque<>();
     private final Queue<byte[]> outbox = new ArrayDeque<>();
@@ -119,6 +121,11 @@ final class DrivenSwitch implements DataPlane.Listener, SwitchChannel {
         if (switchNumber == 0) {
             status = reason;
         }
+    }
+
+    @Override
+    public void onSwitchCapacity(int switchNumber, SwitchCapacity newCapacity) {
+        capacity = newCapacity;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.bulkhead.lab.dataplane.ovs;
 
+import io.bulkhead.openflow.RuleId;
+import io.bulkhead.openflow.SwitchCapacity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -154,16 +156,18 @@ class OvsDifferentialIT {
     void fullTableIsReportedUntilItIsEnlarged() throws IOException {
         OvsInstance instance = topology.getInstance(0);
         instance.configure(List.of(
-                List.of("--id=@table", "create", "Flow_Table", "name=labels", "flow_limit=4", "overflow_policy=refuse"),
+                List.of("--id=@table", "create", "Flow_Table", "name=labels", "flow_limit=8", "overflow_policy=refuse"),
                 List.of("set", "Bridge", OvsTopology.getBridgeName(0), "flow_tables:2=@table")));
         DataPlane dataPlane = bridge.openDataPlane();
         new RandomCase(INVENTORY, 1).putRules(dataPlane);
         dataPlane.start(1, bridge);
         bridge.flushChanges(dataPlane);
-        assertThat(bridge.status).isEqualTo("rejected a change: FLOW_MOD_FAILED/TABLE_FULL");
+        assertThat(bridge.status).isEqualTo("ready");
+        assertThat(bridge.capacity.freeSegmentCount()).isZero();
+        assertThat(bridge.capacity.rejectedRules()).isNotEmpty().allMatch(rule -> rule.isFull() && rule.id() instanceof RuleId.SegmentId);
 
         instance.configure(List.of(List.of("set", "Flow_Table", "labels", "flow_limit=1000")));
-        bridge.runUntil(() -> bridge.status.equals("ready"));
+        bridge.runUntil(() -> bridge.capacity.equals(SwitchCapacity.UNLIMITED));
     }
 
     @Test

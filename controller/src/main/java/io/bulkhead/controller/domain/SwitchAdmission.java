@@ -1,0 +1,253 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.domain.SwitchResources.Kind;
+import io.bulkhead.controller.domain.SwitchResources.Resource;
+import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.Reserve;
+import io.bulkhead.routing.FullSwitches;
+import io.bulkhead.routing.Leg;
+import io.bulkhead.routing.LegOffer;
+import io.bulkhead.routing.LocalPlacement;
+import io.bulkhead.routing.Terminal;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps new legs within the switches' entries and meters: a search avoids a full switch, or fails with that cause. */
+final class SwitchAdmission {
+    /** Only the parent knows whether a flow will share a route, and so a hop, that is on the leg already. */
+    private static final class HopSharing {
+        final LongSet admittedFlows = new LongOpenHashSet();
+
+        /** They were admitted before the switch rejected a hop on the leg. */
+        final LongSet deniedFlows = new LongOpenHashSet();
+    }
+
+    private record Backoff(long endNs, boolean isTableFull) {}
+
+    private final Environment environment;
+    private final Interior interior;
+    private final LegTable legs;
+    private final SwitchResources resources;
+    private final Long2IntOpenHashMap hopCountsByLeg = new Long2IntOpenHashMap();
+    private final Long2ObjectMap<HopSharing> sharingByLeg = new Long2ObjectOpenHashMap<>();
+
+    /** The least number that a denied request needed. */
+    private final Object2IntMap<Resource> shortages = new Object2IntLinkedOpenHashMap<>();
+
+    /** The flows whose entry a switch rejected although they needed no further capacity. */
+    private final Map<IngressFlow, Backoff> backoffs = new LinkedHashMap<>();
+
+    SwitchAdmission(Environment environment, Interior interior, LegTable legs, SwitchResources resources) {
+        this.environment = environment;
+        this.interior = interior;
+        this.legs = legs;
+        this.resources = resources;
+    }
+
+    /** Returns an offer of {@code search} that fits, and holds its ingress entries until {@link #releaseHold}. */
+    LegOffer admitOffer(
+            Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse, Supplier<LegOffer> search) {
+        if (resources.areAllUnlimited() && backoffs.isEmpty()) {
+            return search.get();
+        }
+        IntSet avoidedSwitches = new IntArraySet();
+        LegOffer offer = avoidFullSwitches(search, SwitchAdmission::listLegs, avoidedSwitches);
+        List<Resource> claimed = new ArrayList<>();
+        LegOffer rejection = checkTerminals(reserve, offer, false, flow, claimed);
+        if (rejection == null) {
+            rejection = checkTerminals(reserve, offer, true, reverse, claimed);
+        }
+        if (rejection != null) {
+            releaseHold(reserve.getFlowKey());
+            if (reserve.getRequest().getBidirectional()) {
+                releaseHold(reserve.getReverseFlowKey());
+            }
+            return rejection;
+        }
+        return avoidedSwitches.isEmpty() ? offer : FullSwitches.addCause(offer);
+    }
+
+    LocalPlacement admitPlacement(IngressFlow flow, Supplier<LocalPlacement> search) {
+        if (resources.areAllUnlimited() && backoffs.isEmpty()) {
+            return search.get();
+        }
+        IntSet avoidedSwitches = new IntArraySet();
+        LocalPlacement placement = avoidFullSwitches(search, LocalPlacement::legs, avoidedSwitches);
+        int pathCount = placement.legs().size();
+        while (pathCount > 0 && !canAddIngress(flow, flow.getIngressSwitch(), pathCount)) {
+            pathCount--;
+        }
+        return pathCount == placement.legs().size() && (avoidedSwitches.isEmpty() || placement.refusal() == null)
+                ? placement
+                : FullSwitches.limitPlacement(placement, pathCount, interior.inventory.getId());
+    }
+
+    void releaseHold(long flowKey) {
+        resources.releaseHold(flowKey);
+    }
+
+    void changeHopCount(Leg leg, int change) {
+        if (hopCountsByLeg.addTo(leg.getId(), change) + change == 0) {
+            hopCountsByLeg.remove(leg.getId());
+            sharingByLeg.remove(leg.getId());
+        }
+    }
+
+    void recordRejectedHop(Leg leg) {
+        HopSharing sharing = sharingByLeg.get(leg.getId());
+        if (sharing != null) {
+            sharing.deniedFlows.addAll(sharing.admittedFlows);
+        }
+    }
+
+    void startBackoff(IngressFlow flow, boolean isTableFull) {
+        backoffs.put(flow, new Backoff(environment.getTimeNs() + SwitchResources.REJECTION_TIMEOUT_NS, isTableFull));
+    }
+
+    /** Returns, once, whether a request that was denied may now be admitted. */
+    boolean takeResolvedShortage() {
+        long nowNs = environment.getTimeNs();
+        boolean isResolved = backoffs.values().removeIf(backoff -> nowNs - backoff.endNs >= 0);
+        for (Resource resource : List.copyOf(shortages.keySet())) {
+            if (resources.isAvailable(resource, shortages.getInt(resource))) {
+                shortages.removeInt(resource);
+                isResolved = true;
+            }
+        }
+        return isResolved;
+    }
+
+    private static List<Leg> listLegs(LegOffer offer) {
+        return Stream.concat(offer.legs().stream(), offer.reverseLegs().stream()).toList();
+    }
+
+    /** Repeats {@code search}, without transit through more switches each time, until the segments of its legs fit. */
+    private <T> T avoidFullSwitches(Supplier<T> search, Function<T, List<Leg>> getLegs, IntSet avoidedSwitches) {
+        while (true) {
+            T result = interior.router.searchWithoutTransit(avoidedSwitches, search);
+            int previousCount = avoidedSwitches.size();
+            List<Resource> claimed = new ArrayList<>();
+            for (Leg leg : getLegs.apply(result)) {
+                int lastIndex = Math.min(legs.countNewSegments(leg), leg.getLinkCount() - 1);
+                for (int index = 1; index <= lastIndex; index++) {
+                    if (!claimSegment(interior.getSwitch(leg, index), claimed)) {
+                        avoidedSwitches.add(interior.getSwitch(leg, index));
+                    }
+                }
+            }
+            if (avoidedSwitches.size() == previousCount) {
+                return result;
+            }
+        }
+    }
+
+    /** Returns a rejection if the first or last switch of a leg is full, which only other terminals can avoid. */
+    private @Nullable LegOffer checkTerminals(
+            Reserve reserve, LegOffer offer, boolean isReverse, @Nullable IngressFlow flow, List<Resource> claimed) {
+        LegRequest request = reserve.getRequest();
+        long flowKey = isReverse ? reserve.getReverseFlowKey() : reserve.getFlowKey();
+        List<Leg> offeredLegs = isReverse ? offer.reverseLegs() : offer.legs();
+        List<Integer> terminals = request.getSidesList().stream()
+                .flatMap(side -> side.getTerminalsList().stream())
+                .toList();
+        boolean isIngressHeld = false;
+        for (int index = 0; index < offeredLegs.size(); index++) {
+            Leg leg = offeredLegs.get(index);
+            int start = terminals.get(2 * index + (isReverse ? 1 : 0));
+            int end = terminals.get(2 * index + (isReverse ? 0 : 1));
+            if (!Terminal.isEndpoint(start) && !claimHop(flowKey, leg, claimed)) {
+                boolean fitsAlone = claimHop(flowKey, leg, new ArrayList<>());
+                return FullSwitches.excludeTerminals(interior.graph, request, start, isReverse, false, fitsAlone);
+            }
+            if (Terminal.isEndpoint(start) && !isIngressHeld) {
+                boolean hasFixedPath = request.getFixedLegIdsCount() > 0;
+                isIngressHeld = holdIngress(flowKey, flow, leg.getStartSwitch(), hasFixedPath ? 2 : request.getSidesCount());
+                if (!isIngressHeld) {
+                    boolean fitsAlone = canAddIngress(flow, leg.getStartSwitch(), 1);
+                    return FullSwitches.excludeTerminals(interior.graph, request, start, isReverse, false, fitsAlone);
+                }
+            }
+            boolean needsExitSegment = leg.getLinkCount() > 0 && legs.countNewSegments(leg) == leg.getLinkCount();
+            if (needsExitSegment && !claimSegment(leg.getEndSwitch(), claimed)) {
+                boolean fitsAlone = claimSegment(leg.getEndSwitch(), new ArrayList<>());
+                return FullSwitches.excludeTerminals(interior.graph, request, end, !isReverse, true, fitsAlone);
+            }
+        }
+        return null;
+    }
+
+    private boolean holdIngress(long flowKey, @Nullable IngressFlow flow, int switchNumber, int pathCount) {
+        if (!canAddIngress(flow, switchNumber, pathCount)) {
+            return false;
+        }
+        resources.addHold(flowKey, listIngressNeeds(flow, switchNumber, pathCount));
+        return true;
+    }
+
+    private boolean canAddIngress(@Nullable IngressFlow flow, int switchNumber, int pathCount) {
+        return (flow == null || !isInBackoff(flow)) && claim(listIngressNeeds(flow, switchNumber, pathCount), new ArrayList<>());
+    }
+
+    /** A switch that cannot replace an entry in a full table can still add it after the old one is deleted. */
+    private boolean isInBackoff(IngressFlow flow) {
+        Backoff backoff = backoffs.get(flow);
+        return backoff != null && !(backoff.isTableFull && flow.paths.isEmpty());
+    }
+
+    private static List<Resource> listIngressNeeds(@Nullable IngressFlow flow, int switchNumber, int pathCount) {
+        int reservedCount = flow == null ? 0 : flow.getReservedEntryCount();
+        List<Resource> needs = new ArrayList<>(Collections.nCopies(
+                Math.max(0, pathCount - reservedCount), new Resource(switchNumber, Kind.INGRESS_ENTRIES)));
+        if (reservedCount == 0) {
+            needs.add(new Resource(switchNumber, Kind.METERS));
+        }
+        return needs;
+    }
+
+    private boolean claimHop(long flowKey, Leg leg, List<Resource> claimed) {
+        int switchNumber = leg.getStartSwitch();
+        if (claim(List.of(new Resource(switchNumber, Kind.HOPS), new Resource(switchNumber, Kind.METERS)), claimed)) {
+            return true;
+        }
+        if (!hopCountsByLeg.containsKey(leg.getId())) {
+            return false;
+        }
+        HopSharing sharing = sharingByLeg.computeIfAbsent(leg.getId(), unused -> new HopSharing());
+        sharing.admittedFlows.add(flowKey);
+        return !sharing.deniedFlows.contains(flowKey);
+    }
+
+    private boolean claimSegment(int switchNumber, List<Resource> claimed) {
+        return claim(List.of(new Resource(switchNumber, Kind.SEGMENTS)), claimed);
+    }
+
+    /** Adds {@code needs} to what one request has {@code claimed}, and returns whether the total is available. */
+    private boolean claim(List<Resource> needs, List<Resource> claimed) {
+        for (Resource resource : needs) {
+            claimed.add(resource);
+            int count = Collections.frequency(claimed, resource);
+            if (!resources.isAvailable(resource, count)) {
+                shortages.mergeInt(resource, count, Math::min);
+                return false;
+            }
+        }
+        return true;
+    }
+}

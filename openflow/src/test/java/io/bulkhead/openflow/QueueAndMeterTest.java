@@ -1,0 +1,110 @@
+package io.bulkhead.openflow;
+
+import static io.bulkhead.openflow.DataPlane.NO_LABEL;
+import static io.bulkhead.openflow.TestDomain.BOUNDARY_SWITCH_PORT;
+import static io.bulkhead.openflow.TestDomain.FIRST;
+import static io.bulkhead.openflow.TestDomain.FIRST_BOUNDARY;
+import static io.bulkhead.openflow.TestDomain.LAST;
+import static io.bulkhead.openflow.TestDomain.MATCH;
+import static io.bulkhead.openflow.TestDomain.SOURCE;
+import static io.bulkhead.openflow.TestDomain.getPortTo;
+import static io.bulkhead.openflow.TestFrames.createLabelledFrame;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.openflow.DataPlane.IngressEntry;
+import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.openflow.TestDomain.Output;
+import io.bulkhead.openflow.TestFrames.Label;
+import io.bulkhead.openflow.pipeline.Queues;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A flow and a transit route share a leg from the first switch to the last one's boundary port. */
+class QueueAndMeterTest {
+    private static final int ROUTE = 500;
+    private static final int SEGMENT = 600;
+    private static final int MIN_FRAME_BYTES = 60;
+    private static final long SECOND_NS = 1_000_000_000;
+    private static final long DURATION_S = 20;
+
+    private final TestDomain domain = new TestDomain();
+    private final DataPlane dataPlane = new TestReplica(domain).startTerm(1);
+    private final byte[] flowFrame = TestFrames.createUdpFrame(SOURCE.getIp(), MATCH.destinationIp(), MATCH.port());
+
+    @ParameterizedTest
+    @CsvSource({"16,true", "16,false", "240,true", "240,false", "1000,true", "1000,false"})
+    void floodOfShortestFramesStaysWithinReservationWithItsLabels(int reservedKbps, boolean isFromNeighbour) {
+        putRules(QueueClasses.STANDARD, reservedKbps);
+        int port = isFromNeighbour ? BOUNDARY_SWITCH_PORT : SOURCE.getSwitchPort();
+        byte[] frame = Arrays.copyOf(isFromNeighbour ? createLabelledFrame(new Label(ROUTE, 0, 64)) : flowFrame, MIN_FRAME_BYTES);
+
+        long burstBits = sendUntilMetered(port, frame);
+        long sustainedBits = 0;
+        while (domain.timeNs < DURATION_S * SECOND_NS) {
+            domain.timeNs += SECOND_NS / 20;
+            sustainedBits += sendUntilMetered(port, frame);
+        }
+
+        assertThat(sustainedBits / DURATION_S).isBetween(950L * reservedKbps, 1000L * reservedKbps + 512 / DURATION_S);
+        assertThat(burstBits).isBetween(8L * 1518, Math.min(1070L * reservedKbps, 200L * reservedKbps + 274_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 1000})
+    void conformingFlowPassesBothMetersInBunchesOf100Ms(int frameBytes) {
+        putRules(QueueClasses.STANDARD, 1000);
+        long sentBits = 0;
+        for (; domain.timeNs < DURATION_S * SECOND_NS; domain.timeNs += SECOND_NS / 10) {
+            for (; sentBits < 875_000 * domain.timeNs / SECOND_NS; sentBits += 8L * frameBytes) {
+                List<Output> outputs = domain.sendFrame(FIRST, SOURCE.getSwitchPort(), Arrays.copyOf(flowFrame, frameBytes));
+                assertThat(outputs).hasSize(1);
+                assertThat(domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, outputs.get(0).frame())).hasSize(1);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        QueueClasses.EXPEDITED + ",1",
+        QueueClasses.STANDARD + ",2",
+        QueueClasses.BULK + ",3",
+        QueueClasses.OVERBOOKED + ",4"
+    })
+    void classSelectsQueueOnEveryLinkWhateverTheSenderMarks(int queueClass, int expectedQueueId) {
+        putRules(queueClass, 1000);
+        ByteBuffer.wrap(flowFrame).putLong(Queues.getMac(1) << 16);
+        domain.sendFrame(FIRST, SOURCE.getSwitchPort(), flowFrame);
+        for (int trafficClass = 0; trafficClass < 8; trafficClass++) {
+            byte[] frame = createLabelledFrame(new Label(ROUTE, trafficClass, 64));
+            ByteBuffer.wrap(frame).putLong(Queues.getMac(1) << 16);
+            domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, frame);
+        }
+
+        assertThat(domain.transmissionLog).extracting(Output::queueId).hasSize(9 * 3).containsOnly(expectedQueueId);
+    }
+
+    /** Returns the bits that entered the first link. */
+    private long sendUntilMetered(int port, byte[] frame) {
+        long bitCount = 0;
+        domain.transmissionLog.clear();
+        while (!domain.sendFrame(FIRST, port, frame).isEmpty()) {
+            bitCount += 8L * domain.transmissionLog.get(0).frame().length;
+        }
+        return bitCount;
+    }
+
+    private void putRules(int queueClass, long reservedKbps) {
+        LegStart start = new LegStart(ROUTE, 0, SEGMENT, getPortTo(1));
+        dataPlane.putSegment(1, SEGMENT, SEGMENT, getPortTo(LAST));
+        dataPlane.putSegment(LAST, SEGMENT, NO_LABEL, BOUNDARY_SWITCH_PORT);
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, queueClass, reservedKbps, start);
+        dataPlane.putIngress(MATCH, queueClass, reservedKbps, new IngressEntry(1, start), null);
+        dataPlane.flush(() -> {});
+        domain.runEvents();
+    }
+}

@@ -1,0 +1,149 @@
+package io.bulkhead.openflow;
+
+import static io.bulkhead.model.QueueClasses.STANDARD;
+import static io.bulkhead.openflow.DataPlane.NO_LABEL;
+import static io.bulkhead.openflow.TestDomain.BOUNDARY_SWITCH_PORT;
+import static io.bulkhead.openflow.TestDomain.DESTINATION;
+import static io.bulkhead.openflow.TestDomain.FIRST;
+import static io.bulkhead.openflow.TestDomain.FIRST_BOUNDARY;
+import static io.bulkhead.openflow.TestDomain.LAST;
+import static io.bulkhead.openflow.TestDomain.getPortTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.openflow.RuleId.HopId;
+import io.bulkhead.openflow.RuleId.SegmentId;
+import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
+import io.bulkhead.openflow.TestFrames.Label;
+import io.bulkhead.softswitch.core.SwitchLimits;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TableCapacityTest {
+    private static final int MAX_ENTRY_COUNT = 60;
+    private static final int MAX_METER_COUNT = 8;
+
+    /** The first switch has three meters of its own. */
+    private static final int FREE_METER_COUNT = MAX_METER_COUNT - 3;
+
+    private final TestDomain domain =
+            new TestDomain(new SwitchLimits(MAX_ENTRY_COUNT, MAX_METER_COUNT, SwitchLimits.UNLIMITED));
+    private final TestReplica replica = new TestReplica(domain);
+    private final DataPlane dataPlane = replica.startTerm(1);
+
+    @AfterEach
+    void checkThatSwitchesAreAvailable() {
+        assertThat(replica.unavailableReasons).isEmpty();
+    }
+
+    @Test
+    void reportsDeclaredSizes() {
+        assertThat(getCapacity(FIRST).freeMeterCount()).isEqualTo(FREE_METER_COUNT);
+        assertThat(getCapacity(FIRST).freeHopCount()).isEqualTo(MAX_ENTRY_COUNT);
+    }
+
+    @Test
+    void reusesMeterIdsWithinDeclaredRange() {
+        for (int label = 100; label < 3000; label++) {
+            putHop(label);
+            dataPlane.removeHop(FIRST_BOUNDARY, label - FREE_METER_COUNT + 1);
+            assertThat(flush(FIRST)).isEmpty();
+            assertThat(isForwarded(label)).isTrue();
+        }
+    }
+
+    @Test
+    void rejectsRuleWithoutMeterIdAndInstallsItLater() {
+        int excessLabel = 100 + FREE_METER_COUNT;
+        for (int label = 100; label < excessLabel; label++) {
+            putHop(label);
+        }
+        flush(FIRST);
+        replica.takeChanges();
+        putHop(excessLabel);
+        assertThat(flush(FIRST)).extracting(RejectedRule::id).containsExactly(new HopId(FIRST_BOUNDARY, excessLabel));
+        assertThat(replica.takeChanges()).isEmpty();
+
+        dataPlane.removeHop(FIRST_BOUNDARY, 100);
+        flush(FIRST);
+        replica.advanceTime(5000);
+        assertThat(getCapacity(FIRST).rejectedRules()).isEmpty();
+        assertThat(isForwarded(excessLabel)).isTrue();
+    }
+
+    @Test
+    void tracesRejectionAndMeasuresMemoryThatTablesShare() {
+        int excessLabel = fillTables(1);
+        dataPlane.putSegment(1, excessLabel, NO_LABEL, 1);
+        assertThat(flush(1))
+                .containsExactly(new RejectedRule(new SegmentId(excessLabel), "FLOW_MOD_FAILED/TABLE_FULL", true, false));
+        assertThat(getCapacity(1).freeSegmentCount()).isZero();
+
+        for (int label = excessLabel - 3; label <= excessLabel; label++) {
+            dataPlane.removeSegment(1, label);
+        }
+        assertThat(flush(1)).isEmpty();
+        replica.advanceTime(5000);
+        assertThat(getCapacity(1).freeSegmentCount()).isEqualTo(3);
+        assertThat(domain.getEntryCounts().get(1)).isEqualTo(MAX_ENTRY_COUNT - 3);
+    }
+
+    @Test
+    void blocksPortInFullTable() {
+        putHop(100);
+        fillTables(LAST);
+        assertThat(isForwarded(100)).isTrue();
+
+        dataPlane.setPortBlocked(LAST, getPortTo(FIRST), true);
+
+        assertThat(flush(LAST)).isEmpty();
+        assertThat(isForwarded(100)).isFalse();
+    }
+
+    @Test
+    void omitsCountOfMeterWhoseIdWasReusedAfterRequest() {
+        putHop(100);
+        flush(FIRST);
+        assertThat(isForwarded(100)).isTrue();
+
+        dataPlane.requestHopCounters(1, null);
+        dataPlane.removeHop(FIRST_BOUNDARY, 100);
+        dataPlane.flush(() -> {});
+        putHop(101);
+        flush(FIRST);
+
+        assertThat(replica.countersByRound.get(1L)).isEmpty();
+    }
+
+    /** Returns the first label that does not fit. */
+    private int fillTables(int switchNumber) {
+        int endLabel = 100 + MAX_ENTRY_COUNT - domain.getEntryCounts().get(switchNumber);
+        for (int label = 100; label < endLabel; label++) {
+            dataPlane.putSegment(switchNumber, label, NO_LABEL, 1);
+        }
+        assertThat(flush(switchNumber)).isEmpty();
+        return endLabel;
+    }
+
+    private void putHop(int label) {
+        dataPlane.putHop(FIRST_BOUNDARY, label, STANDARD, 1000, new LegStart(NO_LABEL, DESTINATION.getNumber(), NO_LABEL, getPortTo(LAST)));
+    }
+
+    private boolean isForwarded(int label) {
+        return !domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, TestFrames.createLabelledFrame(new Label(label, 0, 64))).isEmpty();
+    }
+
+    /** Returns the switch's rejected rules as of the flush's confirmation. */
+    private List<RejectedRule> flush(int switchNumber) {
+        List<SwitchCapacity> capacities = new ArrayList<>();
+        dataPlane.flush(() -> capacities.add(getCapacity(switchNumber)));
+        domain.runEvents();
+        return capacities.get(0).rejectedRules();
+    }
+
+    private SwitchCapacity getCapacity(int switchNumber) {
+        return replica.capacities.getOrDefault(switchNumber, SwitchCapacity.UNLIMITED);
+    }
+}
