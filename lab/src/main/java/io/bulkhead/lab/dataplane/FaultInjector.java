@@ -15,14 +15,10 @@ import org.projectfloodlight.openflow.types.OFPort;
 final class FaultInjector {
     private static final long INJECTION_INTERVAL_NS = 1_000_000;
 
-    /** A sampled flow's 20 packets a second become 900 kbit/s. */
-    private static final int REPLAY_COUNT = 4;
-
-    private static final int REPLAYED_FRAME_LENGTH = 1400;
-
     private final Wiring wiring;
     private final Partition partition;
     private final Fabric fabric;
+    private final Int2ObjectOpenHashMap<LabelReplay> replaysByLinkEnd = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Injection> injectionsByLinkEnd = new Int2ObjectOpenHashMap<>();
 
     FaultInjector(Wiring wiring, Partition partition) {
@@ -48,6 +44,10 @@ final class FaultInjector {
             if (fabric.hasSwitch(nearSwitch)
                     && wiring.getDomainOfSwitch(nearSwitch) == domainIndex
                     && wiring.getDomainOfSwitch(farSwitch) != domainIndex) {
+                LabelReplay replay = replaysByLinkEnd.remove(linkEnd);
+                if (replay != null) {
+                    replay.stop();
+                }
                 fabric.setEgressFilter(linkEnd, createFilter(linkEnd, domainIndex, policy));
             }
         }
@@ -66,19 +66,15 @@ final class FaultInjector {
         return switch (policy) {
             case FORWARD -> null;
             case DROP_DATA, DROP_ALL -> frame -> mayLeave(frame, domainIndex, policy);
-            case REPLAY -> frame -> replayFrame(frame, linkEnd);
+            case REPLAY -> startReplay(linkEnd)::learnLabel;
         };
     }
 
-    /** The copies have no trace, so they are neither replayed again nor recorded as the flow's packets. */
-    private boolean replayFrame(Frame frame, int linkEnd) {
-        if (PacketTrace.find(frame) != null) {
-            byte[] padded = Arrays.copyOf(frame.toByteArray(), Math.max(frame.getLength(), REPLAYED_FRAME_LENGTH));
-            for (int count = 0; count < REPLAY_COUNT; count++) {
-                fabric.sendIntoLink(linkEnd, new Frame(padded));
-            }
-        }
-        return true;
+    private LabelReplay startReplay(int linkEnd) {
+        long capacityKbps = wiring.getNetwork().links().get(Wiring.getLinkIndex(linkEnd)).capacityKbps();
+        LabelReplay replay = new LabelReplay(fabric, linkEnd, capacityKbps);
+        replaysByLinkEnd.put(linkEnd, replay);
+        return replay;
     }
 
     /** The domain's own flows and the frames that its controller sends are not in transit. */

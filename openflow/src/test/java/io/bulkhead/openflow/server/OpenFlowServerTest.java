@@ -1,7 +1,5 @@
 package io.bulkhead.openflow.server;
 
-import org.projectfloodlight.openflow.protocol.OFMeterFeaturesStatsRequest;
-import org.projectfloodlight.openflow.protocol.OFTableFeaturesStatsRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,9 +83,10 @@ class OpenFlowServerTest {
         try (Socket socket = connect("switch")) {
             socket.getOutputStream().write(HexFormat.of().parseHex("0600000800000001"));
             socket.getOutputStream().write(HexFormat.of().parseHex("04040010000000004f4e460000000777"));
+            assertThat(readMessage(socket).getType()).isEqualTo(OFType.HELLO);
             OFMessage features = Messages.FACTORY
                     .buildFeaturesReply()
-                    .setXid(readHandshake(socket).getXid())
+                    .setXid(readMessage(socket).getXid())
                     .setDatapathId(DatapathId.of(DATAPATH_ID))
                     .build();
             socket.getOutputStream().write(Messages.encode(features));
@@ -116,7 +115,8 @@ class OpenFlowServerTest {
     @ValueSource(strings = {"0402000400000001", "0100000800000001", "0406000800000002"})
     void closesConnectionAfterMalformedMessage(String messageHex) throws Exception {
         try (Socket socket = connect("switch")) {
-            readHandshake(socket);
+            readMessage(socket);
+            readMessage(socket);
             socket.getOutputStream().write(HexFormat.of().parseHex(messageHex));
             assertDisconnected(socket);
         }
@@ -144,14 +144,6 @@ class OpenFlowServerTest {
         assertThatThrownBy(() -> readMessage(socket))
                 .isInstanceOf(IOException.class)
                 .isNotInstanceOf(SocketTimeoutException.class);
-    }
-
-    /** Returns the features request. */
-    private static OFMessage readHandshake(Socket socket) throws IOException {
-        assertThat(readMessage(socket).getType()).isEqualTo(OFType.HELLO);
-        assertThat(readMessage(socket)).isInstanceOf(OFTableFeaturesStatsRequest.class);
-        assertThat(readMessage(socket)).isInstanceOf(OFMeterFeaturesStatsRequest.class);
-        return readMessage(socket);
     }
 
     private static OFMessage readMessage(Socket socket) throws IOException {

@@ -126,7 +126,7 @@ public final class Frame {
         return queueId;
     }
 
-    void setQueueId(int queueId) {
+    public void setQueueId(int queueId) {
         this.queueId = queueId;
     }
 

@@ -91,10 +91,7 @@ final class LinkFaults implements PacketEvidence.LinkOutages {
             }
             if (previous == Condition.SILENTLY_DOWN || next == Condition.SILENTLY_DOWN) {
                 batches.computeIfAbsent(new Batch(domainIndex, "tc"), batch -> new ArrayList<>())
-                        .add(
-                                next == Condition.SILENTLY_DOWN
-                                        ? "qdisc add dev " + name + " root pfifo limit 0"
-                                        : "qdisc delete dev " + name + " root");
+                        .addAll(next == Condition.SILENTLY_DOWN ? List.of("qdisc replace dev " + name + " root handle 2: pfifo limit 0") : LinkQueues.createCommands(name, link.capacityKbps()));
             }
         }
     }

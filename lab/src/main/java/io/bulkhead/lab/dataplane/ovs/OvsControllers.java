@@ -17,6 +17,9 @@ final class OvsControllers implements AutoCloseable {
     private static final int MAX_BACKOFF_MS = 1000;
     private static final int INACTIVITY_PROBE_MS = 15_000;
 
+    /** The maximum. With the default of 100 packet-ins, a storm loses more probes. */
+    private static final int CONTROLLER_QUEUE_SIZE = 512;
+
     private final OvsTopology topology;
     private final ControlRelay relay = new ControlRelay();
     private final List<List<Integer>> relayPortsByDomain = new ArrayList<>();
@@ -59,6 +62,7 @@ final class OvsControllers implements AutoCloseable {
                     "create",
                     "Controller",
                     "target=\"ssl:127.0.0.1:" + port + "\"",
+                    "controller_queue_size=" + CONTROLLER_QUEUE_SIZE,
                     "max_backoff=" + MAX_BACKOFF_MS,
                     "inactivity_probe=" + INACTIVITY_PROBE_MS));
             commands.add(List.of("add", "Bridge", bridge, "controller", reference));

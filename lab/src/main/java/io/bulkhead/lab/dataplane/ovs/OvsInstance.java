@@ -30,6 +30,9 @@ final class OvsInstance implements AutoCloseable {
      */
     private static final int PORT_BUFFER_BYTES = 8 << 20;
 
+    /** All ports send through one socket, which is charged for every queued frame. If it is full, all of them drop. */
+    private static final int SEND_BUFFER_BYTES = 512 << 20;
+
     private final Path directory;
     private final NetworkNamespace namespace;
     private final int niceness;
@@ -60,7 +63,7 @@ final class OvsInstance implements AutoCloseable {
             arguments.addAll(command);
         }
         Command.run(arguments);
-        PacketSocket.enlargeReceiveBuffers(switchDaemon, PORT_BUFFER_BYTES);
+        PacketSocket.enlargeBuffers(switchDaemon, PORT_BUFFER_BYTES, SEND_BUFFER_BYTES);
     }
 
     /** Returns the Unix socket on which a bridge accepts OpenFlow connections. */

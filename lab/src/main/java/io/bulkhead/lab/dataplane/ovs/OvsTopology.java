@@ -22,7 +22,7 @@ final class OvsTopology implements AutoCloseable {
     static final String HOST_INTERFACE = "eth0";
 
     /** Leaves room for labels on a full-size packet. */
-    private static final int LINK_MTU = 1600;
+    static final int LINK_MTU = 1600;
 
     /** A port is down after three missed intervals. BFD runs on the thread that also forwards packets. */
     private static final int BFD_INTERVAL_MS = 250;
@@ -50,6 +50,7 @@ final class OvsTopology implements AutoCloseable {
             int domainCount = network.domains().size();
             runInParallel(domainCount, topology::createInterfaces);
             runInParallel(network.endpoints().size(), topology::configureHost);
+            runInParallel(domainCount, topology::createQueues);
             runInParallel(domainCount, topology::createBridges);
             runInParallel(domainCount, topology::waitUntilLinksAreUp);
             return topology;
@@ -133,6 +134,9 @@ final class OvsTopology implements AutoCloseable {
         for (int linkEnd : wiring.getLinkEnds(switchIndex)) {
             String name = getLinkInterface(linkEnd);
             addPort(commands, bridge, name, wiring.getPortOfLinkEnd(linkEnd));
+            // Without this, Open vSwitch deletes the interface's queues.
+            commands.add(List.of("--id=@" + name, "create", "QoS", "type=linux-noop"));
+            commands.add(List.of("set", "Port", name, "qos=@" + name));
             commands.add(List.of(
                     "set",
                     "Interface",
@@ -229,6 +233,15 @@ final class OvsTopology implements AutoCloseable {
                         "route add default via " + Frames.GATEWAY_IP + " dev " + HOST_INTERFACE + " onlink"));
         // The userspace datapath neither completes checksums nor segments packets.
         Command.run(namespace.wrapCommand("ethtool", "--offload", HOST_INTERFACE, "tx", "off"));
+    }
+
+    private void createQueues(int domainIndex) throws IOException {
+        List<String> commands = new ArrayList<>();
+        for (int linkEnd : listLinkEnds(domainIndex)) {
+            long capacityKbps = network.links().get(Wiring.getLinkIndex(linkEnd)).capacityKbps();
+            commands.addAll(LinkQueues.createCommands(getLinkInterface(linkEnd), capacityKbps));
+        }
+        Command.run(getDomainNamespace(domainIndex).wrapCommand("tc", "-batch", "-"), commands);
     }
 
     private void createBridges(int domainIndex) throws IOException {

@@ -21,6 +21,7 @@ final class PacketSocket implements AutoCloseable {
     private static final int SOL_SOCKET = 1;
     private static final int SO_RCVTIMEO = 20;
     private static final int SO_ATTACH_FILTER = 26;
+    private static final int SO_SNDBUFFORCE = 32;
     private static final int SO_RCVBUFFORCE = 33;
     private static final int SO_DOMAIN = 39;
     private static final int SYS_PIDFD_OPEN = 434;
@@ -75,9 +76,10 @@ final class PacketSocket implements AutoCloseable {
         return socket;
     }
 
-    /** Enlarges the receive buffer of each packet socket of a child process, which leaves the host's default alone. */
-    static void enlargeReceiveBuffers(Process child, int bufferBytes) throws IOException {
-        byte[] size = getBytes(allocateStruct(4).putInt(bufferBytes));
+    /** Enlarges the buffers of each packet socket of a child process, which leaves the host's default alone. */
+    static void enlargeBuffers(Process child, int receiveBytes, int sendBytes) throws IOException {
+        byte[] receiveSize = getBytes(allocateStruct(4).putInt(receiveBytes));
+        byte[] sendSize = getBytes(allocateStruct(4).putInt(sendBytes));
         int process = Libc.checkResult(Libc.syscall(SYS_PIDFD_OPEN, child.pid(), 0, 0), "open process " + child.pid());
         try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/" + child.pid() + "/fd"))) {
             for (Path file : files) {
@@ -88,7 +90,8 @@ final class PacketSocket implements AutoCloseable {
                     int[] family = new int[1];
                     Libc.getsockopt(copy, SOL_SOCKET, SO_DOMAIN, family, new int[] {Integer.BYTES});
                     if (family[0] == AF_PACKET) {
-                        Libc.setsockopt(copy, SOL_SOCKET, SO_RCVBUFFORCE, size, size.length);
+                        Libc.setsockopt(copy, SOL_SOCKET, SO_RCVBUFFORCE, receiveSize, receiveSize.length);
+Libc.setsockopt(copy, SOL_SOCKET, SO_SNDBUFFORCE, sendSize, sendSize.length);
                     }
                     Libc.close(copy);
                 }

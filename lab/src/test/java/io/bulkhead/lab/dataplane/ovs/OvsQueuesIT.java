@@ -1,0 +1,110 @@
+package io.bulkhead.lab.dataplane.ovs;
+
+import static io.bulkhead.openflow.DataPlane.NO_LABEL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.model.network.Domain;
+import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.lab.dataplane.ovs.PacketSocket.CapturedFrame;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
+import io.bulkhead.openflow.DataPlane.IngressEntry;
+import io.bulkhead.openflow.DataPlane.LegStart;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares the order of transmission, which does not depend on the machine's speed as a delay would. */
+class OvsQueuesIT {
+    private static final int CAPACITY_KBPS = 2000;
+
+    /** They take the link 1 s. */
+    private static final int BULK_FRAME_COUNT = 250;
+
+    private static final int FRAME_BYTES = 1000;
+    private static final int BULK_PORT = 1;
+    private static final int URGENT_PORT = 2;
+    private static final int LABELLED_PORT_OFFSET = 40;
+    private static final int SOURCE_IP = 0x0a000001;
+    private static final int DESTINATION_IP = 0x0a000002;
+
+    private static final Network NETWORK = new Network(
+            List.of(new Domain("north", null, null)),
+            List.of(new Switch("near", "north"), new Switch("far", "north")),
+            List.of(new Link("link", "near", "far", 100, CAPACITY_KBPS, List.of())),
+            List.of(new Endpoint("source", "near", SOURCE_IP), new Endpoint("sink", "far", DESTINATION_IP)));
+    private static final DomainInventory INVENTORY =
+            Inventories.split(NETWORK, new Random(1)).domains().get(0);
+
+    /** The datapath itself reorders the flows within a batch of 32 frames. */
+    @ParameterizedTest
+    @CsvSource({"7,0,125", "4,0,125", "0,218,250"})
+    void higherPriorityOvertakesQueuedBulkFrames(int priority, int minIndex, int maxIndex, @TempDir Path directory)
+            throws IOException {
+        Optional<String> missingPrerequisite = OvsNetwork.findMissingPrerequisite();
+        assumeTrue(missingPrerequisite.isEmpty(), () -> "Skipped: " + missingPrerequisite.orElseThrow());
+        try (OvsTopology topology = OvsTopology.build(NETWORK, directory);
+                BridgeWire wire = new BridgeWire(topology.getManagementSocket(0));
+                PacketSocket sender = PacketSocket.openSender(topology.getHostNamespace(0));
+                PacketSocket capture = PacketSocket.openCapture(topology.getDomainNamespace(0))) {
+            DrivenSwitch bridge = new DrivenSwitch(INVENTORY, wire);
+            DataPlane dataPlane = bridge.openDataPlane();
+            putFlow(dataPlane, BULK_PORT, 0);
+            putFlow(dataPlane, URGENT_PORT, priority);
+            dataPlane.start(1, bridge);
+            bridge.flushChanges(dataPlane);
+
+            int interfaceIndex = topology.getHostNamespace(0).getInterfaceIndex(OvsTopology.HOST_INTERFACE);
+            for (int count = 0; count < BULK_FRAME_COUNT; count++) {
+                sender.sendFrame(interfaceIndex, createFrame(BULK_PORT));
+            }
+            sender.sendFrame(interfaceIndex, createFrame(URGENT_PORT));
+
+            List<Integer> ports = capturePorts(capture);
+            assertThat(ports).hasSize(BULK_FRAME_COUNT + 1);
+            assertThat(ports.indexOf(URGENT_PORT)).isBetween(minIndex, maxIndex);
+        }
+    }
+
+    /** The rate is high enough that the meter passes every frame. */
+    private static void putFlow(DataPlane dataPlane, int port, int priority) {
+        LegStart start = new LegStart(NO_LABEL, 1, NO_LABEL, INVENTORY.getLinks(0).getPortA());
+        FlowMatch match = new FlowMatch(0, DESTINATION_IP, IpProtocol.UDP, port);
+        dataPlane.putIngress(match, QueueClasses.fromPriority(priority), 100_000, new IngressEntry(1, start), null);
+    }
+
+    /** Returns the UDP destination ports of the labelled frames, in their order of transmission. */
+    private static List<Integer> capturePorts(PacketSocket capture) {
+        List<Integer> ports = new ArrayList<>();
+        long deadlineNs = System.nanoTime() + DrivenSwitch.TIMEOUT_NS;
+        while (ports.size() <= BULK_FRAME_COUNT && System.nanoTime() < deadlineNs) {
+            CapturedFrame frame = capture.captureFrame();
+            if (frame != null && frame.bytes().limit() > FRAME_BYTES) {
+                ports.add((int) frame.bytes().getShort(LABELLED_PORT_OFFSET));
+            }
+        }
+        return ports;
+    }
+
+    private static byte[] createFrame(int port) {
+        ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES).position(12).putShort((short) 0x0800);
+        frame.putShort((short) 0x4500).putShort((short) (FRAME_BYTES - 14)).putInt(0);
+        frame.put((byte) 64).put((byte) 17).putShort((short) 0).putInt(SOURCE_IP).putInt(DESTINATION_IP);
+        return frame.putShort((short) 1).putShort((short) port).array();
+    }
+}
