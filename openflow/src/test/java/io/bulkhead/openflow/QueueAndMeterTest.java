@@ -41,7 +41,8 @@ class QueueAndMeterTest {
     void floodOfShortestFramesStaysWithinReservationWithItsLabels(int reservedKbps, boolean isFromNeighbour) {
         putRules(QueueClasses.STANDARD, reservedKbps);
         int port = isFromNeighbour ? BOUNDARY_SWITCH_PORT : SOURCE.getSwitchPort();
-        byte[] frame = Arrays.copyOf(isFromNeighbour ? createLabelledFrame(new Label(ROUTE, 0, 64)) : flowFrame, MIN_FRAME_BYTES);
+        byte[] frame = Arrays.copyOf(
+                isFromNeighbour ? createLabelledFrame(new Label(ROUTE, 0, 64)) : flowFrame, MIN_FRAME_BYTES);
 
         long burstBits = sendUntilMetered(port, frame);
         long sustainedBits = 0;
@@ -61,9 +62,12 @@ class QueueAndMeterTest {
         long sentBits = 0;
         for (; domain.timeNs < DURATION_S * SECOND_NS; domain.timeNs += SECOND_NS / 10) {
             for (; sentBits < 875_000 * domain.timeNs / SECOND_NS; sentBits += 8L * frameBytes) {
-                List<Output> outputs = domain.sendFrame(FIRST, SOURCE.getSwitchPort(), Arrays.copyOf(flowFrame, frameBytes));
+                List<Output> outputs =
+                        domain.sendFrame(FIRST, SOURCE.getSwitchPort(), Arrays.copyOf(flowFrame, frameBytes));
                 assertThat(outputs).hasSize(1);
-                assertThat(domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, outputs.get(0).frame())).hasSize(1);
+                assertThat(domain.sendFrame(
+                                FIRST, BOUNDARY_SWITCH_PORT, outputs.get(0).frame()))
+                        .hasSize(1);
             }
         }
     }
@@ -85,7 +89,10 @@ class QueueAndMeterTest {
             domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, frame);
         }
 
-        assertThat(domain.transmissionLog).extracting(Output::queueId).hasSize(9 * 3).containsOnly(expectedQueueId);
+        assertThat(domain.transmissionLog)
+                .extracting(Output::queueId)
+                .hasSize(9 * 3)
+                .containsOnly(expectedQueueId);
     }
 
     /** Returns the bits that entered the first link. */

@@ -41,7 +41,20 @@ class TableCapacityTest {
     @Test
     void reportsDeclaredSizes() {
         assertThat(getCapacity(FIRST).freeMeterCount()).isEqualTo(FREE_METER_COUNT);
+
+        replica.advanceTime(30_000);
         assertThat(getCapacity(FIRST).freeHopCount()).isEqualTo(MAX_ENTRY_COUNT);
+    }
+
+    @Test
+    void readsMeterRangeOfSwitchThatConnectsDuringTerm() {
+        TestReplica successor = new TestReplica(domain);
+        successor.disconnect(FIRST);
+        successor.startTerm(2);
+
+        successor.connect(FIRST);
+
+        assertThat(successor.capacities).containsEntry(FIRST, getCapacity(FIRST));
     }
 
     @Test
@@ -78,7 +91,8 @@ class TableCapacityTest {
         int excessLabel = fillTables(1);
         dataPlane.putSegment(1, excessLabel, NO_LABEL, 1);
         assertThat(flush(1))
-                .containsExactly(new RejectedRule(new SegmentId(excessLabel), "FLOW_MOD_FAILED/TABLE_FULL", true, false));
+                .containsExactly(
+                        new RejectedRule(new SegmentId(excessLabel), "FLOW_MOD_FAILED/TABLE_FULL", true, false));
         assertThat(getCapacity(1).freeSegmentCount()).isZero();
 
         for (int label = excessLabel - 3; label <= excessLabel; label++) {
@@ -128,11 +142,17 @@ class TableCapacityTest {
     }
 
     private void putHop(int label) {
-        dataPlane.putHop(FIRST_BOUNDARY, label, STANDARD, 1000, new LegStart(NO_LABEL, DESTINATION.getNumber(), NO_LABEL, getPortTo(LAST)));
+        dataPlane.putHop(
+                FIRST_BOUNDARY,
+                label,
+                STANDARD,
+                1000,
+                new LegStart(NO_LABEL, DESTINATION.getNumber(), NO_LABEL, getPortTo(LAST)));
     }
 
     private boolean isForwarded(int label) {
-        return !domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, TestFrames.createLabelledFrame(new Label(label, 0, 64))).isEmpty();
+        return !domain.sendFrame(FIRST, BOUNDARY_SWITCH_PORT, TestFrames.createLabelledFrame(new Label(label, 0, 64)))
+                .isEmpty();
     }
 
     /** Returns the switch's rejected rules as of the flush's confirmation. */

@@ -53,8 +53,8 @@ final class TestDomain {
             OpenFlowSwitch device = new OpenFlowSwitch(
                     layout.getEntry().getDatapathId(),
                     limits,
-                    (port, frame, nowNs) ->
-                            transmissions.add(new Output(number, port.getNumber(), frame.getQueueId(), frame.toByteArray())));
+                    (port, frame, nowNs) -> transmissions.add(
+                            new Output(number, port.getNumber(), frame.getQueueId(), frame.toByteArray())));
             layout.getPorts().forEach(port -> device.addPort(port, 1_000_000));
             switches.add(device);
         }

@@ -58,7 +58,8 @@ class UpgradeTest {
                 RATE_KBPS,
                 new IngressEntry(1, new LegStart(NO_LABEL, DESTINATION.getNumber(), 600, getPortTo(1))),
                 new IngressEntry(2, new LegStart(NO_LABEL, DESTINATION.getNumber(), NO_LABEL, getPortTo(LAST))));
-        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, QueueClasses.STANDARD, RATE_KBPS, new LegStart(ROUTE, 0, 601, getPortTo(1)));
+        dataPlane.putHop(
+                FIRST_BOUNDARY, ROUTE, QueueClasses.STANDARD, RATE_KBPS, new LegStart(ROUTE, 0, 601, getPortTo(1)));
         dataPlane.putExitCounter(LAST_BOUNDARY, ROUTE);
         dataPlane.setPortBlocked(1, getPortTo(2), true);
         dataPlane.start(2, leader);

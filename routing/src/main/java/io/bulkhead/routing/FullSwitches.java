@@ -34,7 +34,9 @@ public final class FullSwitches {
         SideRequest firstSide = request.getSides(0);
         List<Integer> entries = listTerminals(graph, firstSide.getTerminals(0));
         List<Integer> exits = listTerminals(graph, firstSide.getTerminals(firstSide.getTerminalsCount() - 1));
-        (isExit ? exits : entries).removeIf(terminal -> graph.findTerminalSwitch(terminal) != switchNumber || Terminal.isEndpoint(terminal) != Terminal.isEndpoint(fullTerminal));
+        (isExit ? exits : entries)
+                .removeIf(terminal -> graph.findTerminalSwitch(terminal) != switchNumber
+                        || Terminal.isEndpoint(terminal) != Terminal.isEndpoint(fullTerminal));
         if (allowsEmptyLegs) {
             (isExit ? entries : exits).removeIf(terminal -> graph.findTerminalSwitch(terminal) == switchNumber);
         }

@@ -1,14 +1,14 @@
 package io.bulkhead.routing;
 
-import java.util.function.Supplier;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.bulkhead.simulator;
 
-import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.Diversity;
@@ -10,7 +10,6 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
-import io.bulkhead.simulator.NetworkBuilder;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.softswitch.pipeline.SwitchTables;
@@ -119,7 +118,8 @@ class SwitchCapacityTest {
     void routesBothDirectionsAroundSwitchThatLacksReverseHop() {
         fixture.runForMs(2_000);
         setFreeCount("b", 3, HOP_TABLE, 0);
-        FlowSpec flow = createFlow(1, "a", "e").toBuilder().setBidirectional(true).build();
+        FlowSpec flow =
+                createFlow(1, "a", "e").toBuilder().setBidirectional(true).build();
 
         fixture.putFlow(flow, 3_000);
 
@@ -145,7 +145,8 @@ class SwitchCapacityTest {
     void refusesDiversityWhileOnlyActiveEntryFits() {
         fixture.runForMs(2_000);
         setFreeCount("a", 0, INGRESS_TABLE, 1);
-        FlowSpec flow = createFlow(1, "a", "a").toBuilder().addDiversity(Diversity.LINK).build();
+        FlowSpec flow =
+                createFlow(1, "a", "a").toBuilder().addDiversity(Diversity.LINK).build();
 
         fixture.putFlow(flow, 3_000);
         assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.NO_DIVERSE_PATH);

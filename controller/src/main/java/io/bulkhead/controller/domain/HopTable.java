@@ -264,7 +264,10 @@ final class HopTable {
 
     /** Fails the route of a hop that its switch lacks. After a rejected modification, the flows on the route stay. */
     void rejectHop(int routeLabel, int entryPort, boolean isModification, long nowNs) {
-        InstalledHop installed = hops.get(getKey(Hop.newBuilder().setRouteLabel(routeLabel).setEntryPort(entryPort).build()));
+        InstalledHop installed = hops.get(getKey(Hop.newBuilder()
+                .setRouteLabel(routeLabel)
+                .setEntryPort(entryPort)
+                .build()));
         if (installed == null || installed.route.isFailed()) {
             return;
         }

@@ -1,7 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LEGS;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
@@ -11,6 +9,8 @@ import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -188,7 +188,8 @@ final class LegTable {
 
     /** Sets which segments a switch lacks, and marks their legs as broken. */
     void setRejectedSegments(int switchNumber, IntSet labels) {
-        boolean wasAnyRejected = labels.isEmpty() ? rejectingSwitches.remove(switchNumber) : !rejectingSwitches.add(switchNumber);
+        boolean wasAnyRejected =
+                labels.isEmpty() ? rejectingSwitches.remove(switchNumber) : !rejectingSwitches.add(switchNumber);
         if (labels.isEmpty() && !wasAnyRejected) {
             return;
         }
@@ -247,7 +248,8 @@ final class LegTable {
     /** Checks each leg once, however many paths and hops use it. */
     void markBrokenLegs() {
         for (InstalledLeg installed : legs.values()) {
-            installed.isBroken = interior.isBroken(installed.leg) || (!rejectingSwitches.isEmpty() && installed.hasRejectedSegment());
+            installed.isBroken = interior.isBroken(installed.leg)
+                    || (!rejectingSwitches.isEmpty() && installed.hasRejectedSegment());
         }
     }
 

@@ -72,16 +72,16 @@ final class PathFailures {
         if (!flow.paths.isEmpty()) {
             return;
         }
-            List<FlowPath> oldPaths = flow.replacedPaths.stream()
-                    .filter(path -> activeVersions.contains(path.activeVersionBeforeMove))
-                    .limit(2)
-                    .toList();
-            if (rollBackMove(flow, oldPaths, flow.replacedRevision)) {
-                flow.programmedRevision = flow.pathsRevision;
-                flows.programEntries(flow, flow.paths);
-                flows.markChanged(flow);
-                dataPlane.flush(() -> {});
-            }
+        List<FlowPath> oldPaths = flow.replacedPaths.stream()
+                .filter(path -> activeVersions.contains(path.activeVersionBeforeMove))
+                .limit(2)
+                .toList();
+        if (rollBackMove(flow, oldPaths, flow.replacedRevision)) {
+            flow.programmedRevision = flow.pathsRevision;
+            flows.programEntries(flow, flow.paths);
+            flows.markChanged(flow);
+            dataPlane.flush(() -> {});
+        }
     }
 
     /** Removes paths whose entries the switch rejected. If it kept the previous entries, their paths are resumed. */

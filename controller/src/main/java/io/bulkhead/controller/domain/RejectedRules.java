@@ -32,7 +32,10 @@ final class RejectedRules {
 
     void applyCapacity(int switchNumber, SwitchCapacity capacity) {
         List<RejectedRule> rules = capacity.rejectedRules();
-        int previousCount = context.switchResources.getCapacity(switchNumber).rejectedRules().size();
+        int previousCount = context.switchResources
+                .getCapacity(switchNumber)
+                .rejectedRules()
+                .size();
         context.switchResources.setCapacity(switchNumber, capacity);
         if (rules.size() > previousCount) {
             LOGGER.warn(
@@ -76,7 +79,10 @@ final class RejectedRules {
             context.admission.startBackoff(flow, rule.isFull());
         }
         // A standby becomes active by a write to the active entry, so it cannot outlive that entry's rejection.
-        failures.removeRejectedPaths(flow, flow.programmedPaths.indexOf(path) == 0 ? flow.programmedPaths : List.of(path), rule.isModification());
+        failures.removeRejectedPaths(
+                flow,
+                flow.programmedPaths.indexOf(path) == 0 ? flow.programmedPaths : List.of(path),
+                rule.isModification());
         if (!rule.isModification()) {
             flow.adoptedEntryCount = flow.paths.size();
         }

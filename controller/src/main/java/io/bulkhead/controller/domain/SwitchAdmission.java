@@ -135,7 +135,8 @@ final class SwitchAdmission {
     }
 
     private static List<Leg> listLegs(LegOffer offer) {
-        return Stream.concat(offer.legs().stream(), offer.reverseLegs().stream()).toList();
+        return Stream.concat(offer.legs().stream(), offer.reverseLegs().stream())
+                .toList();
     }
 
     /** Repeats {@code search}, without transit through more switches each time, until the segments of its legs fit. */
@@ -178,7 +179,8 @@ final class SwitchAdmission {
             }
             if (Terminal.isEndpoint(start) && !isIngressHeld) {
                 boolean hasFixedPath = request.getFixedLegIdsCount() > 0;
-                isIngressHeld = holdIngress(flowKey, flow, leg.getStartSwitch(), hasFixedPath ? 2 : request.getSidesCount());
+                isIngressHeld =
+                        holdIngress(flowKey, flow, leg.getStartSwitch(), hasFixedPath ? 2 : request.getSidesCount());
                 if (!isIngressHeld) {
                     boolean fitsAlone = canAddIngress(flow, leg.getStartSwitch(), 1);
                     return FullSwitches.excludeTerminals(interior.graph, request, start, isReverse, false, fitsAlone);
@@ -202,7 +204,8 @@ final class SwitchAdmission {
     }
 
     private boolean canAddIngress(@Nullable IngressFlow flow, int switchNumber, int pathCount) {
-        return (flow == null || !isInBackoff(flow)) && claim(listIngressNeeds(flow, switchNumber, pathCount), new ArrayList<>());
+        return (flow == null || !isInBackoff(flow))
+                && claim(listIngressNeeds(flow, switchNumber, pathCount), new ArrayList<>());
     }
 
     /** A switch that cannot replace an entry in a full table can still add it after the old one is deleted. */

@@ -1,8 +1,8 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.HopCounter;
+import io.bulkhead.openflow.SwitchCapacity;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.openflow.RuleId;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -103,7 +103,8 @@ final class SwitchResources {
         if (isUsedByFlows && spareCount >= 0 && spareCount < 2 * flows.size()) {
             int maxCount = resource.kind == Kind.METERS ? 1 : 2;
             for (IngressFlow flow : flows) {
-                spareCount -= Math.max(0, Math.min(flow.getReservedEntryCount(), maxCount) - flow.programmedPaths.size());
+                spareCount -=
+                        Math.max(0, Math.min(flow.getReservedEntryCount(), maxCount) - flow.programmedPaths.size());
             }
         }
         return spareCount >= 0;
@@ -134,7 +135,8 @@ final class SwitchResources {
         if (rejection != null && environment.getTimeNs() - rejection.timeNs < REJECTION_TIMEOUT_NS) {
             problems.add(DataPlane.Listener.REJECTED_CHANGE + rejection.error);
         } else if (!capacity.rejectedRules().isEmpty()) {
-            problems.add(DataPlane.Listener.REJECTED_CHANGE + capacity.rejectedRules().get(0).error());
+            problems.add(DataPlane.Listener.REJECTED_CHANGE
+                    + capacity.rejectedRules().get(0).error());
         }
         return problems;
     }

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.model.QueueClasses;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
@@ -13,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.controller.domain.FakeDataPlane.HopRule;
 import io.bulkhead.controller.domain.FakeDataPlane.RouteKey;
 import io.bulkhead.controller.domain.FakeDataPlane.SentFrame;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Report;
@@ -55,7 +55,8 @@ class HopTest {
     }
 
     private int getQueueClass(int routeLabel) {
-        return Objects.requireNonNull(domain.dataPlane.hops.get(new RouteKey(WEST, routeLabel))).queueClass();
+        return Objects.requireNonNull(domain.dataPlane.hops.get(new RouteKey(WEST, routeLabel)))
+                .queueClass();
     }
 
     @Test

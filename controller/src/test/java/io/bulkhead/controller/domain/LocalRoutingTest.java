@@ -1,10 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
-import io.bulkhead.openflow.SwitchCapacity;
-import io.bulkhead.openflow.RuleId;
-import java.util.List;
-import io.bulkhead.model.QueueClasses;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.DESTINATION;
 import static io.bulkhead.controller.domain.DomainFixture.SOURCE;
@@ -16,12 +11,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.domain.FakeDataPlane.IngressRule;
 import io.bulkhead.model.Diversity;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.openflow.RuleId;
+import io.bulkhead.openflow.SwitchCapacity;
+import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.Report;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
@@ -51,7 +51,8 @@ class LocalRoutingTest {
             domain.dataPlane.confirmNextFlush();
             domain.runUntilIdle(true, false);
         }
-        RuleId id = new RuleId.IngressId(createMatch(KEY), domain.getRule(KEY).active().version());
+        RuleId id = new RuleId.IngressId(
+                createMatch(KEY), domain.getRule(KEY).active().version());
         List<RejectedRule> rules = List.of(new RejectedRule(id, "METER_MOD_FAILED/BAD_RATE", false, true));
 
         domain.dataPlane.getListener().onSwitchCapacity(0, new SwitchCapacity(100, 100, 100, 100, rules));

@@ -6,7 +6,6 @@ import io.bulkhead.softswitch.link.Fabric;
 import io.bulkhead.softswitch.link.Wiring;
 import io.bulkhead.softswitch.pipeline.Frame;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.projectfloodlight.openflow.types.OFPort;
@@ -71,7 +70,8 @@ final class FaultInjector {
     }
 
     private LabelReplay startReplay(int linkEnd) {
-        long capacityKbps = wiring.getNetwork().links().get(Wiring.getLinkIndex(linkEnd)).capacityKbps();
+        long capacityKbps =
+                wiring.getNetwork().links().get(Wiring.getLinkIndex(linkEnd)).capacityKbps();
         LabelReplay replay = new LabelReplay(fabric, linkEnd, capacityKbps);
         replaysByLinkEnd.put(linkEnd, replay);
         return replay;

@@ -1,7 +1,7 @@
 package io.bulkhead.openflow.pipeline;
 
-import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.MessageWriter;
+import io.bulkhead.openflow.wire.MeterMods;
 import io.bulkhead.openflow.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;

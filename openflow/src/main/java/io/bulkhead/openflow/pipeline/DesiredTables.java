@@ -1,6 +1,5 @@
 package io.bulkhead.openflow.pipeline;
 
-import java.util.ArrayList;
 import static io.bulkhead.openflow.DataPlane.MAX_LABEL;
 import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 import static io.bulkhead.openflow.pipeline.MeterIds.NO_METER;
@@ -28,10 +27,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +58,8 @@ public final class DesiredTables {
         List<byte[]> fixedEntries = new ArrayList<>();
         List<byte[]> fixedMeters = new ArrayList<>();
         pipeline.compileFixedState(fixedEntries::add, fixedMeters::add);
-        long maxFixedMeterId = fixedMeters.stream().mapToLong(MeterMods::getMeterId).max().orElse(0);
+        long maxFixedMeterId =
+                fixedMeters.stream().mapToLong(MeterMods::getMeterId).max().orElse(0);
         meterIds = new MeterIds((int) maxFixedMeterId + 1);
         capacity = new TableCapacity(rules, meterIds);
         fixedEntries.forEach(entry -> capacity.addDesiredEntries(entry, 1));
@@ -249,7 +249,10 @@ public final class DesiredTables {
      */
     public @Nullable HopCounter findCounter(MeterStatistics statistics, long serialNumberLimit) {
         Rule rule = countedEntriesByMeter.get(statistics.getMeterId());
-        if (rule == null || capacity.isEntryAbsent(rule) || rule.state.serialNumber >= serialNumberLimit || !(rule.id instanceof RouteRuleId id)) {
+        if (rule == null
+                || capacity.isEntryAbsent(rule)
+                || rule.state.serialNumber >= serialNumberLimit
+                || !(rule.id instanceof RouteRuleId id)) {
             return null;
         }
         return new HopCounter(

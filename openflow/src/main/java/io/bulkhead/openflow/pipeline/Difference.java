@@ -1,14 +1,13 @@
 package io.bulkhead.openflow.pipeline;
 
-import io.bulkhead.openflow.wire.Wire;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
+import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ public final class Difference {
     private final Long2ObjectMap<byte[]> unmatchedMeters = new Long2ObjectLinkedOpenHashMap<>();
     private final List<byte[]> missingEntries = new ArrayList<>();
     private final List<byte[]> meterWrites = new ArrayList<>();
+    private final ChangeSet absentFixedRules = new ChangeSet();
     private boolean startsLegs;
 
     Difference(List<byte[]> actualEntries, List<byte[]> actualMeters) {
@@ -40,9 +40,11 @@ public final class Difference {
         return unmatchedEntries.values().stream().anyMatch(Pipeline::isSegment);
     }
 
-    /** Returns only the additions of segments. */
+    /** Returns the additions of segments, after those of the fixed rules, whose capacity they must not take. */
     public ChangeSet toSegmentChanges() {
         ChangeSet changes = new ChangeSet();
+        changes.meterWrites.addAll(absentFixedRules.meterWrites);
+        changes.entryWrites.addAll(absentFixedRules.entryWrites);
         missingEntries.stream().filter(Pipeline::isSegment).forEach(changes.entryWrites::add);
         return changes;
     }
@@ -64,6 +66,9 @@ public final class Difference {
 
     void expectEntry(byte[] entry, boolean startsLeg) {
         byte[] actual = unmatchedEntries.remove(getIdentity(entry));
+        if (actual == null && Wire.getXid(entry) == ChangeXids.UNTRACED) {
+            absentFixedRules.entryWrites.add(entry);
+        }
         if (actual == null || !Wire.haveEqualBodies(entry, actual)) {
             missingEntries.add(actual == null ? entry : ChangeSet.toModification(entry));
             startsLegs |= startsLeg;
@@ -72,6 +77,9 @@ public final class Difference {
 
     void expectMeter(byte[] meter) {
         byte[] actual = unmatchedMeters.remove(MeterMods.getMeterId(meter));
+        if (actual == null && Wire.getXid(meter) == ChangeXids.UNTRACED) {
+            absentFixedRules.meterWrites.add(meter);
+        }
         if (actual == null || !Wire.haveEqualBodies(meter, actual)) {
             meterWrites.add(actual == null ? meter : ChangeSet.toModification(meter));
         }

@@ -1,7 +1,7 @@
 package io.bulkhead.openflow.pipeline;
 
-import java.util.stream.IntStream;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** The IDs of one switch's rule meters. The lowest free ID is allocated, so IDs stay as low as the number in use. */
 final class MeterIds {

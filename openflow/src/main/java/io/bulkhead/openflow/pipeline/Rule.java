@@ -1,11 +1,11 @@
 package io.bulkhead.openflow.pipeline;
 
-import io.bulkhead.openflow.wire.Wire;
 import static java.util.Objects.requireNonNull;
 
 import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.wire.FlowMods;
 import io.bulkhead.openflow.wire.MeterMods;
+import io.bulkhead.openflow.wire.Wire;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -73,8 +73,11 @@ public final class TableCapacity {
 
     public void setFeatures(SwitchFeatures features) {
         for (int index = 0; index <= METERS; index++) {
-            resources[index].declaredLimit = index == METERS ? features.getMaxMeterCount() : features.getMaxEntryCount(index);
-            resources[index].limit = resources[index].declaredLimit;
+            int declaredLimit = index == METERS ? features.getMaxMeterCount() : features.getMaxEntryCount(index);
+            if (declaredLimit != resources[index].declaredLimit) {
+                resources[index].declaredLimit = declaredLimit;
+                resources[index].limit = declaredLimit;
+            }
         }
     }
 
@@ -134,7 +137,8 @@ public final class TableCapacity {
             if (resource.getFreeCount() < TEST_RULE_COUNT) {
                 resource.isTested = true;
                 resource.installedCountAtTest = countInstalled(index);
-                resource.acceptedTestRuleCount = index == METERS ? addTestMeters(changes) : addTestEntries(index, changes);
+                resource.acceptedTestRuleCount =
+                        index == METERS ? addTestMeters(changes) : addTestEntries(index, changes);
             }
         }
         return changes;
@@ -237,7 +241,10 @@ public final class TableCapacity {
     private List<RejectedRule> listRejectedRules() {
         return rejections.values().stream()
                 .map(rejection -> new RejectedRule(
-                        rejection.rule.id, rejection.error.description(), rejection.error.isFull(), rejection.isModification))
+                        rejection.rule.id,
+                        rejection.error.description(),
+                        rejection.error.isFull(),
+                        rejection.isModification))
                 .toList();
     }
 
@@ -265,7 +272,8 @@ public final class TableCapacity {
         resource.isTested = false;
         resource.limit = resource.installedCountAtTest + resource.acceptedTestRuleCount;
         if (resource.acceptedTestRuleCount == TEST_RULE_COUNT) {
-            resource.limit = resource.limit <= resource.declaredLimit ? resource.declaredLimit : SwitchFeatures.UNLIMITED;
+            resource.limit =
+                    resource.limit <= resource.declaredLimit ? resource.declaredLimit : SwitchFeatures.UNLIMITED;
         }
     }
 }

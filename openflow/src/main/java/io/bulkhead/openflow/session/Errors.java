@@ -1,9 +1,9 @@
 package io.bulkhead.openflow.session;
 
-import org.projectfloodlight.openflow.protocol.OFFlowModFailedCode;
 import io.bulkhead.openflow.pipeline.ChangeError;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFErrorMsg;
+import org.projectfloodlight.openflow.protocol.OFFlowModFailedCode;
 import org.projectfloodlight.openflow.protocol.errormsg.OFBadActionErrorMsg;
 import org.projectfloodlight.openflow.protocol.errormsg.OFBadInstructionErrorMsg;
 import org.projectfloodlight.openflow.protocol.errormsg.OFBadMatchErrorMsg;
@@ -38,7 +38,8 @@ final class Errors {
                 default -> ChangeError.Cause.UNSUPPORTED_METER;
             };
         }
-        return error instanceof OFFlowModFailedErrorMsg flowError && flowError.getCode() == OFFlowModFailedCode.TABLE_FULL
+        return error instanceof OFFlowModFailedErrorMsg flowError
+                        && flowError.getCode() == OFFlowModFailedCode.TABLE_FULL
                 ? ChangeError.Cause.TABLE_FULL
                 : ChangeError.Cause.UNSUPPORTED_ENTRY;
     }

@@ -1,18 +1,18 @@
 package io.bulkhead.openflow.session;
 
-import io.bulkhead.openflow.pipeline.ChangeXids;
-import io.bulkhead.openflow.SwitchCapacity;
 import static java.util.Objects.requireNonNull;
 
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.AuditResult;
 import io.bulkhead.openflow.DataPlane.PortCounters;
-import io.bulkhead.openflow.pipeline.ChangeSet;
+import io.bulkhead.openflow.SwitchCapacity;
+import io.bulkhead.openflow.pipeline.ChangeXids;
 import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Difference;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
 import io.bulkhead.openflow.wire.PortState;
+import io.bulkhead.openflow.wire.SwitchFeatures;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -98,7 +98,6 @@ final class ManagedSwitch implements SessionHandler {
     void attachSession(SwitchSession session) {
         this.session = session;
         session.setHandler(this);
-        tables.getCapacity().setFeatures(session.getFeatures());
         startSynchronization();
     }
 
@@ -134,6 +133,8 @@ final class ManagedSwitch implements SessionHandler {
 
     void startAudit() {
         if (audit == null && isAuditable()) {
+            SwitchFeatures features = getSession().getFeatures();
+            getSession().readTableFeatures(() -> tables.getCapacity().setFeatures(features));
             audit = new TableAudit(getSession());
         }
     }
@@ -303,6 +304,7 @@ final class ManagedSwitch implements SessionHandler {
 
     private void startRead() {
         phase = Phase.READING;
+        tables.getCapacity().setFeatures(getSession().getFeatures());
         read = new TableRead(getSession());
     }
 
@@ -354,7 +356,7 @@ final class ManagedSwitch implements SessionHandler {
         if (difference.startsLegs() && !term.takeover().canStartLegs()) {
             phase = Phase.WAITING_FOR_SEGMENTS;
             List<byte[]> segments = difference.toSegmentChanges().toMessages();
-            actual.entries.addAll(segments);
+            segments.forEach(actual::addWrittenRule);
             comparedRead = actual;
             getSession().sendAll(segments);
             stepXid = getSession().sendRequest(Requests.BARRIER);

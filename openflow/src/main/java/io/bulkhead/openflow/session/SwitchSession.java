@@ -1,9 +1,9 @@
 package io.bulkhead.openflow.session;
 
-import io.bulkhead.openflow.pipeline.TableCapacity;
-import io.bulkhead.openflow.wire.SwitchFeatures;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.openflow.pipeline.TableCapacity;
 import io.bulkhead.openflow.wire.MalformedMessageException;
+import io.bulkhead.openflow.wire.SwitchFeatures;
 import io.bulkhead.openflow.wire.Wire;
 import io.bulkhead.protocol.ControlLink;
 import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
@@ -58,6 +58,7 @@ public final class SwitchSession implements ControlLink {
     /** The tick of the last reply, or of the request that ended an idle period. */
     private long progressTick;
 
+    private boolean hasRequestedTableFeatures;
     private boolean isSilent;
     private boolean isClosed;
     private long receiveCount;
@@ -115,10 +116,24 @@ public final class SwitchSession implements ControlLink {
 
     void startHandshake() {
         send(Requests.HELLO);
-        // The reply to the last request ends the handshake, so no leader waits for the sizes.
-        sendQuery(Requests.TABLE_FEATURES, features::readTableFeatures);
-        sendQuery(Requests.METER_FEATURES, features::readMeterFeatures);
         sendRequest(Requests.FEATURES);
+        sendQuery(Requests.METER_FEATURES, features::readMeterFeatures);
+    }
+
+    /**
+     * Reads the table sizes, once for each session. Open vSwitch's reply has 1.2 MB and stops its userspace forwarding for
+     * 9 ms, so it is not in the handshake, which all bridges of a daemon perform at once.
+     */
+    void readTableFeatures(Runnable onRead) {
+        if (!hasRequestedTableFeatures) {
+            hasRequestedTableFeatures = true;
+            sendQuery(Requests.TABLE_FEATURES, reply -> {
+                features.readTableFeatures(reply);
+                if (Wire.isLastPart(reply)) {
+                    onRead.run();
+                }
+            });
+        }
     }
 
     SwitchFeatures getFeatures() {

@@ -42,7 +42,8 @@ final class TableAudit {
         int unexpectedCount = 0;
         for (byte[] repair : omitBarriers(repairs)) {
             byte[] deletion = createDeletion(repair);
-            if (changedRules.contains(ByteString.copyFrom(deletion)) || tables.getCapacity().isRejected(repair)) {
+            if (changedRules.contains(ByteString.copyFrom(deletion))
+                    || tables.getCapacity().isRejected(repair)) {
                 continue;
             }
             if (Arrays.equals(repair, deletion)) {

@@ -47,6 +47,15 @@ final class TableRead {
         }
     }
 
+    /** Adds the entry or meter of an addition that was sent after the read. A barrier is ignored. */
+    void addWrittenRule(byte[] message) {
+        if (Wire.getType(message) == Wire.FLOW_MOD) {
+            entries.add(message);
+        } else if (Wire.getType(message) == Wire.METER_MOD) {
+            meters.add(message);
+        }
+    }
+
     void updatePort(PortState port) {
         if (port.isUp()) {
             upPorts.add(port.number());

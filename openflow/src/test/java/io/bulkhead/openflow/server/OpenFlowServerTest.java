@@ -91,6 +91,7 @@ class OpenFlowServerTest {
                     .build();
             socket.getOutputStream().write(Messages.encode(features));
 
+            assertThat(readMessage(socket).getType()).isEqualTo(OFType.STATS_REQUEST);
             assertThat(readMessage(socket).getType()).isEqualTo(OFType.SET_ASYNC);
             assertThat(readMessage(socket).getType()).isEqualTo(OFType.ROLE_REQUEST);
         }
@@ -115,6 +116,7 @@ class OpenFlowServerTest {
     @ValueSource(strings = {"0402000400000001", "0100000800000001", "0406000800000002"})
     void closesConnectionAfterMalformedMessage(String messageHex) throws Exception {
         try (Socket socket = connect("switch")) {
+            readMessage(socket);
             readMessage(socket);
             readMessage(socket);
             socket.getOutputStream().write(HexFormat.of().parseHex(messageHex));

@@ -1,6 +1,5 @@
 package io.bulkhead.simulator.network;
 
-import io.bulkhead.softswitch.pipeline.SwitchTables;
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Switch;
@@ -11,6 +10,7 @@ import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.core.SwitchOutput;
 import io.bulkhead.softswitch.pipeline.Messages;
+import io.bulkhead.softswitch.pipeline.SwitchTables;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;

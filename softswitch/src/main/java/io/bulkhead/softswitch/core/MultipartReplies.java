@@ -8,7 +8,6 @@ import io.bulkhead.softswitch.pipeline.FlowTable;
 import io.bulkhead.softswitch.pipeline.Group;
 import io.bulkhead.softswitch.pipeline.Messages;
 import io.bulkhead.softswitch.pipeline.Meter;
-import io.bulkhead.softswitch.pipeline.MeterTable;
 import io.bulkhead.softswitch.pipeline.OpenFlowException;
 import io.bulkhead.softswitch.pipeline.SwitchTables;
 import io.netty.buffer.ByteBuf;
@@ -82,7 +81,8 @@ record MultipartReplies(long datapathId, List<Port> ports, SwitchTables tables, 
         if (request.length > HEADER_LENGTH) {
             throw new OpenFlowException(OFBadRequestCode.BAD_LEN);
         }
-        List<Integer> tableIds = IntStream.range(0, SwitchTables.TABLE_COUNT).boxed().toList();
+        List<Integer> tableIds =
+                IntStream.range(0, SwitchTables.TABLE_COUNT).boxed().toList();
         sendItems(request, session, tableIds, tableId -> TABLE_FEATURES_LENGTH, (tableId, part) -> {
             int offset = part.position();
             part.putShort((short) TABLE_FEATURES_LENGTH).put(tableId.byteValue());

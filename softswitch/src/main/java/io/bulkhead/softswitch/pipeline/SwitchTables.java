@@ -188,7 +188,8 @@ public final class SwitchTables {
             throw new OpenFlowException(OFFlowModFailedCode.OVERLAP);
         }
         FlowEntry replaced = table.findExact(flowMod.match, entry.priority);
-        if (replaced == null && (entryCount >= maxEntryCount || table.getEntryCount() >= getMaxEntryCount(table.getId()))) {
+        if (replaced == null
+                && (entryCount >= maxEntryCount || table.getEntryCount() >= getMaxEntryCount(table.getId()))) {
             throw new OpenFlowException(OFFlowModFailedCode.TABLE_FULL);
         }
         putEntry(entry, replaced, flowMod);

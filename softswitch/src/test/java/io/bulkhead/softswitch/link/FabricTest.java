@@ -1,13 +1,8 @@
 package io.bulkhead.softswitch.link;
 
-import static io.bulkhead.softswitch.OpenFlowMessages.outputTo;
 import static io.bulkhead.softswitch.OpenFlowMessages.applyActions;
-import io.bulkhead.softswitch.pipeline.OpenFlowException;
-import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
-import org.projectfloodlight.openflow.protocol.OFMeterFlags;
-import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
-import java.util.Set;
 import static io.bulkhead.softswitch.OpenFlowMessages.createForwardingEntry;
+import static io.bulkhead.softswitch.OpenFlowMessages.outputTo;
 import static io.bulkhead.softswitch.pipeline.Messages.FACTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,13 +17,18 @@ import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.pipeline.DropReason;
 import io.bulkhead.softswitch.pipeline.Frame;
 import io.bulkhead.softswitch.pipeline.Messages;
+import io.bulkhead.softswitch.pipeline.OpenFlowException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFMeterFlags;
+import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
 import org.projectfloodlight.openflow.protocol.OFType;
+import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
 
 /** Endpoint 0, switch 0, one link, switch 1, endpoint 1. Port 1 is the link, and port 2 the endpoint. */
 final class FabricTest {
@@ -102,7 +102,10 @@ final class FabricTest {
     }
 
     private void putEntry(int switchIndex, int inPort, OFInstruction... instructions) throws OpenFlowException {
-        OFMessage entry = createForwardingEntry(inPort, 1).createBuilder().setInstructions(List.of(instructions)).build();
+        OFMessage entry = createForwardingEntry(inPort, 1)
+                .createBuilder()
+                .setInstructions(List.of(instructions))
+                .build();
         getSwitch(switchIndex).getTables().applyChange(Messages.encode(entry), 0);
     }
 

@@ -91,7 +91,10 @@ final class LinkFaults implements PacketEvidence.LinkOutages {
             }
             if (previous == Condition.SILENTLY_DOWN || next == Condition.SILENTLY_DOWN) {
                 batches.computeIfAbsent(new Batch(domainIndex, "tc"), batch -> new ArrayList<>())
-                        .addAll(next == Condition.SILENTLY_DOWN ? List.of("qdisc replace dev " + name + " root handle 2: pfifo limit 0") : LinkQueues.createCommands(name, link.capacityKbps()));
+                        .addAll(
+                                next == Condition.SILENTLY_DOWN
+                                        ? List.of("qdisc replace dev " + name + " root handle 2: pfifo limit 0")
+                                        : LinkQueues.createCommands(name, link.capacityKbps()));
             }
         }
     }

@@ -238,7 +238,8 @@ final class OvsTopology implements AutoCloseable {
     private void createQueues(int domainIndex) throws IOException {
         List<String> commands = new ArrayList<>();
         for (int linkEnd : listLinkEnds(domainIndex)) {
-            long capacityKbps = network.links().get(Wiring.getLinkIndex(linkEnd)).capacityKbps();
+            long capacityKbps =
+                    network.links().get(Wiring.getLinkIndex(linkEnd)).capacityKbps();
             commands.addAll(LinkQueues.createCommands(getLinkInterface(linkEnd), capacityKbps));
         }
         Command.run(getDomainNamespace(domainIndex).wrapCommand("tc", "-batch", "-"), commands);

@@ -91,7 +91,7 @@ final class PacketSocket implements AutoCloseable {
                     Libc.getsockopt(copy, SOL_SOCKET, SO_DOMAIN, family, new int[] {Integer.BYTES});
                     if (family[0] == AF_PACKET) {
                         Libc.setsockopt(copy, SOL_SOCKET, SO_RCVBUFFORCE, receiveSize, receiveSize.length);
-Libc.setsockopt(copy, SOL_SOCKET, SO_SNDBUFFORCE, sendSize, sendSize.length);
+                        Libc.setsockopt(copy, SOL_SOCKET, SO_SNDBUFFORCE, sendSize, sendSize.length);
                     }
                     Libc.close(copy);
                 }

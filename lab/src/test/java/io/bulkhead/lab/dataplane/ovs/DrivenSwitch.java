@@ -1,9 +1,9 @@
 package io.bulkhead.lab.dataplane.ovs;
 
-import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.HopCounter;
+import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.session.SwitchChannel;
 import io.bulkhead.openflow.session.SwitchDriver;
 import io.bulkhead.openflow.session.SwitchSession;

@@ -1,7 +1,5 @@
 package io.bulkhead.lab.dataplane.ovs;
 
-import io.bulkhead.openflow.RuleId;
-import io.bulkhead.openflow.SwitchCapacity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -15,6 +13,8 @@ import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.RuleId;
+import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.softswitch.core.ControllerSession;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
@@ -164,7 +164,9 @@ class OvsDifferentialIT {
         bridge.flushChanges(dataPlane);
         assertThat(bridge.status).isEqualTo("ready");
         assertThat(bridge.capacity.freeSegmentCount()).isZero();
-        assertThat(bridge.capacity.rejectedRules()).isNotEmpty().allMatch(rule -> rule.isFull() && rule.id() instanceof RuleId.SegmentId);
+        assertThat(bridge.capacity.rejectedRules())
+                .isNotEmpty()
+                .allMatch(rule -> rule.isFull() && rule.id() instanceof RuleId.SegmentId);
 
         instance.configure(List.of(List.of("set", "Flow_Table", "labels", "flow_limit=1000")));
         bridge.runUntil(() -> bridge.capacity.equals(SwitchCapacity.UNLIMITED));

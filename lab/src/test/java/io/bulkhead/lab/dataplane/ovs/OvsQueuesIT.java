@@ -4,6 +4,7 @@ import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.bulkhead.lab.dataplane.ovs.PacketSocket.CapturedFrame;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.IpProtocol;
 import io.bulkhead.model.QueueClasses;
@@ -13,7 +14,6 @@ import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
-import io.bulkhead.lab.dataplane.ovs.PacketSocket.CapturedFrame;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
@@ -83,7 +83,8 @@ class OvsQueuesIT {
 
     /** The rate is high enough that the meter passes every frame. */
     private static void putFlow(DataPlane dataPlane, int port, int priority) {
-        LegStart start = new LegStart(NO_LABEL, 1, NO_LABEL, INVENTORY.getLinks(0).getPortA());
+        LegStart start =
+                new LegStart(NO_LABEL, 1, NO_LABEL, INVENTORY.getLinks(0).getPortA());
         FlowMatch match = new FlowMatch(0, DESTINATION_IP, IpProtocol.UDP, port);
         dataPlane.putIngress(match, QueueClasses.fromPriority(priority), 100_000, new IngressEntry(1, start), null);
     }
@@ -104,7 +105,11 @@ class OvsQueuesIT {
     private static byte[] createFrame(int port) {
         ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES).position(12).putShort((short) 0x0800);
         frame.putShort((short) 0x4500).putShort((short) (FRAME_BYTES - 14)).putInt(0);
-        frame.put((byte) 64).put((byte) 17).putShort((short) 0).putInt(SOURCE_IP).putInt(DESTINATION_IP);
+        frame.put((byte) 64)
+                .put((byte) 17)
+                .putShort((short) 0)
+                .putInt(SOURCE_IP)
+                .putInt(DESTINATION_IP);
         return frame.putShort((short) 1).putShort((short) port).array();
     }
 }
