@@ -180,6 +180,9 @@ final class DomainFixture {
     }
 
     void receiveFrame(int port, NeighbourMessage.Builder message) {
+        if (message.getFailedRoutesCount() > 0) {
+            message.setReceivedToken(getPortStatus(port).getSentToken()).setReceiverTimeNs(environment.getTimeNs());
+        }
         dataPlane.getListener().onNeighbourMessage(port, message.build().toByteArray());
     }
 

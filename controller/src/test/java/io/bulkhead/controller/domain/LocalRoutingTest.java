@@ -155,6 +155,7 @@ class LocalRoutingTest {
         domain.apply(createLocalIngress(KEY, 1, 100));
         for (long delayNs = Damper.INITIAL_DELAY_NS; delayNs <= 4 * Damper.INITIAL_DELAY_NS; delayNs *= 2) {
             domain.setBranchUp(1, false);
+            domain.settle();
             domain.setBranchUp(1, true);
             domain.runFor(delayNs - 20_000_000);
             assertThat(domain.dataPlane.ingresses).isEmpty();

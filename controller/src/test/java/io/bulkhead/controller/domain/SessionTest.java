@@ -147,9 +147,11 @@ class SessionTest {
         assertThat(getLast(domain.dataPlane.sentFrames).message().getToken()).isEqualTo(firstToken);
 
         domain.dataPlane.getListener().onPortStatus(LAST_SWITCH, EAST, false);
-        domain.dataPlane.getListener().onPortStatus(LAST_SWITCH, EAST, true);
         domain.settle();
         assertThat(domain.getPortStatus(EAST).getDown()).isTrue();
+        domain.dataPlane.getListener().onPortStatus(LAST_SWITCH, EAST, true);
+        domain.settle();
+        assertThat(domain.getPortStatus(EAST).getSentToken()).isZero();
         domain.runFor(Damper.INITIAL_DELAY_NS);
         assertThat(domain.getPortStatus(EAST).getSentToken()).isNotIn(0L, firstToken);
         assertThat(domain.getPortStatus(EAST).getReceivedToken()).isZero();
