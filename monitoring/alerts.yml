@@ -21,6 +21,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No parent replica answers scrapes. No flow between domains is placed or rerouted."
+      - alert: BulkheadParentWithoutQuorum
+        expr: max(bulkhead_replica_ready{group="parent"}) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The parent commits nothing. Its replicas' logs give the reason and the remedy."
+      # Two replicas must agree, since one may lie or be the faulty one.
+      - alert: BulkheadParentRedundancyLost
+        expr: count by (fault) (bulkhead_replica_faulty_peers > 0) >= 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A parent replica has the fault {{ $labels.fault }}. 'bulkhead alarm list' names it."
       - alert: BulkheadReplicaNotReady
         expr: bulkhead_replica_ready == 0
         for: 2m
@@ -36,7 +49,7 @@ groups:
         expr: max(bulkhead_replica_alarms) > 0
         labels: {severity: warning}
         annotations:
-          summary: "A parent replica was deposed or sent a false output. 'bulkhead alarm list' shows the evidence."
+          summary: "A parent replica was deposed, sent a false output or is faulty. 'bulkhead alarm list' shows the evidence."
       - alert: BulkheadDomainQuarantined
         expr: bulkhead_domains_quarantined > 0
         labels: {severity: critical}

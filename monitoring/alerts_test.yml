@@ -55,3 +55,16 @@ tests:
           - {labels: '{alertname="BulkheadLinkDown"}', value: 1}
           - {labels: '{alertname="BulkheadBoundaryLinkDown"}', value: 1}
           - {labels: '{alertname="BulkheadCertificateExpiring"}', value: 1}
+  - name: a parent with two replicas left has neither quorum nor redundancy
+    interval: 1m
+    input_series:
+      - {series: 'bulkhead_replica_ready{group="parent", instance="a"}', values: 0+0x20}
+      - {series: 'bulkhead_replica_faulty_peers{fault="unreachable", instance="a"}', values: 2+0x20}
+      - {series: 'bulkhead_replica_faulty_peers{fault="unreachable", instance="b"}', values: 2+0x20}
+      - {series: 'bulkhead_replica_faulty_peers{fault="diverged", instance="a"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname, fault) (ALERTS{alertstate="firing", alertname!="BulkheadParentDown"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="BulkheadParentWithoutQuorum"}', value: 1}
+          - {labels: '{alertname="BulkheadParentRedundancyLost", fault="unreachable"}', value: 1}
