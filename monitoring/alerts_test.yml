@@ -68,3 +68,4 @@ tests:
         exp_samples:
           - {labels: '{alertname="BulkheadParentWithoutQuorum"}', value: 1}
           - {labels: '{alertname="BulkheadParentRedundancyLost", fault="unreachable"}', value: 1}
+          - {labels: '{alertname="BulkheadReplicaNotReady"}', value: 1}
