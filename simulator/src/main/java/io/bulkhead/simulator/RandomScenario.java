@@ -15,6 +15,7 @@ import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -84,7 +85,7 @@ public final class RandomScenario {
         scheduler = simulation.scheduler();
         requests = new RandomRequests(simulation);
         faults = new RandomFaults(simulation, options.profile());
-        simulation.checker().isStrict |= options.profile() == Profile.FULL;
+
         containment = new ContainmentChecker(
                 scheduler, simulation.fabric(), simulation.cluster(), simulation.checker(), simulation.quiescence());
     }
@@ -126,9 +127,7 @@ public final class RandomScenario {
         if (scheduler.drawChance(LIAR_PROBABILITY)) {
             runRoundWithLiars();
             simulation.quiescence().waitUntilResolved();
-            if (simulation.checker().isStrict) {
-                simulation.fabric().getSwitches().forEach(SwitchNode::markRecovered);
-            }
+            simulation.fabric().getSwitches().forEach(SwitchNode::markRecovered);
             if (drawFullChance(0.3)) {
                 runRound();
                 simulation.quiescence().waitUntilResolved();
@@ -213,10 +212,13 @@ public final class RandomScenario {
                         cluster.listDomainIds(groupId))));
     }
 
-    /** Cuts a link of honest domains and adds flows, while the liars are still trusted and nothing else fails. */
+    /** Cuts a link that honest domains use and adds flows, while the liars are still trusted and nothing else fails. */
     private void rerouteAroundLiars(int liarCount) {
         Fabric fabric = simulation.fabric();
-        List<Wire> wires = fabric.getWires().stream()
+        List<Wire> wires = requests.getFlows().stream()
+                .map(simulation.checker()::findActivePath)
+                .filter(Objects::nonNull)
+                .flatMap(walk -> walk.wires().stream())
                 .filter(wire -> fabric.isUp(wire)
                         && !wire.from().wasCompromised()
                         && !wire.to().wasCompromised())

@@ -16,6 +16,16 @@ class DeadlineEvasionTest {
     private static final FlowSpec FLOW = createFlow(1, "a", "e");
 
     @Test
+    void portFlapDelaysFlowByOneDeadlineAtMost() {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
+        fixture.simulation.cluster().setLie("b", Optional.of(Lie.of(Behavior.PORT_FLAP)));
+
+        fixture.putFlow(FLOW, 2_000);
+
+        assertThat(fixture.deliversPacket(FLOW)).isTrue();
+    }
+
+    @Test
     void ownFlowStallHoldsOnlyFlowsThatEndInTheLiar() {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
         FlowSpec own = createFlow(2, "a", "b");

@@ -48,7 +48,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
     private final Map<FlowKey, FlowMonitor> monitors = new LinkedHashMap<>();
     private final DomainClocks clocks;
     private final StatusChecker statuses;
-    public boolean isStrict = Boolean.getBoolean("bulkhead.simulator.strict");
+
     private long packetIntervalNs = 100 * MILLISECOND_NS;
     private long lastTableChangeNs;
     private long tableChangeCount;
@@ -74,11 +74,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
             clocks.advanceClocks(SAMPLE_INTERVAL_NS);
             monitors.values().forEach(FlowMonitor::recordOutages);
         });
-        host.repeat(STATUS_INTERVAL_NS, () -> {
-            if (isStrict) {
-                statuses.checkDelays(STATUS_INTERVAL_NS);
-            }
-        });
+        host.repeat(STATUS_INTERVAL_NS, () -> statuses.checkDelays(STATUS_INTERVAL_NS));
         fabric.addListener(this);
         cluster.getOperator().addListener(this);
         cluster.setParentInputListener(Checker::checkAbstraction);
@@ -164,7 +160,6 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                 FlowMonitor monitor = monitors.computeIfAbsent(
                         key, absent -> new FlowMonitor(scheduler, fabric, clocks, key, history));
                 monitor.isRetired = false;
-                monitor.isStrict = isStrict;
             }
         }
     }
@@ -188,15 +183,11 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         RequestHistory history =
                 Objects.requireNonNull(histories.get(record.getSpec().getId()));
         history.addRecord(record);
-        if (isStrict) {
-            statuses.checkRecord(history, record);
-        }
+        statuses.checkRecord(history, record);
     }
 
     void checkSettledRecords() {
-        if (isStrict) {
-            statuses.checkSettledRecords();
-        }
+        statuses.checkSettledRecords();
     }
 
     boolean hasEndpointInLiar(RequestHistory history) {

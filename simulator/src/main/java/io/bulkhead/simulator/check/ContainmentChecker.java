@@ -57,9 +57,7 @@ public final class ContainmentChecker {
     public void waitUntilContained() {
         List<Supplier<Optional<String>>> checks = new ArrayList<>();
         listOtherFlows().forEach(history -> checks.add(() -> findHarm(history)));
-        if (checker.isStrict) {
-            checks.add(this::findExcessReservation);
-        }
+        checks.add(this::findExcessReservation);
         waitUntilEachPasses(checks, QuiescenceChecker.TIMEOUT_NS, 5 * POLL_INTERVAL_NS);
         Overview overview = operator.findOverview();
         if (overview != null) {
@@ -117,9 +115,7 @@ public final class ContainmentChecker {
         if (!quiescence.isResolved(history)) {
             return Optional.of("flow " + history.flowId + " is still pending, and has no endpoint in a liar");
         }
-        if (!checker.isStrict) {
-            return Optional.empty();
-        }
+
         FlowRecord record = Objects.requireNonNull(operator.findRecord(history.flowId));
         if (record.getState() == FlowState.REFUSED) {
             RefusalReason reason = record.getRefusal().getReason();

@@ -4,7 +4,6 @@ import static io.bulkhead.simulator.check.Violation.Invariant.CONTAINMENT;
 import static io.bulkhead.simulator.check.Violation.Invariant.FAIL_STATIC;
 import static io.bulkhead.simulator.check.Violation.Invariant.WHOLE_PATH;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
-import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.simulator.network.Fabric;
@@ -43,7 +42,6 @@ final class FlowMonitor {
     /** The match had no path and no request at the last quiescence, and no request has named it since. */
     boolean isRetired;
 
-    boolean isStrict;
     long deliveredCount;
 
     private final Scheduler scheduler;
@@ -91,6 +89,7 @@ final class FlowMonitor {
         }
         active = newActive;
         standby = newStandby;
+        getWalks().forEach(walk -> getVersion(walk).recordWalk(walk));
         return true;
     }
 
@@ -109,7 +108,7 @@ final class FlowMonitor {
                     new PathVersion(scheduler, fabric, clocks, walk, history.getMinBandwidthKbps(key, index), index));
         }
         PathVersion version = getVersion(walk);
-        version.recordWalk(walk);
+
         if (!version.reference.isComplete() && startsWith(walk.wires(), version.reference.wires())) {
             version.reference = walk;
         }
@@ -136,8 +135,7 @@ final class FlowMonitor {
         boolean isShut = active != null
                 && active.isOpen()
                 && (newActive == null || (hasVersion(newActive, active) && !newActive.isOpen()));
-        if (isStrict
-                && active != null
+        if (active != null
                 && isShut
                 && !isUnprotected(active)
                 && !getVersion(active).mayBeShutBy(node.getDomain())) {
@@ -158,11 +156,7 @@ final class FlowMonitor {
 
     /** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */
     private boolean isExcused(Walk walk) {
-        PathVersion version = getVersion(walk);
-        boolean mayHideFailure = !isStrict
-                && !version.reference.isComplete()
-                && (fabric.getLastOutageNs() >= scheduler.getNowNs() - 30 * SECOND_NS || fabric.hasCompromisedDomain());
-        return mayHideFailure || version.hasFailed() || isUnprotected(walk);
+        return getVersion(walk).hasFailed() || isUnprotected(walk);
     }
 
     private boolean isUnprotected(Walk walk) {
@@ -185,7 +179,7 @@ final class FlowMonitor {
         FlowSpec spec = history.getLatestSpec();
         isBystander = isInstalled;
         isRetired = active == null && (spec == null || !FlowKey.listKeys(spec).contains(key));
-        if (isInstalled && isStrict) {
+        if (isInstalled) {
             getWalks().forEach(walk -> getVersion(walk).oldestRequestIndex = history.getOldestLiveIndex());
         }
     }
@@ -207,8 +201,7 @@ final class FlowMonitor {
         if (expected == null || scheduler.getNowNs() < nextPacketNs) {
             return;
         }
-        long sentNs = scheduler.getNowNs();
-        nextPacketNs = sentNs + MIN_PACKET_INTERVAL_NS;
+        nextPacketNs = scheduler.getNowNs() + MIN_PACKET_INTERVAL_NS;
         fabric.sendPacket(key, (wires, outcome) -> {
             boolean isDelivered = outcome.equals(Packet.DELIVERED);
             wasLastPacketDelivered = isDelivered;
@@ -216,9 +209,7 @@ final class FlowMonitor {
             if (isDelivered && (wires.equals(reference.wires()) || !reference.isComplete())) {
                 deliveredCount++;
             } else if (isDelivered
-                    || !(isStrict
-                            ? isUnprotected(expected) || getVersion(expected).mayLosePacket(sentNs)
-                            : isExcused(expected))) {
+                    || !(isUnprotected(expected) || getVersion(expected).mayLosePackets())) {
                 throw createViolation(WHOLE_PATH, "a packet of " + expected + " took " + wires + " and was " + outcome);
             }
         });

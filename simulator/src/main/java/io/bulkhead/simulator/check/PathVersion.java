@@ -83,12 +83,14 @@ final class PathVersion {
                 || (reportTimeNs != null && clocks.getTimeNs(domainId) - reportTimeNs <= getMaxReportAgeNs());
     }
 
-    boolean mayLosePacket(long sentNs) {
-        return lastShutNs >= sentNs || reference.listDomains().stream().anyMatch(this::mayBeShutBy);
+    boolean mayLosePackets() {
+        return reference.listDomains().stream().anyMatch(this::mayBeShutBy);
     }
 
+    /** The outage of a rebooted switch lasts until it has its rules again. */
     private boolean hasCurrentOutage() {
-        return fabric.wasDownSince(reference, scheduler.getNowNs() - getMaxReportAgeNs());
+        long sinceNs = scheduler.getNowNs() - getMaxReportAgeNs();
+        return lastShutNs >= sinceNs || fabric.wasDownSince(reference, sinceNs);
     }
 
     private long getMaxReportAgeNs() {

@@ -44,7 +44,7 @@ public final class Fabric {
     private final boolean[] cutLinks;
     private final long[] lastCutNs;
     private final long[] extraLatenciesNs;
-    private long lastOutageNs = Long.MIN_VALUE;
+
     private double controlFrameFaultRate;
     private BiPredicate<Wire, Frame> frameFilter = (wire, frame) -> true;
 
@@ -168,7 +168,7 @@ public final class Fabric {
     }
 
     private void detectChange(Wire changed, long maxDetectionNs) {
-        lastOutageNs = scheduler.getNowNs();
+
         for (Wire wire : List.of(changed, wires.get(changed.index() ^ 1))) {
             scheduler.schedule(
                     scheduler.getRandom().nextLong(maxDetectionNs + 1),
@@ -201,11 +201,6 @@ public final class Fabric {
 
     public boolean hasCompromisedDomain() {
         return switches.stream().anyMatch(SwitchNode::wasCompromised);
-    }
-
-    /** Returns the time of the latest cut, repair, power loss or reboot. */
-    public long getLastOutageNs() {
-        return lastOutageNs;
     }
 
     /** Follows the flow's active or standby entry through the tables. Returns null if there is no such entry. */
