@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.protocol.FlowHealth;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,6 +110,26 @@ class DetectionTest {
 
         assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c")))
                 .isLessThan(maxDurationMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 30, 70})
+    void flowWithoutAnotherPathKeepsItsLossyLink(int lossPercent) {
+        ChainFixture fixture = new ChainFixture(HUBS);
+        FlowSpec flow = startHubFlows(fixture).get(3);
+        int label = fixture.getRouteLabel(flow);
+
+        fixture.fabric.setFrameFilter((wire, frame) -> !wire.from().getDomain().equals("x")
+                || wire.to().getDomain().equals("x")
+                || !fixture.scheduler.drawChance(lossPercent / 100.0));
+        fixture.runForMs(120_000);
+        assertThat(fixture.getRouteLabel(flow)).isEqualTo(label);
+        assertThat(fixture.getRecord(flow).getHealth().getCause()).isEqualTo(FlowHealth.Cause.PACKET_LOSS);
+
+        fixture.dropPackets(false, wire -> false);
+        fixture.runForMs(60_000);
+        assertThat(fixture.getRouteLabel(flow)).isEqualTo(label);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.OK);
     }
 
     private static void dropOnePacketIn(ChainFixture fixture, int packetCount, String linkName) {

@@ -98,7 +98,7 @@ class InteriorVerificationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 40, 40, 0", "60, 300, 40, 0"})
+    @CsvSource({"1, 40, 40, 0", "60, 300, 40, 0", "1, 40, 0, 2000", "30, 300, 80, 2000"})
     void slowControlChannelsAndOldCountersAreNoFinding(
             long jitterMs, long spikeMs, long roundTripMs, int counterAgeMs) {
         setConditions(jitterMs, spikeMs, roundTripMs, counterAgeMs);
@@ -168,7 +168,7 @@ class InteriorVerificationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"a, false, 0", "a, false, 40", "a, true, 0"})
+    @CsvSource({"a, false, 0", "a, false, 40", "a, true, 0", "b, false, 0", "e, false, 0", "b, true, 0", "e, true, 0"})
     void flowsLeaveASlowLinkWithoutLossUnlessTheyMeetTheirBound(String domain, boolean hasRegions, long roundTripMs) {
         setConditions(1, 40, roundTripMs, 0);
         startCluster(hasRegions);

@@ -206,6 +206,25 @@ class RegionTest {
         assertThat(flows).allMatch(fixture::deliversPacket);
     }
 
+    /** The link is after the last counter that the top group sees. */
+    @Test
+    void leavesLossyLinkInsideDestinationRegion() {
+        List.of("c1f0", "d1f0").forEach(this::cutLink);
+        fixture.runForMs(500);
+        FlowSpec flow = createFlow(1, "a", "f");
+        fixture.installFlow(flow);
+        simulation.fabric().setLinkCut(getLinkId("c1f0"), false, MILLISECOND_NS);
+        fixture.runForMs(3_000);
+        assertThat(fixture.isRoutedThrough(flow, "e")).isTrue();
+
+        fixture.compromiseDomain("e");
+        simulation.fabric().setFrameFilter((wire, frame) -> !wire.link().id().equals(getLinkId("e1f0")) || !fixture.scheduler.drawChance(0.1));
+        fixture.runForMs(30_000);
+
+        assertThat(fixture.isRoutedThrough(flow, "e")).isFalse();
+        assertThat(fixture.deliversPacket(flow)).isTrue();
+    }
+
     @Test
     void suspectsRegionThatIgnoresAccusation() {
         installCrossingFlows();

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.detection;
 
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
@@ -198,7 +199,9 @@ final class RouteChecks {
                 overdueNs = Math.min(overdueNs, rounds.findResponsiveSinceNs(child.number, endNs));
             }
         }
-        return overdueNs;
+        List<Path> paths = check.route.paths;
+        long latencyNs = paths.isEmpty() ? 0 : 1_000L * paths.get(0).getRecord().getLatencyUs();
+        return Math.min(overdueNs, endNs - PACKET_TIMEOUT_NS - latencyNs);
     }
 
     private void applyFindings(RouteCheck check, List<Loss> losses, Listener listener, long nowNs) {
