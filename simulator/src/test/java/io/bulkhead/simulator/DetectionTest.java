@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.protocol.FlowHealth;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.openflow.pipeline.Frames;
+import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.protocol.TrustState;

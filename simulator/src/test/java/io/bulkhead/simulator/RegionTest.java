@@ -218,7 +218,10 @@ class RegionTest {
         assertThat(fixture.isRoutedThrough(flow, "e")).isTrue();
 
         fixture.compromiseDomain("e");
-        simulation.fabric().setFrameFilter((wire, frame) -> !wire.link().id().equals(getLinkId("e1f0")) || !fixture.scheduler.drawChance(0.1));
+        simulation
+                .fabric()
+                .setFrameFilter((wire, frame) ->
+                        !wire.link().id().equals(getLinkId("e1f0")) || !fixture.scheduler.drawChance(0.1));
         fixture.runForMs(30_000);
 
         assertThat(fixture.isRoutedThrough(flow, "e")).isFalse();

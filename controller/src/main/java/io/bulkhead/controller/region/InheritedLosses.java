@@ -28,7 +28,9 @@ final class InheritedLosses {
     private final @Nullable Route[] lossyRoutes;
 
     private long windowStartNs;
-    private boolean hasPartialLoss;
+
+    /** The losses of this window on routes that delivered nothing, less the others. */
+    private int totalLossBalance;
 
     InheritedLosses(RegionContext context, InheritedRoutes routes, LossAttribution attribution) {
         this.context = context;
@@ -69,9 +71,9 @@ final class InheritedLosses {
         if (nowNs - windowStartNs >= WINDOW_NS) {
             windowStartNs = nowNs;
             Arrays.fill(lossCounts, 0);
-            hasPartialLoss = false;
+            totalLossBalance = 0;
         }
-        hasPartialLoss |= isPartial;
+        totalLossBalance += isPartial ? -1 : 1;
         int outside = context.topology().getOutsideDomain();
         int lastIndex = observerIndex < 0 ? route.links.length : observerIndex;
         Arrays.stream(route.domains, 0, lastIndex + 1)
@@ -108,7 +110,7 @@ final class InheritedLosses {
             if (child.getSession() != null) {
                 // The parent chooses the ports, so it would go on using a last resort, and then suspect the whole
                 // region.
-                if (culprits.size() == 1 && !hasPartialLoss && !child.isRegion) {
+                if (culprits.size() == 1 && totalLossBalance > 0 && !child.isRegion) {
                     context.trust().exclude(child.number, true, nowNs);
                 }
                 // Not a weak suspicion, which would lapse while the parent still remembers its accusation.

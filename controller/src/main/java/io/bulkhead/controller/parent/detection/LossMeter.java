@@ -28,6 +28,9 @@ final class LossMeter {
     private static final long NO_BOUND = Long.MAX_VALUE;
     private static final int MAX_READING_COUNT = 256;
 
+    /** Losses within this time are one burst. */
+    private static final long MAX_BURST_NS = 150 * Timing.MS;
+
     /** Longer than a queue can let a probe overtake data. */
     private static final long MIN_SILENCE_NS = 150 * Timing.MS;
 
@@ -41,8 +44,10 @@ final class LossMeter {
      */
     record Reading(long packetCount, long asOfNs, long receivedNs, long probeCount) {}
 
-    /** Decides when packets between two observers have timed out. It is asked only about packets that are missing. */
+    /** Decides when packets between two observers have timed out. */
     interface Timeouts {
+        Timeouts NONE = (fromIndex, toIndex, endNs) -> Long.MIN_VALUE;
+
         /** Returns the latest time at which a packet can have passed {@code fromIndex} and be overdue at {@code endNs}. */
         long findOverdueNs(int fromIndex, int toIndex, long endNs);
     }
@@ -78,6 +83,8 @@ final class LossMeter {
 
         /** How many packets have passed since that bound, less what the losses among them outweigh. */
         long lossFreeCount;
+
+        boolean hasSettledPackets;
 
         Pair(int fromIndex, int toIndex) {
             this.fromIndex = fromIndex;
@@ -188,8 +195,7 @@ final class LossMeter {
             List<Reading> downstream = readings.get(pair.toIndex);
             if (!upstream.isEmpty()
                     && !downstream.isEmpty()
-                    && (findLastBefore(downstream, getLast(upstream).asOfNs()) == null
-                            || findLastBefore(upstream, findSettledNs(getLast(downstream))) == null)) {
+                    && (findLastBefore(downstream, getLast(upstream).asOfNs()) == null || !pair.hasSettledPackets)) {
                 return false;
             }
         }
@@ -217,16 +223,21 @@ final class LossMeter {
         }
     }
 
-    /** Updates the bounds from the latest readings, and returns the losses that are proven, in the order of the pairs. */
-    List<Loss> findLosses(Timeouts timeouts) {
+    /**
+     * Updates the bounds from the latest readings, and returns the losses that are proven, in the order of the pairs.
+     *
+     * @param silenceTimeouts is asked only about pairs whose downstream observer misses all data
+     * @param steadyTimeouts is asked about every pair
+     */
+    List<Loss> findLosses(Timeouts silenceTimeouts, Timeouts steadyTimeouts) {
         List<Loss> losses = new ArrayList<>(0);
         for (Pair pair : pairs) {
             List<Reading> upstream = readings.get(pair.fromIndex);
             List<Reading> downstream = readings.get(pair.toIndex);
             if (!upstream.isEmpty() && !downstream.isEmpty()) {
-                Loss steadyLoss = findSteadyLoss(pair, upstream, getLast(downstream));
+                Loss steadyLoss = findSteadyLoss(pair, upstream, getLast(downstream), steadyTimeouts);
                 updateUpperBounds(pair, getLast(upstream), downstream);
-                Loss totalLoss = findTotalLoss(pair, upstream, downstream, timeouts);
+                Loss totalLoss = findTotalLoss(pair, upstream, downstream, silenceTimeouts);
                 if (totalLoss != null || steadyLoss != null) {
                     losses.add(
                             steadyLoss == null || (totalLoss != null && totalLoss.isConfirmed())
@@ -248,14 +259,15 @@ final class LossMeter {
             pair.resetBounds();
             pair.bound = bound;
             pair.boundReading = sent;
-        } else if (received.receivedNs() >= pair.firstLossNs) {
+        } else if (received.receivedNs() - MAX_BURST_NS >= pair.firstLossNs) {
             pair.secondBound = Math.min(pair.secondBound, bound);
         }
         pair.lossFreeCount = bound < pair.maxLowerBound ? pair.maxLowerBound - bound : 0;
     }
 
-    private @Nullable Loss findSteadyLoss(Pair pair, List<Reading> upstream, Reading received) {
-        Reading sent = findLastBefore(upstream, findSettledNs(received));
+    private @Nullable Loss findSteadyLoss(Pair pair, List<Reading> upstream, Reading received, Timeouts timeouts) {
+        Reading sent = findLastBefore(upstream, findSettledNs(pair, received, timeouts));
+        pair.hasSettledPackets = sent != null;
         if (sent == null) {
             return null;
         }
@@ -298,33 +310,49 @@ final class LossMeter {
         if (countSent(upstream, first.receivedNs(), last.asOfNs()) <= receivedCount) {
             return null;
         }
-        long settledNs =
-                Math.max(findSettledNs(last), timeouts.findOverdueNs(pair.fromIndex, pair.toIndex, last.asOfNs()));
-        long lostCount = countSent(upstream, first.receivedNs(), settledNs) - receivedCount;
-        if (lostCount <= 0 || last.asOfNs() - first.receivedNs() < MIN_SILENCE_NS) {
+        long settledNs = findSettledNs(pair, last, timeouts);
+        Loss nearlyTotal = measureSilence(pair, Loss.Kind.NEARLY_TOTAL, first, last, settledNs);
+        if (nearlyTotal == null) {
             return null;
         }
-        // A probe that is missing at the destination explains no count, except the latest, which may be on its way.
+        while (!hasOnlyProbes(downstream, firstIndex)) {
+            firstIndex++;
+        }
+        Loss total = measureSilence(pair, Loss.Kind.TOTAL, downstream.get(firstIndex), last, settledNs);
+        long minSilenceNs = Math.min(
+                MIN_TOTAL_SILENCE_NS, (last.asOfNs() - downstream.get(0).receivedNs()) * 2 / 3);
+        return total != null
+                        && total.isConfirmed() == nearlyTotal.isConfirmed()
+                        && total.endNs() - total.startNs() >= minSilenceNs
+                ? total
+                : nearlyTotal;
+    }
+
+    private @Nullable Loss measureSilence(Pair pair, Loss.Kind kind, Reading first, Reading last, long settledNs) {
+        long lostCount = countSent(readings.get(pair.fromIndex), first.receivedNs(), settledNs)
+                - (last.packetCount() - first.packetCount());
+        return lostCount <= 0 || last.asOfNs() - first.receivedNs() < MIN_SILENCE_NS
+                ? null
+                : new Loss(kind, pair.fromIndex, pair.toIndex, lostCount, first.receivedNs(), last.asOfNs());
+    }
+
+    /** A probe that is missing at the destination explains no count, except the latest, which may be on its way. */
+    private boolean hasOnlyProbes(List<Reading> history, int firstIndex) {
+        Reading first = history.get(firstIndex);
         long missingProbeCount = probeTimesNs
                 .values()
                 .longStream()
                 .filter(sentNs -> sentNs > first.asOfNs())
                 .count();
-        boolean isTotal =
-                receivedCount == 0 || (hasProbeArrived() && countData(downstream, firstIndex) + missingProbeCount <= 1);
-        isTotal &= firstIndex == 0 || last.asOfNs() - first.receivedNs() >= MIN_TOTAL_SILENCE_NS;
-        return new Loss(
-                isTotal ? Loss.Kind.TOTAL : Loss.Kind.NEARLY_TOTAL,
-                pair.fromIndex,
-                pair.toIndex,
-                lostCount,
-                first.receivedNs(),
-                last.asOfNs());
+        return first.packetCount() == getLast(history).packetCount()
+                || (hasProbeArrived() && countData(history, firstIndex) + Math.max(0, missingProbeCount - 1) <= 0);
     }
 
     /** Returns the time before which a packet must have passed upstream to be either in {@code reading} or lost. */
-    private long findSettledNs(Reading reading) {
-        long settledNs = reading.asOfNs() - STALL_TIMEOUT_NS;
+    private long findSettledNs(Pair pair, Reading reading, Timeouts timeouts) {
+        long settledNs = Math.max(
+                reading.asOfNs() - STALL_TIMEOUT_NS,
+                timeouts.findOverdueNs(pair.fromIndex, pair.toIndex, reading.asOfNs()));
         for (ProbeArrival arrival : probeArrivals) {
             if (arrival.receivedNs() < reading.asOfNs()) {
                 settledNs = Math.max(settledNs, arrival.sentNs());

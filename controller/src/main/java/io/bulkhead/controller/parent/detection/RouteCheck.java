@@ -120,17 +120,22 @@ final class RouteCheck {
 
     /** Returns the proven losses; null if nothing is new, or the rest of a round may still narrow them down. */
     @Nullable
-    List<Loss> evaluateReadings(LossMeter.Timeouts timeouts, long nowNs) {
+    List<Loss> evaluateReadings(LossMeter.Timeouts timeouts, RouteChecks.Listener listener, long nowNs) {
         if (!hasNewReadings
                 || (!awaitedObservers.isEmpty() && !isPhaseOverdue(nowNs) && nowNs - firstNewReadingNs < CYCLE_NS)) {
             return null;
         }
         hasNewReadings = false;
         hasMissingPackets = false;
-        return meter.findLosses((fromIndex, toIndex, endNs) -> {
-            hasMissingPackets = true;
-            return timeouts.findOverdueNs(fromIndex, toIndex, endNs);
-        });
+        // A region cannot probe a route that starts outside it.
+        boolean canProbe = children.findSession(route.getSourceDomain()) != null;
+        return meter.findLosses(
+                (fromIndex, toIndex, endNs) -> {
+                    hasMissingPackets = true;
+                    listener.onPacketsMissing(route, fromIndex, toIndex);
+                    return timeouts.findOverdueNs(fromIndex, toIndex, endNs);
+                },
+                canProbe ? LossMeter.Timeouts.NONE : timeouts);
     }
 
     void advanceMeasurement(long nowNs) {

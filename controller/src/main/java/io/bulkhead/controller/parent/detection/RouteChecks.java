@@ -1,10 +1,10 @@
 package io.bulkhead.controller.parent.detection;
 
-import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Impairment;
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
@@ -164,10 +164,8 @@ final class RouteChecks {
         for (RouteCheck check : List.copyOf(measuringByLabel.values())) {
             Route route = check.route;
             List<Loss> losses = check.evaluateReadings(
-                    (fromIndex, toIndex, endNs) -> {
-                        listener.onPacketsMissing(route, fromIndex, toIndex);
-                        return findOverdueNs(check, fromIndex, toIndex, endNs, nowNs);
-                    },
+                    (fromIndex, toIndex, endNs) -> findOverdueNs(check, fromIndex, toIndex, endNs, nowNs),
+                    listener,
                     nowNs);
             if (losses != null && route.isInUse()) {
                 applyFindings(check, losses, listener, nowNs);
@@ -224,7 +222,10 @@ final class RouteChecks {
             if (loss.isConfirmed() && !lossyRoutesByLabel.containsKey(route.label)) {
                 attribution.reportToRegions(route, loss.fromIndex(), loss.toIndex(), loss.kind() == Loss.Kind.STEADY);
             }
-            attribution.recordLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
+            // A region is accused only of losses that it has been told of.
+            if (loss.isConfirmed() || !topology.hasRegions()) {
+                attribution.recordLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
+            }
             listener.onLoss(route, loss, check.meter.hasProbeArrived(), nowNs);
         }
         if (loss.isConfirmed()) {

@@ -156,7 +156,8 @@ public final class RouteMonitor implements RouteTable.Listener {
     /** Adds the request of a region's parent to the next round, and returns that round's number. */
     public long relayRequest(CounterRequest request) {
         if (request.getIsSweep()) {
-            startSweep(environment.getTimeNs());
+            // The later time keeps the region from adding a sweep of its own just before the parent's next.
+            startSweep(environment.getTimeNs() + POLL_INTERVAL_NS);
         }
         for (int label : request.getRouteLabelsList()) {
             Route route = routes.findRoute(label);

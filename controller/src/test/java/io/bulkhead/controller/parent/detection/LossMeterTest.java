@@ -43,7 +43,7 @@ class LossMeterTest {
                 meter.addProbeArrival(sentMs, getArrivalMs(sentMs) * Timing.MS);
             }
             readCounters(meter, observers, timeMs + 2 * STEP_MS);
-            List<Loss> losses = meter.findLosses((fromIndex, toIndex, endNs) -> Long.MIN_VALUE);
+            List<Loss> losses = meter.findLosses(LossMeter.Timeouts.NONE, LossMeter.Timeouts.NONE);
             if (!losses.isEmpty()) {
                 return losses;
             }
