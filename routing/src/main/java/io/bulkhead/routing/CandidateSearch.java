@@ -187,7 +187,7 @@ final class CandidateSearch {
         if (refusal != null) {
             return refusal;
         }
-        if (findings.inconclusive) {
+        if (findings.isInconclusive()) {
             return Refusals.createRefusal(
                     RefusalReason.SEARCH_LIMIT, "a domain rejected legs without proof that it has none");
         }

@@ -41,8 +41,12 @@ final class Findings {
     /** A region in which the domain of an endpoint does not answer, or {@link BoundaryTopology#NO_DOMAIN}. */
     int unavailableRegion = BoundaryTopology.NO_DOMAIN;
 
-    /** Legs were excluded without proof that they cannot be used. */
-    boolean inconclusive;
+    /** Those of {@link #corrections} that exclude legs without proof that they cannot be used. */
+private final List<Correction> exclusions = new ArrayList<>(0);
+
+// Of the round that is being reviewed.
+private final List<Correction> proposedExclusions = new ArrayList<>(0);
+private boolean isCandidateCorrected;
 
     record CorrectedRequest(int domain, LegRequest request, CostCorrection correction) {}
 
@@ -79,7 +83,7 @@ final class Findings {
         if (message.getSwitchFull()) {
             fullSwitchDomain = domain;
         }
-        inconclusive |= message.getInconclusive();
+        
         if (message.getEndpointUnavailable()) {
             unavailableRegion = domain;
         }
@@ -93,7 +97,7 @@ final class Findings {
             srlgConflicts.add(conflict);
         } else if (incompatibilities.stream().noneMatch(conflict::hasSameDomains)) {
             incompatibilities.add(conflict);
-            inconclusive = true;
+            
         }
     }
 
@@ -121,8 +125,30 @@ final class Findings {
         corrections.removeIf(correction -> isObsolete.test(correction.domain()));
         correctedRequests.removeIf(request -> isObsolete.test(request.domain()));
         failures.removeIf(isObsolete);
-        inconclusive = false;
-    }
+        discardExclusions(); }
+
+/** Returns whether a search under these findings may miss compliant paths. */
+boolean isInconclusive() {
+ return !exclusions.isEmpty() || !incompatibilities.isEmpty() || correctedRequests.stream().anyMatch(request -> request.correction().getInconclusive());
+}
+
+void proposeExclusion(Correction exclusion) { proposedExclusions.add(exclusion); }
+
+void markCandidateCorrected() { isCandidateCorrected = true; }
+
+/** Ends the review of a round. Its exclusions are needed only if no correction makes the next search differ. */
+void closeRound() {
+ if (!isCandidateCorrected) { exclusions.addAll(proposedExclusions); corrections.addAll(proposedExclusions); }
+ proposedExclusions.clear();
+ isCandidateCorrected = false;
+}
+
+/** Returns whether there were any. */
+boolean discardExclusions() {
+ boolean hadExclusions = corrections.removeAll(exclusions);
+ exclusions.clear();
+ return hadExclusions;
+}
 
     int getFailureCount(int domain) {
         return failures.isEmpty() ? 0 : Collections.frequency(failures, domain);

@@ -201,7 +201,7 @@ final class Planner {
     private Step createRefusal(TopologyView view, IntPredicate hasCapacity) {
         boolean isCapacityLimited = !fullLinks.isEmpty() || !findings.fullDomains.isEmpty();
         boolean hasDroppedDomains = !findings.droppedDomains.isEmpty();
-        boolean isComplete = !hasDroppedDomains && !findings.inconclusive && !search.isTruncated();
+        boolean isComplete = !hasDroppedDomains && !findings.isInconclusive() && !search.isTruncated();
         Refusal refusal = earlier.refusal != null && isCapacityLimited && isComplete
                 ? earlier.refusal
                 : search.explainRefusal(view, hasCapacity, isCapacityLimited);
@@ -284,8 +284,8 @@ final class Planner {
             conflicts.forEach(findings::addSrlgConflict);
             for (DomainPlan plan : answered.plans) {
                 domain = plan.domain;
-                findings.reviewPlan(plan, demand.isEndDomain(domain));
-            }
+                findings.reviewPlan(plan, demand.isEndDomain(domain)); }
+findings.closeRound();
             return null;
         } catch (InvalidClaimException exception) {
             return new Step.Invalid(domain, exception.getKind(), exception.getDetail());

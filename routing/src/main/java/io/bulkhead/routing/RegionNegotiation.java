@@ -83,6 +83,7 @@ public final class RegionNegotiation {
             answeredCount++;
             answered.findSrlgConflicts().forEach(findings::addSrlgConflict);
             invalid = visitAnswers(answered, plan -> findings.reviewPlan(plan, demand.isEndDomain(plan.domain)));
+findings.closeRound();
         }
         if (invalid != null) {
             return invalid;
@@ -130,8 +131,8 @@ public final class RegionNegotiation {
         if (next != null && answeredCount < MAX_ROUND_COUNT) {
             return askDomains(next);
         }
-        if (next != null) {
-            leaves = List.of(new PairSearch.Leaf(createConstraints(), 0));
+        // The correction holds for all of the flow's candidates, so no exclusion may raise it.
+if (findings.discardExclusions() || next != null) { leaves = List.of(new PairSearch.Leaf(createConstraints(), 0));
         }
         CostCorrection.Builder correction = RegionCorrection.build(demand, finder, request.message, leaves);
         request.message.getSidesList().forEach(side -> correction.addAssumedSrlgs(listAssumedSrlgs(side)));
@@ -139,7 +140,7 @@ public final class RegionNegotiation {
                 .setCapacityLimited(finder.isCapacityLimited() || !findings.fullDomains.isEmpty())
                 .setSwitchFull(findings.fullSwitchDomain != BoundaryTopology.NO_DOMAIN)
                 .setEndpointUnavailable(demand.isEndDomain(findings.unavailableRegion))
-                .setInconclusive(findings.inconclusive || !findings.droppedDomains.isEmpty());
+                .setInconclusive(findings.isInconclusive() || !findings.droppedDomains.isEmpty());
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
         return new Step.Answered(
                 result.answer().toBuilder().setCorrection(correction).build(), result.legs(), result.reverseLegs());

@@ -1,5 +1,7 @@
 package io.bulkhead.routing;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
@@ -25,12 +27,9 @@ class RegionCompletenessTest {
     /** @param records the top group's view of {@code paths} */
     private record PlacedFlow(FlowSpec spec, List<PathRecord> records, List<FlatPath> paths) {}
 
-    private int abandonedCount;
-
-    /** Random regions are fragmented, so that four tiers have paths that visit one domain many times and exhaust a search. */
     @ParameterizedTest
-    @CsvSource({"3, 0", "4, 0.001"})
-    void placesTheFeasibleFlowsBeforeAndAfterAFailure(int tierCount, double maxAbandonedShare) {
+    @ValueSource(ints = {3, 4})
+    void placesTheFeasibleFlowsBeforeAndAfterAFailure(int tierCount) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             Random random = new Random(seed);
             SimulatedNetwork network = new SimulatedNetwork(RandomNetworks.createNetwork(random));
@@ -54,7 +53,7 @@ class RegionCompletenessTest {
             top.refreshViews();
             flows.forEach(flow -> rerouteIfAffected(network, top, flow));
         }
-        assertThat(abandonedCount).isLessThanOrEqualTo((int) (maxAbandonedShare * SEED_COUNT * FLOW_COUNT));
+
     }
 
     private static Map<String, String> drawRegions(Random random, Network network, int tierCount) {
@@ -89,10 +88,6 @@ class RegionCompletenessTest {
         ExhaustiveSearch reference = new ExhaustiveSearch(network, spec, flow.paths, new BitSet());
         Step step = top.negotiateFlow(spec, flow.records, survivorIndex < 0 ? null : flow.records.get(survivorIndex));
 
-        if (step instanceof Step.Refused refused && refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT) {
-            abandonedCount += reference.hasSolution() ? 1 : 0;
-            return flow;
-        }
         assertThat(step instanceof Step.Agreed).as(() -> spec + ": " + step).isEqualTo(reference.hasSolution());
         List<PathRecord> records = new ArrayList<>();
         if (step instanceof Step.Agreed agreed) {

@@ -1,5 +1,13 @@
 package io.bulkhead.simulator;
 
+import org.junit.jupiter.params.provider.EnumSource;
+
+import java.util.Optional;
+
+import io.bulkhead.adversary.Lie;
+
+import io.bulkhead.adversary.Behavior;
+
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -184,8 +192,31 @@ class RegionTest {
         assertThat(fixture.getRecord(flow).getReverse().getPathsList()).hasSize(1);
     }
 
-    @Test
-    void excludesDomainWithoutItsRegion() {
+    @ParameterizedTest
+@EnumSource(names = {"PORT_FLAP", "SESSION_FLAP", "ROUTE_FLAP", "FALSE_ACK", "STALL"})
+void routesAroundDomainThatCompletesNoUpdate(Behavior behavior) {
+ FlowSpec flow = createFlow(1, "a", "f");
+ fixture.compromiseDomain("c");
+ simulation.cluster().setLie("c", Optional.of(Lie.of(behavior)));
+
+ fixture.putFlow(flow, 2_500);
+
+ assertThat(fixture.deliversPacket(flow)).isTrue();
+}
+
+@Test
+void showsUnknownHealthWhileOnlyDomainOfRegionIsPaused() {
+ ContainmentFixture separate = new ContainmentFixture(ContainmentFixture.createDiamond(500, 1), Map.of("a", "west", "b", "middle", "c", "middle", "e", "east"));
+ FlowSpec flow = createFlow(1, "a", "e");
+ separate.installFlow(flow);
+
+ separate.simulation.cluster().getGroup("a").injectFault(Group.Fault.PAUSE, 60 * SECOND_NS, true);
+ separate.runForMs(4_000);
+
+ assertThat(separate.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.UNKNOWN);
+}
+
+@Test void excludesDomainWithoutItsRegion() {
         FlowSpec flow =
                 createFlow(1, "a", "f").toBuilder().addExcludeDomains("c").build();
         fixture.installFlow(flow);

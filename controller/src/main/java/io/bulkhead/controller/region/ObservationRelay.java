@@ -28,11 +28,7 @@ import org.jspecify.annotations.Nullable;
  * word is relayed only where it would count if the child reported to the region's parent itself.
  */
 final class ObservationRelay {
-    /** A child that fails routes, and within this time their replacements, may accept what it will not carry. */
-    private static final long FAILURE_WINDOW_NS = 2_000 * Timing.MS;
 
-    /** The second wave of failures is usually a race with the first. */
-    private static final int MAX_WAVE_COUNT = 2;
 
     /** Of rounds, and of markers. */
     private static final int MAX_RELAYED_COUNT = 1_024;
@@ -47,10 +43,7 @@ final class ObservationRelay {
     private final UpwardReport report;
     private final Int2ObjectMap<PortStatus> ports = new Int2ObjectLinkedOpenHashMap<>();
 
-    /** By child: when its latest wave of failures began, and how many have followed each other closely. */
-    private final long[] waveStartsNs;
 
-    private final int[] waveCounts;
 
     /** The parent's round that each of the region's own recent rounds answers. */
     private final TreeMap<Long, Long> parentRounds = new TreeMap<>();
@@ -67,9 +60,7 @@ final class ObservationRelay {
         this.monitor = monitor;
         this.report = report;
         topology = context.topology();
-        waveStartsNs = new long[topology.getDomainCount()];
-        Arrays.fill(waveStartsNs, context.environment().getTimeNs() - FAILURE_WINDOW_NS);
-        waveCounts = new int[waveStartsNs.length];
+        
     }
 
     void sendProbe(Probe probe) {
@@ -119,7 +110,7 @@ final class ObservationRelay {
     void onChildReport(Child child, Report childReport) {
         report.addUnblockedBandwidths(childReport.getUnblockedBandwidths());
         childReport.getPortsList().forEach(status -> relayPort(child, status));
-        childReport.getFailedRoutesList().forEach(label -> checkFailure(child, label));
+        
         for (int label : childReport.getUnconfirmedRoutesList()) {
             if (findRouteIn(child, label) != null) {
                 report.addUnconfirmedRoute(label);
@@ -153,20 +144,7 @@ final class ObservationRelay {
         }
     }
 
-    /** The parent would hold repeated failures against the whole region, so the next legs avoid the child if they can. */
-    private void checkFailure(Child child, int label) {
-        Route route = findRouteIn(child, label);
-        long nowNs = context.environment().getTimeNs();
-        boolean isRecent = nowNs - waveStartsNs[child.number] < FAILURE_WINDOW_NS;
-        if (route == null || !route.isInUse() || (isRecent && route.createdNs <= waveStartsNs[child.number])) {
-            return;
-        }
-        waveStartsNs[child.number] = nowNs;
-        waveCounts[child.number] = isRecent ? waveCounts[child.number] + 1 : 1;
-        if (waveCounts[child.number] > MAX_WAVE_COUNT) {
-            context.trust().markSlow(child.number, nowNs);
-        }
-    }
+
 
     private void relayCounters(Child child, RouteCounters counters) {
         Long parentRound = parentRounds.get(counters.getRound());

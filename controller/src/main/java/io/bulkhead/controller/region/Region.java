@@ -54,7 +54,8 @@ public final class Region implements Uplink.Child {
     private final InheritedRoutes routes;
     private final InheritedFlows flows;
     private final InheritedLosses losses;
-    private final ObservationRelay relay;
+    private final InterruptionTracker interruptions;
+private final ObservationRelay relay;
     private final ImpairmentRelay impairments;
     private final RegionAdvertiser advertiser;
     private final OperationRelay operationRelay;
@@ -85,7 +86,8 @@ public final class Region implements Uplink.Child {
         relay = new ObservationRelay(context, routes, monitor, report);
         impairments = new ImpairmentRelay(context, report);
         context.routes().addListener(impairments);
-        advertiser = new RegionAdvertiser(context, overviews, report);
+        interruptions = new InterruptionTracker(context, routes);
+advertiser = new RegionAdvertiser(context, overviews, report);
         findingRelay = new FindingRelay(context, findings, report);
         operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
         inspectionRelay = new InspectionRelay(inspector, legs, report);
@@ -109,12 +111,14 @@ public final class Region implements Uplink.Child {
     }
 
     private void onChildReport(Child child, Report childReport) {
-        relay.onChildReport(child, childReport);
+        interruptions.onChildReport(child, childReport);
+relay.onChildReport(child, childReport);
     }
 
     /** Runs before the flows are reconciled. */
     public void applyCommands(long nowNs) {
-        planner.checkSessions();
+        interruptions.checkSessions(nowNs);
+planner.checkSessions();
         ParentSession session = uplink.findOpenSession();
         while (session != null && !session.getQueuedCommands().isEmpty()) {
             applyCommands(session, session.getQueuedCommands().remove(), nowNs);

@@ -61,7 +61,8 @@ public final class Deadlines {
                         child.getSession() == null ? 0 : child.getSession().getLagNs(nowNs))
                 .sorted()
                 .toArray();
-        long medianNs = lagsNs.length == 0 ? 0 : lagsNs[(lagsNs.length - 1) / 2];
+        // The lag of an only child would excuse itself.
+long medianNs = lagsNs.length < 2 ? 0 : lagsNs[(lagsNs.length - 1) / 2];
         double decay = StrictMath.exp((double) (measuredNs - nowNs) / DECAY_NS);
         medianLagNs = Math.max((long) (medianLagNs * decay), medianNs);
         backlogNs = Math.max((long) (backlogNs * decay), updateCount * timePerUpdateNs);
