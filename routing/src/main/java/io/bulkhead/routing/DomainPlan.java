@@ -153,7 +153,10 @@ final class DomainPlan {
         Correction correction =
                 findings.addCorrection(demand, domain, Objects.requireNonNull(request), received.getCorrection());
         if (!correction.contradictsPaths(sides.get(0).path, sides.size() == 2 ? sides.get(1).path : null)) {
-            findings.proposeExclusion(excludeLegs(correction)); } else { findings.markCandidateCorrected(); }
+            findings.proposeExclusion(excludeLegs(correction));
+        } else {
+            findings.markCandidateCorrected();
+        }
     }
 
     /** Returns the statement that these legs are not all used together. */

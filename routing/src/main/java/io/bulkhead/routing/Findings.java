@@ -42,11 +42,14 @@ final class Findings {
     int unavailableRegion = BoundaryTopology.NO_DOMAIN;
 
     /** Those of {@link #corrections} that exclude legs without proof that they cannot be used. */
-private final List<Correction> exclusions = new ArrayList<>(0);
+    private final List<Correction> exclusions = new ArrayList<>(0);
 
-// Of the round that is being reviewed.
-private final List<Correction> proposedExclusions = new ArrayList<>(0);
-private boolean isCandidateCorrected;
+    /** The requests let regions use their last resorts. */
+    boolean admitsLastResorts;
+
+    // Of the round that is being reviewed.
+    private final List<Correction> proposedExclusions = new ArrayList<>(0);
+    private boolean isCandidateCorrected;
 
     record CorrectedRequest(int domain, LegRequest request, CostCorrection correction) {}
 
@@ -83,7 +86,7 @@ private boolean isCandidateCorrected;
         if (message.getSwitchFull()) {
             fullSwitchDomain = domain;
         }
-        
+
         if (message.getEndpointUnavailable()) {
             unavailableRegion = domain;
         }
@@ -97,7 +100,6 @@ private boolean isCandidateCorrected;
             srlgConflicts.add(conflict);
         } else if (incompatibilities.stream().noneMatch(conflict::hasSameDomains)) {
             incompatibilities.add(conflict);
-            
         }
     }
 
@@ -125,30 +127,62 @@ private boolean isCandidateCorrected;
         corrections.removeIf(correction -> isObsolete.test(correction.domain()));
         correctedRequests.removeIf(request -> isObsolete.test(request.domain()));
         failures.removeIf(isObsolete);
-        discardExclusions(); }
+        discardExclusions();
+    }
 
-/** Returns whether a search under these findings may miss compliant paths. */
-boolean isInconclusive() {
- return !exclusions.isEmpty() || !incompatibilities.isEmpty() || correctedRequests.stream().anyMatch(request -> request.correction().getInconclusive());
-}
+    /** Returns whether a search under these findings may miss compliant paths. */
+    boolean isInconclusive() {
+        return !exclusions.isEmpty()
+                || !incompatibilities.isEmpty()
+                || correctedRequests.stream()
+                        .anyMatch(request -> request.correction().getInconclusive());
+    }
 
-void proposeExclusion(Correction exclusion) { proposedExclusions.add(exclusion); }
+    /** Returns the regions that may have further legs through their last resorts. */
+    BitSet findRegionsWithLastResorts() {
+        BitSet regions = new BitSet();
+        correctedRequests.stream()
+                .filter(request -> request.correction().getOmitsLastResorts())
+                .forEach(request -> regions.set(request.domain()));
+        return regions;
+    }
 
-void markCandidateCorrected() { isCandidateCorrected = true; }
+    /** Discards the answers that omit last resorts, and returns whether there were any. It does so only once. */
+    boolean admitLastResorts() {
+        BitSet regions = findRegionsWithLastResorts();
+        if (admitsLastResorts || regions.isEmpty()) {
+            return false;
+        }
+        admitsLastResorts = true;
+        discardAnswers(regions::get);
+        droppedDomains.andNot(regions);
+        return true;
+    }
 
-/** Ends the review of a round. Its exclusions are needed only if no correction makes the next search differ. */
-void closeRound() {
- if (!isCandidateCorrected) { exclusions.addAll(proposedExclusions); corrections.addAll(proposedExclusions); }
- proposedExclusions.clear();
- isCandidateCorrected = false;
-}
+    void proposeExclusion(Correction exclusion) {
+        proposedExclusions.add(exclusion);
+    }
 
-/** Returns whether there were any. */
-boolean discardExclusions() {
- boolean hadExclusions = corrections.removeAll(exclusions);
- exclusions.clear();
- return hadExclusions;
-}
+    void markCandidateCorrected() {
+        isCandidateCorrected = true;
+    }
+
+    /** Ends the review of a round. Its exclusions are needed only if no correction makes the next search differ. */
+    void closeRound() {
+        if (!isCandidateCorrected) {
+            exclusions.addAll(proposedExclusions);
+            corrections.addAll(proposedExclusions);
+        }
+        proposedExclusions.clear();
+        isCandidateCorrected = false;
+    }
+
+    /** Returns whether there were any. */
+    boolean discardExclusions() {
+        boolean hadExclusions = corrections.removeAll(exclusions);
+        exclusions.clear();
+        return hadExclusions;
+    }
 
     int getFailureCount(int domain) {
         return failures.isEmpty() ? 0 : Collections.frequency(failures, domain);

@@ -45,6 +45,7 @@ final class Planner {
     private final @Nullable TopologyView outsideView;
 
     private @Nullable Replay replay;
+    private final @Nullable PathRecord initialSurvivor;
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
     private int maxRoundCount = MAX_ROUND_COUNT;
@@ -69,6 +70,7 @@ final class Planner {
         requests = new RequestFactory(demand, options.heldPaths(), related);
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
+        initialSurvivor = survivor;
         boolean isRetry = earlier.appliesTo(requests, search.needsPair());
         this.earlier = isRetry ? earlier : Shortage.NONE;
         replay = isRetry && earlier.correctedRequests != null ? new Replay(demand, earlier.correctedRequests) : null;
@@ -133,6 +135,10 @@ final class Planner {
         if (next == null) {
             fullLinks.clear();
             next = search.findCandidate(view, link -> hasCapacity.test(link) || recordFullLink(link));
+        }
+        if (next == null && findings.admitLastResorts()) {
+            restoreSurvivor();
+            return advance(view, residualKbps, null);
         }
         if (next == null) {
             return createRefusal(view, hasCapacity);
@@ -284,8 +290,9 @@ final class Planner {
             conflicts.forEach(findings::addSrlgConflict);
             for (DomainPlan plan : answered.plans) {
                 domain = plan.domain;
-                findings.reviewPlan(plan, demand.isEndDomain(domain)); }
-findings.closeRound();
+                findings.reviewPlan(plan, demand.isEndDomain(domain));
+            }
+            findings.closeRound();
             return null;
         } catch (InvalidClaimException exception) {
             return new Step.Invalid(domain, exception.getKind(), exception.getDetail());
@@ -297,6 +304,16 @@ findings.closeRound();
         findings.discardAnswers(domain -> hasLegIn(discarded, domain));
         survivor = null;
         candidate = null;
+    }
+
+    /** Starts the search again from the survivor, within the closed round. */
+    private void restoreSurvivor() {
+        isRoundClosed = true;
+        if (survivor == null && initialSurvivor != null) {
+            findings.discardAnswers(domain -> true);
+            survivor = initialSurvivor;
+            candidate = null;
+        }
     }
 
     private IntPredicate createCapacityTest(long[] residualKbps) {

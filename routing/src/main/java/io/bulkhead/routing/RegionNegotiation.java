@@ -29,15 +29,18 @@ public final class RegionNegotiation {
 
     private final RegionRequest request;
     private final Demand demand;
-    private final BitSet avoidedDomains;
+    private final BitSet excludedDomains;
     private final Findings findings = new Findings();
     private @Nullable Candidate candidate;
     private int answeredCount;
+    private BitSet avoidedLastResorts;
 
-    /** {@code avoidedDomains} may carry no transit leg. The caller must not change them afterwards. */
-    public RegionNegotiation(RegionRequest request, BitSet avoidedDomains) {
+    /** Neither set may carry a transit leg, except {@code lastResorts} if the request admits them and has no other legs. The caller must not change them. */
+    public RegionNegotiation(RegionRequest request, BitSet excludedDomains, BitSet lastResorts) {
         this.request = request;
-        this.avoidedDomains = avoidedDomains;
+        this.excludedDomains = excludedDomains;
+        avoidedLastResorts = lastResorts;
+        findings.admitsLastResorts = request.message.getAdmitsLastResorts();
         demand = request.demand;
     }
 
@@ -83,7 +86,7 @@ public final class RegionNegotiation {
             answeredCount++;
             answered.findSrlgConflicts().forEach(findings::addSrlgConflict);
             invalid = visitAnswers(answered, plan -> findings.reviewPlan(plan, demand.isEndDomain(plan.domain)));
-findings.closeRound();
+            findings.closeRound();
         }
         if (invalid != null) {
             return invalid;
@@ -131,14 +134,21 @@ findings.closeRound();
         if (next != null && answeredCount < MAX_ROUND_COUNT) {
             return askDomains(next);
         }
+        if (findings.admitsLastResorts && !avoidedLastResorts.isEmpty()) {
+            avoidedLastResorts = new BitSet();
+            return searchAgain(finder, offer);
+        }
         // The correction holds for all of the flow's candidates, so no exclusion may raise it.
-if (findings.discardExclusions() || next != null) { leaves = List.of(new PairSearch.Leaf(createConstraints(), 0));
+        if (findings.discardExclusions() || next != null) {
+            leaves = List.of(new PairSearch.Leaf(createConstraints(), 0));
         }
         CostCorrection.Builder correction = RegionCorrection.build(demand, finder, request.message, leaves);
         request.message.getSidesList().forEach(side -> correction.addAssumedSrlgs(listAssumedSrlgs(side)));
         correction
                 .setCapacityLimited(finder.isCapacityLimited() || !findings.fullDomains.isEmpty())
                 .setSwitchFull(findings.fullSwitchDomain != BoundaryTopology.NO_DOMAIN)
+                .setOmitsLastResorts(!avoidedLastResorts.isEmpty()
+                        || !findings.findRegionsWithLastResorts().isEmpty())
                 .setEndpointUnavailable(demand.isEndDomain(findings.unavailableRegion))
                 .setInconclusive(findings.isInconclusive() || !findings.droppedDomains.isEmpty());
         Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
@@ -159,7 +169,10 @@ if (findings.discardExclusions() || next != null) { leaves = List.of(new PairSea
     private List<PathConstraints> createConstraints() {
         List<SideRequest> sides = request.message.getSidesList();
         PathConstraints common = findings.applyUnconditionalBounds(
-                request.createConstraints().withoutDomains(avoidedDomains).withoutDomains(findings.droppedDomains),
+                request.createConstraints()
+                        .withoutDomains(excludedDomains)
+                        .withoutDomains(avoidedLastResorts)
+                        .withoutDomains(findings.droppedDomains),
                 sides.size() == 1);
         return sides.stream()
                 .map(side -> common.withoutSrlgs(Ints.toArray(side.getAvoidedSrlgsList())))

@@ -94,8 +94,8 @@ final class WarmUpRegion {
     }
 
     private LegAnswer answerRequest(LegRequest request, long[] residualsKbps) {
-        RegionNegotiation negotiation =
-                new RegionNegotiation(new RegionRequest(topology, request, null, null, legs::get), new BitSet());
+        RegionNegotiation negotiation = new RegionNegotiation(
+                new RegionRequest(topology, request, null, null, legs::get), new BitSet(), new BitSet());
         Step step = negotiation.advance(view, residualsKbps);
         for (; step instanceof Step.Ask ask; step = negotiation.advance(view, residualsKbps)) {
             ask.requests()

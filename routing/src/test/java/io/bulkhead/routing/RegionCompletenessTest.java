@@ -1,11 +1,8 @@
 package io.bulkhead.routing;
 
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.RegionSplitter;
 import io.bulkhead.protocol.PathRecord;
@@ -17,7 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the search over one and two tiers of regions with exhaustive search on seeded random networks. */
 class RegionCompletenessTest {
@@ -53,7 +50,6 @@ class RegionCompletenessTest {
             top.refreshViews();
             flows.forEach(flow -> rerouteIfAffected(network, top, flow));
         }
-
     }
 
     private static Map<String, String> drawRegions(Random random, Network network, int tierCount) {

@@ -73,8 +73,8 @@ final class SimulatedGroup {
     }
 
     private LegAnswer answerRequest(LegRequest request) {
-        RegionNegotiation negotiation =
-                new RegionNegotiation(new RegionRequest(topology, request, null, null, legs::get), new BitSet());
+        RegionNegotiation negotiation = new RegionNegotiation(
+                new RegionRequest(topology, request, null, null, legs::get), new BitSet(), new BitSet());
         Step.Answered answered = (Step.Answered)
                 runRounds(() -> negotiation.advance(view, network.boundaryResidualsKbps), negotiation::addAnswer);
         answered.legs().forEach(leg -> legs.put(leg.id(), leg));

@@ -1,19 +1,13 @@
 package io.bulkhead.simulator;
 
-import org.junit.jupiter.params.provider.EnumSource;
-
-import java.util.Optional;
-
-import io.bulkhead.adversary.Lie;
-
-import io.bulkhead.adversary.Behavior;
-
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -44,9 +38,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a third tier adds, on regions west (a, b), middle (c, d) and east (e, f). West reaches east only through middle. */
 class RegionTest {
@@ -193,30 +189,49 @@ class RegionTest {
     }
 
     @ParameterizedTest
-@EnumSource(names = {"PORT_FLAP", "SESSION_FLAP", "ROUTE_FLAP", "FALSE_ACK", "STALL"})
-void routesAroundDomainThatCompletesNoUpdate(Behavior behavior) {
- FlowSpec flow = createFlow(1, "a", "f");
- fixture.compromiseDomain("c");
- simulation.cluster().setLie("c", Optional.of(Lie.of(behavior)));
+    @EnumSource(names = {"PORT_FLAP", "SESSION_FLAP", "ROUTE_FLAP", "FALSE_ACK", "STALL"})
+    void routesAroundDomainThatCompletesNoUpdate(Behavior behavior) {
+        FlowSpec flow = createFlow(1, "a", "f");
+        fixture.compromiseDomain("c");
+        simulation.cluster().setLie("c", Optional.of(Lie.of(behavior)));
 
- fixture.putFlow(flow, 2_500);
+        fixture.putFlow(flow, 2_500);
 
- assertThat(fixture.deliversPacket(flow)).isTrue();
-}
+        assertThat(fixture.deliversPacket(flow)).isTrue();
+    }
 
-@Test
-void showsUnknownHealthWhileOnlyDomainOfRegionIsPaused() {
- ContainmentFixture separate = new ContainmentFixture(ContainmentFixture.createDiamond(500, 1), Map.of("a", "west", "b", "middle", "c", "middle", "e", "east"));
- FlowSpec flow = createFlow(1, "a", "e");
- separate.installFlow(flow);
+    @Test
+    void showsUnknownHealthWhileOnlyDomainOfRegionIsPaused() {
+        ContainmentFixture separate = new ContainmentFixture(
+                ContainmentFixture.createDiamond(500, 1),
+                Map.of("a", "west", "b", "middle", "c", "middle", "e", "east"));
+        FlowSpec flow = createFlow(1, "a", "e");
+        separate.installFlow(flow);
 
- separate.simulation.cluster().getGroup("a").injectFault(Group.Fault.PAUSE, 60 * SECOND_NS, true);
- separate.runForMs(4_000);
+        separate.simulation.cluster().getGroup("a").injectFault(Group.Fault.PAUSE, 60 * SECOND_NS, true);
+        separate.runForMs(4_000);
 
- assertThat(separate.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.UNKNOWN);
-}
+        assertThat(separate.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.UNKNOWN);
+    }
 
-@Test void excludesDomainWithoutItsRegion() {
+    @Test
+    void usesSlowDomainOnlyForFlowWithoutAlternative() {
+        fixture.compromiseDomain("c");
+        simulation.cluster().getGroup("c").injectFault(Group.Fault.PAUSE, 1_300 * MILLISECOND_NS, true);
+        fixture.runForMs(1_500);
+        FlowSpec flexible = createFlow(1, "a", "f");
+        FlowSpec dependent =
+                createFlow(2, "a", "f").toBuilder().addExcludeDomains("d").build();
+
+        fixture.putFlow(flexible, 200);
+        fixture.putFlow(dependent, 200);
+
+        assertThat(fixture.isRoutedThrough(flexible, "d")).isTrue();
+        assertThat(fixture.isRoutedThrough(dependent, "c")).isTrue();
+    }
+
+    @Test
+    void excludesDomainWithoutItsRegion() {
         FlowSpec flow =
                 createFlow(1, "a", "f").toBuilder().addExcludeDomains("c").build();
         fixture.installFlow(flow);

@@ -53,7 +53,8 @@ final class InterruptionTracker {
     }
 
     private void recordPortDown(Child child, int exit) {
-        for (Route route : Iterables.concat(context.routes().copyRoutesOnLink(exit), context.routes().copyRoutesOnLink(exit ^ 1))) {
+        for (Route route : Iterables.concat(
+                context.routes().copyRoutesOnLink(exit), context.routes().copyRoutesOnLink(exit ^ 1))) {
             if (route.isInherited && route.isInUse()) {
                 recordInterruption(child, route.createdNs);
             }
@@ -77,7 +78,8 @@ final class InterruptionTracker {
     /** Counts the loss of a route or a session from {@code startNs}, unless the last interruption explains it. */
     private void recordInterruption(Child child, long startNs) {
         long nowNs = context.environment().getTimeNs();
-        long deadlineNs = context.environment().getSettings().deadlineNs() + context.deadlines().getCongestionNs();
+        long deadlineNs = context.environment().getSettings().deadlineNs()
+                + context.deadlines().getCongestionNs();
         Interruptions previous = interruptions[child.number];
         if (previous == null || nowNs - previous.latestNs() >= WINDOW_DEADLINE_COUNT * deadlineNs) {
             interruptions[child.number] = new Interruptions(1, nowNs);

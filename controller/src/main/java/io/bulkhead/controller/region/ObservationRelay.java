@@ -5,7 +5,6 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.ClockMarker;
 import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.PortStatus;
@@ -18,7 +17,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * word is relayed only where it would count if the child reported to the region's parent itself.
  */
 final class ObservationRelay {
-
 
     /** Of rounds, and of markers. */
     private static final int MAX_RELAYED_COUNT = 1_024;
@@ -42,8 +39,6 @@ final class ObservationRelay {
     private final RouteMonitor monitor;
     private final UpwardReport report;
     private final Int2ObjectMap<PortStatus> ports = new Int2ObjectLinkedOpenHashMap<>();
-
-
 
     /** The parent's round that each of the region's own recent rounds answers. */
     private final TreeMap<Long, Long> parentRounds = new TreeMap<>();
@@ -60,7 +55,6 @@ final class ObservationRelay {
         this.monitor = monitor;
         this.report = report;
         topology = context.topology();
-        
     }
 
     void sendProbe(Probe probe) {
@@ -110,7 +104,7 @@ final class ObservationRelay {
     void onChildReport(Child child, Report childReport) {
         report.addUnblockedBandwidths(childReport.getUnblockedBandwidths());
         childReport.getPortsList().forEach(status -> relayPort(child, status));
-        
+
         for (int label : childReport.getUnconfirmedRoutesList()) {
             if (findRouteIn(child, label) != null) {
                 report.addUnconfirmedRoute(label);
@@ -143,8 +137,6 @@ final class ObservationRelay {
             report.addPort(status);
         }
     }
-
-
 
     private void relayCounters(Child child, RouteCounters counters) {
         Long parentRound = parentRounds.get(counters.getRound());

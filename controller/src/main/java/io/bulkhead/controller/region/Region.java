@@ -55,7 +55,7 @@ public final class Region implements Uplink.Child {
     private final InheritedFlows flows;
     private final InheritedLosses losses;
     private final InterruptionTracker interruptions;
-private final ObservationRelay relay;
+    private final ObservationRelay relay;
     private final ImpairmentRelay impairments;
     private final RegionAdvertiser advertiser;
     private final OperationRelay operationRelay;
@@ -87,7 +87,7 @@ private final ObservationRelay relay;
         impairments = new ImpairmentRelay(context, report);
         context.routes().addListener(impairments);
         interruptions = new InterruptionTracker(context, routes);
-advertiser = new RegionAdvertiser(context, overviews, report);
+        advertiser = new RegionAdvertiser(context, overviews, report);
         findingRelay = new FindingRelay(context, findings, report);
         operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
         inspectionRelay = new InspectionRelay(inspector, legs, report);
@@ -112,13 +112,13 @@ advertiser = new RegionAdvertiser(context, overviews, report);
 
     private void onChildReport(Child child, Report childReport) {
         interruptions.onChildReport(child, childReport);
-relay.onChildReport(child, childReport);
+        relay.onChildReport(child, childReport);
     }
 
     /** Runs before the flows are reconciled. */
     public void applyCommands(long nowNs) {
         interruptions.checkSessions(nowNs);
-planner.checkSessions();
+        planner.checkSessions();
         ParentSession session = uplink.findOpenSession();
         while (session != null && !session.getQueuedCommands().isEmpty()) {
             applyCommands(session, session.getQueuedCommands().remove(), nowNs);

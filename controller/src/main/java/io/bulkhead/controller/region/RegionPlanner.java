@@ -50,7 +50,6 @@ final class RegionPlanner {
         RegionNegotiation negotiation;
 
         boolean isQueued;
-        boolean avoidsLastResorts;
 
         /** The round whose answers are awaited, or null. */
         @Nullable
@@ -185,17 +184,12 @@ final class RegionPlanner {
                 && context.children().getChild(domain).isFailingOver(nowNs);
     }
 
-    private void startNegotiation(Request request, boolean avoidsLastResorts) {
-        BitSet avoidedDomains =
-                context.network().addDrainedDomains(context.trust().getBarred());
-        request.avoidsLastResorts =
-                avoidsLastResorts && !context.trust().getLastResorts().isEmpty();
-        if (request.avoidsLastResorts) {
-            avoidedDomains = (BitSet) avoidedDomains.clone();
-            avoidedDomains.or(context.trust().getLastResorts());
-        }
+    private void startNegotiation(Request request) {
         holdLinks(request, IntArrays.EMPTY_ARRAY);
-        request.negotiation = new RegionNegotiation(request.resolved, avoidedDomains);
+        request.negotiation = new RegionNegotiation(
+                request.resolved,
+                context.network().addDrainedDomains(context.trust().getBarred()),
+                context.trust().getLastResorts());
         queueSearch(request);
     }
 
@@ -297,7 +291,7 @@ final class RegionPlanner {
             Request request = unstartedRequests.remove();
             request.isQueued = false;
             if (requests.get(request.reserve.getFlowKey()) == request && canStart(request, nowNs)) {
-                startNegotiation(request, true);
+                startNegotiation(request);
             }
         }
     }
@@ -311,7 +305,7 @@ final class RegionPlanner {
         RegionNegotiation negotiation = request.negotiation;
         if (negotiation == null) {
             if (!request.isQueued && canStart(request, nowNs)) {
-                startNegotiation(request, true);
+                startNegotiation(request);
             }
             return;
         }
@@ -367,11 +361,7 @@ final class RegionPlanner {
             if (answered.answer().getCorrection().getCapacityLimited()) {
                 blockedLinks.addShortage(request.reserve.getRequest().getBandwidthKbps(), search.residualsKbps);
             }
-            if (answered.answer().getLegsCount() == 0 && request.avoidsLastResorts) {
-                startNegotiation(request, false);
-            } else {
-                sendAnswer(request, answered);
-            }
+            sendAnswer(request, answered);
         }
     }
 

@@ -62,7 +62,7 @@ public final class Deadlines {
                 .sorted()
                 .toArray();
         // The lag of an only child would excuse itself.
-long medianNs = lagsNs.length < 2 ? 0 : lagsNs[(lagsNs.length - 1) / 2];
+        long medianNs = lagsNs.length < 2 ? 0 : lagsNs[(lagsNs.length - 1) / 2];
         double decay = StrictMath.exp((double) (measuredNs - nowNs) / DECAY_NS);
         medianLagNs = Math.max((long) (medianLagNs * decay), medianNs);
         backlogNs = Math.max((long) (backlogNs * decay), updateCount * timePerUpdateNs);
