@@ -37,3 +37,17 @@ the domain would offer it the same leg, and the parent would never try another d
 
 Discarding a read that a change overlaps would never audit a busy switch. The audit instead leaves out the rules that those changes touch. It repairs
 by a full synchronization, because the "damage" may be the work of a newer leader, and the role request finds that out.
+
+## Cost
+
+`lab generate --domains 5 --switches 600 --flows 12000`, then `lab up`, on a shared 32-core machine with other load. Cores used, over 60 s:
+
+| Processes | Before (03bf2fa) | After (ecde31f) |
+| --- | --- | --- |
+| All controllers and switches, two windows | 1.63, 1.63 | 1.47, 1.45 |
+| Domain replicas, with the parent paused | 0.269 | 0.252 |
+| Switches, with the parent paused | 0.019 | 0.025 |
+
+In the controllers the cost is below the variation between runs. The switches' is 0.006 cores for 600. The full size was not measured.
+
+With those domains and switches pinned to one core beside 24 busy loops for 150 s, switches timed out, and no link or table had a finding.
