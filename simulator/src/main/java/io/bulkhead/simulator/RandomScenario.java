@@ -127,7 +127,7 @@ public final class RandomScenario {
         if (scheduler.drawChance(LIAR_PROBABILITY)) {
             runRoundWithLiars();
             simulation.quiescence().waitUntilResolved();
-            simulation.fabric().getSwitches().forEach(SwitchNode::markRecovered);
+            simulation.fabric().getSwitches().forEach(node -> node.markRecovered(scheduler.getNowNs()));
             if (drawFullChance(0.3)) {
                 runRound();
                 simulation.quiescence().waitUntilResolved();

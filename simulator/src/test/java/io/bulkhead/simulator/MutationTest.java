@@ -1,5 +1,9 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.model.FlowSpec;
+
+import io.bulkhead.protocol.Report;
+
 import static io.bulkhead.simulator.TestNetworks.NARROW_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createFlow;
 import static io.bulkhead.simulator.TestNetworks.installFlow;
@@ -48,7 +52,13 @@ class MutationTest {
         };
     }
 
-    private static void changePath(Simulation simulation) {
+    private static void installAndDelete(Simulation simulation) {
+changePath(simulation);
+simulation.getOperator().deleteFlow("flow-1");
+simulation.quiescence().waitUntilEmpty();
+}
+
+private static void changePath(Simulation simulation) {
         installFlow(simulation, createFlow(1, NARROW_KBPS));
         installFlow(simulation, createFlow(1, 2 * NARROW_KBPS));
     }
@@ -155,15 +165,34 @@ class MutationTest {
             @Override
             public void removeSegment(int switchNumber, int label) {}
         });
-        Consumer<Simulation> installAndDelete = simulation -> {
-            changePath(simulation);
-            simulation.getOperator().deleteFlow("flow-1");
-            simulation.quiescence().waitUntilEmpty();
-        };
-        assertCaught(noRemoval, installAndDelete, Invariant.NO_LEAK);
+        
+        assertCaught(noRemoval, MutationTest::installAndDelete, Invariant.NO_LEAK);
     }
 
-    /** Confirms leadership without asking the log. */
+    @Test
+void catchesFalseDeletion() {
+DomainWrapper noRemoval = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) { @Override public void removeIngress(FlowMatch match) {} });
+assertCaught(noRemoval, MutationTest::installAndDelete, Invariant.TRUE_STATUS);
+}
+
+@Test
+void catchesRemovalLongAfterARepair() {
+ScriptedLiar scripts = new ScriptedLiar();
+Simulation simulation = Simulation.start(scheduler, TestNetworks.createLadder(), scripts);
+FlowSpec flow = createFlow(1, NARROW_KBPS);
+installFlow(simulation, flow);
+String linkId = TestNetworks.getActiveWires(simulation, flow).get(2).link().id();
+simulation.fabric().setLinkCut(linkId, true, 0);
+simulation.fabric().setLinkCut(linkId, false, 0);
+scheduler.runFor(3 * Scheduler.SECOND_NS);
+
+int label = simulation.getOperator().findRecord(flow.getId()).getPaths(0).getRoute().getLabel();
+scripts.getScript("b").sendReport(Report.newBuilder().addFailedRoutes(label));
+
+assertThatThrownBy(() -> scheduler.runFor(Scheduler.SECOND_NS)).hasMessageContainingAll("FAIL_STATIC", "no current failure");
+}
+
+/** Confirms leadership without asking the log. */
     private record UnfencedListener(DataPlane.Listener delegate, Scheduler scheduler) implements DataPlane.Listener {
         @Override
         public void confirmLeadership(Runnable onConfirmed) {

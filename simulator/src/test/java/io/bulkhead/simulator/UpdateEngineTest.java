@@ -1,5 +1,9 @@
 package io.bulkhead.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
+import org.junit.jupiter.params.ParameterizedTest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
@@ -123,8 +127,22 @@ class UpdateEngineTest {
         assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
     }
 
-    @Test
-    void flowWithinACutOffSwitchKeepsItsEntryAtATakeover() {
+    /** The groups are paused from before a cut until long after its repair. */
+@ParameterizedTest
+@ValueSource(strings = {"a b", "a parent"})
+void stalledGroupLeavesARepairedPath(String groupIds) {
+FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("c"), 500);
+for (String id : groupIds.split(" ", -1)) { fixture.cluster.getGroup(id).injectFault(Group.Fault.PAUSE, 2_000 * ChainFixture.MS, true); }
+fixture.cutLink("a-b");
+fixture.runForMs(100);
+fixture.fabric.setLinkCut(fixture.getWire("a-b").link().id(), false, ChainFixture.MS);
+
+fixture.repeatTask(1, () -> assertThat(fixture.isForwarding(flow)).isTrue());
+fixture.runForMs(4_000);
+}
+
+@Test
+void flowWithinACutOffSwitchKeepsItsEntryAtATakeover() {
         FlowSpec.Builder request = fixture.createFlow("a", "a");
         FlowSpec flow = fixture.putFlow(request.setDestination(ChainFixture.TWIN_ENDPOINT), 500);
         Host ingress = fixture.fabric.getEndpointSwitch(flow.getSource()).getHost();

@@ -303,7 +303,7 @@ final class IngressTable {
         if (change.areEntriesChanged || !flow.retiringPaths.isEmpty()) {
             deferStatusIfUnsettled(flow);
         }
-        if (!change.isStatusDue || flow.isRemoved || flow.isStatusDeferred) {
+        if (!confirmPaths(flow, change.paths) || !change.isStatusDue || flow.isRemoved || flow.isStatusDeferred) {
             return;
         }
         if (flow.isStatusObsolete) {
@@ -313,7 +313,22 @@ final class IngressTable {
         }
     }
 
-    private void deferStatusIfUnsettled(IngressFlow flow) {
+    /** Returns whether the switch has had all of {@code paths}. A fence stops old paths, but confirms no new one. */
+private boolean confirmPaths(IngressFlow flow, List<FlowPath> paths) {
+boolean isReady = interior.network.isSwitchReady(flow.getIngressSwitch());
+boolean areConfirmed = true;
+for (FlowPath path : paths) {
+path.isConfirmed |= isReady;
+areConfirmed &= path.isConfirmed || path.isBroken;
+}
+if (!areConfirmed && !flow.isAwaitingSwitch) {
+flow.isAwaitingSwitch = true;
+interior.network.runWhenSettled(flow.getIngressSwitch(), true, () -> { flow.isAwaitingSwitch = false; markDirty(flow); });
+}
+return areConfirmed;
+}
+
+private void deferStatusIfUnsettled(IngressFlow flow) {
         if (interior.network.areAllSwitchesReady()) {
             return;
         }
@@ -334,7 +349,7 @@ final class IngressTable {
             if (status != null) {
                 deferStatusIfUnsettled(flow);
                 report.addIngresses(
-                        flow.isStatusDeferred || flow.isStatusObsolete
+                        !confirmPaths(flow, flow.programmedPaths) || flow.isStatusDeferred || flow.isStatusObsolete
                                 ? status.toBuilder().setUnconfirmed(true).build()
                                 : status);
             }

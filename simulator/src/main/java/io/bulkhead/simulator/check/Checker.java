@@ -46,7 +46,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
     private final Fabric fabric;
     private final Map<String, RequestHistory> histories = new LinkedHashMap<>();
     private final Map<FlowKey, FlowMonitor> monitors = new LinkedHashMap<>();
-    private final DomainClocks clocks;
+    private final DecisionClocks clocks;
     private final StatusChecker statuses;
 
     private long packetIntervalNs = 100 * MILLISECOND_NS;
@@ -67,8 +67,8 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                 .ifPresent(id -> {
                     throw new IllegalArgumentException("id " + id + " does not contain " + INTERIOR_MARKER);
                 });
-        clocks = new DomainClocks(fabric, cluster);
-        statuses = new StatusChecker(fabric, cluster, this);
+        clocks = new DecisionClocks(fabric, cluster);
+        statuses = new StatusChecker(fabric, cluster, this, scheduler.getConditions().settings());
         Host host = new Host(scheduler, "checker");
         host.repeat(SAMPLE_INTERVAL_NS, () -> {
             clocks.advanceClocks(SAMPLE_INTERVAL_NS);
@@ -198,7 +198,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
 
     void markQuiescent(Operator operator) {
         for (FlowMonitor monitor : monitors.values()) {
-            monitor.markQuiescent(operator.findState(monitor.history.flowId) == FlowState.INSTALLED);
+            monitor.markQuiescent(operator.findRecord(monitor.history.flowId));
         }
     }
 

@@ -1,5 +1,9 @@
 package io.bulkhead.simulator.check;
 
+import io.bulkhead.model.FlowState;
+
+import io.bulkhead.protocol.FlowRecord;
+
 import static io.bulkhead.simulator.check.Violation.Invariant.CONTAINMENT;
 import static io.bulkhead.simulator.check.Violation.Invariant.FAIL_STATIC;
 import static io.bulkhead.simulator.check.Violation.Invariant.WHOLE_PATH;
@@ -46,12 +50,12 @@ final class FlowMonitor {
 
     private final Scheduler scheduler;
     private final Fabric fabric;
-    private final DomainClocks clocks;
+    private final DecisionClocks clocks;
     private final Long2ObjectMap<PathVersion> versions = new Long2ObjectOpenHashMap<>();
     private long nextPacketNs;
     private boolean wasLastPacketDelivered;
 
-    FlowMonitor(Scheduler scheduler, Fabric fabric, DomainClocks clocks, FlowKey key, RequestHistory history) {
+    FlowMonitor(Scheduler scheduler, Fabric fabric, DecisionClocks clocks, FlowKey key, RequestHistory history) {
         this.clocks = clocks;
         this.scheduler = scheduler;
         this.fabric = fabric;
@@ -85,11 +89,12 @@ final class FlowMonitor {
             if (!hasVersion(newActive, previous) && !hasVersion(newStandby, previous)) {
                 // A standby can lack an entry for one message while it becomes active.
                 getVersion(previous).isRemoved = previous.equals(active);
+if (ingress.isDown()) { getVersion(previous).setOpen(false); }
             }
         }
         active = newActive;
         standby = newStandby;
-        getWalks().forEach(walk -> getVersion(walk).recordWalk(walk));
+        getWalks().forEach(walk -> getVersion(walk).setOpen(walk.isOpen()));
         return true;
     }
 
@@ -175,9 +180,10 @@ final class FlowMonitor {
     }
 
     /** From now on, earlier requests excuse nothing, and a change of an installed flow's paths needs a request or a failure on them. */
-    void markQuiescent(boolean isInstalled) {
+    void markQuiescent(@Nullable FlowRecord record) {
+boolean isInstalled = record != null && record.getState() == FlowState.INSTALLED;
         FlowSpec spec = history.getLatestSpec();
-        isBystander = isInstalled;
+        isBystander = record != null && isInstalled && !record.hasHealth();
         isRetired = active == null && (spec == null || !FlowKey.listKeys(spec).contains(key));
         if (isInstalled) {
             getWalks().forEach(walk -> getVersion(walk).oldestRequestIndex = history.getOldestLiveIndex());

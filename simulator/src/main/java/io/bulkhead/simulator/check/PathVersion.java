@@ -1,5 +1,9 @@
 package io.bulkhead.simulator.check;
 
+import java.util.stream.Stream;
+
+import io.bulkhead.simulator.check.DecisionClocks.Channel;
+
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
@@ -14,8 +18,8 @@ final class PathVersion {
     /** An update that has verified a route may take this long to reach a stalled ingress. */
     private static final long MAX_COMMIT_DELAY_NS = 4 * SECOND_NS;
 
-    /** Covers the detection of a repair, and the age of the heartbeat that a current report echoes. */
-    private static final long MAX_REPORT_AGE_NS = 500 * MILLISECOND_NS;
+    /** A repair is detected within 150 ms, and a current report echoes a heartbeat that is at most 750 ms old. */
+    private static final long MAX_REPORT_AGE_NS = 900 * MILLISECOND_NS;
 
     /** The longest walk seen. */
     Walk reference;
@@ -28,11 +32,11 @@ final class PathVersion {
 
     private final Scheduler scheduler;
     private final Fabric fabric;
-    private final DomainClocks clocks;
+    private final DecisionClocks clocks;
     private final long firstSeenNs;
 
-    /** By domain, and on its clock: the last time at which it could have got a current report of an outage. */
-    private final Map<String, Long> reportTimesNs = new HashMap<>();
+    /** By channel, and on its clock: the last time at which a current report of an outage could have started a decision. */
+    private final Map<Channel, Long> reportTimesNs = new HashMap<>();
 
     /** The last time at which the tables did not carry it to its end. */
     private long lastShutNs = Long.MIN_VALUE;
@@ -40,7 +44,7 @@ final class PathVersion {
     PathVersion(
             Scheduler scheduler,
             Fabric fabric,
-            DomainClocks clocks,
+            DecisionClocks clocks,
             Walk walk,
             int bandwidthKbps,
             int oldestRequestIndex) {
@@ -52,36 +56,32 @@ final class PathVersion {
         reference = walk;
         firstSeenNs = scheduler.getNowNs();
         if (hasFailed()) {
-            reference.listDomains().forEach(id -> reportTimesNs.put(id, clocks.getTimeNs(id)));
+            streamChannels().forEach(this::recordReport);
         }
     }
 
-    /** Returns whether one of its elements has been down since it was verified. It may then be replaced. */
+    /** Returns whether one of its elements has been down or has lied since it was verified. It may then be replaced. */
     boolean hasFailed() {
-        return fabric.wasDownSince(reference, firstSeenNs - MAX_COMMIT_DELAY_NS);
+        return fabric.hasFailedSince(reference, firstSeenNs - MAX_COMMIT_DELAY_NS);
     }
 
-    void recordWalk(Walk walk) {
-        lastShutNs = walk.isOpen() ? Math.min(lastShutNs, scheduler.getNowNs()) : Long.MAX_VALUE;
+    void setOpen(boolean isOpen) { lastShutNs = isOpen ? Math.min(lastShutNs, scheduler.getNowNs()) : Long.MAX_VALUE;
     }
 
     void recordOutages() {
         if (hasCurrentOutage()) {
-            reference.listDomains().stream()
-                    .filter(clocks::canReceiveReport)
-                    .forEach(id -> reportTimesNs.put(id, clocks.getTimeNs(id)));
-        }
-    }
+            streamChannels().filter(clocks::canReceiveReport).forEach(this::recordReport); } }
+
+private void recordReport(Channel channel) { reportTimesNs.put(channel, clocks.getTimeNs(channel)); }
+
+private Stream<Channel> streamChannels() { return reference.listDomains().stream().flatMap(id -> Stream.of(new Channel(id, false), new Channel(id, true))); }
 
     /**
      * Returns whether {@code domainId} may shut the path before it has a replacement. A decision that was right when it
-     * was made cannot be recalled from a stalled process or connection, so only the domain's clock counts after it.
+     * was made cannot be recalled from a stalled process or connection, so only the channel's clock counts after it.
      */
     boolean mayBeShutBy(String domainId) {
-        Long reportTimeNs = reportTimesNs.get(domainId);
-        return hasCurrentOutage()
-                || (reportTimeNs != null && clocks.getTimeNs(domainId) - reportTimeNs <= getMaxReportAgeNs());
-    }
+        return hasCurrentOutage() || reportTimesNs.entrySet().stream().anyMatch(entry -> entry.getKey().domainId().equals(domainId) && clocks.getTimeNs(entry.getKey()) - entry.getValue() <= getMaxReportAgeNs()); }
 
     boolean mayLosePackets() {
         return reference.listDomains().stream().anyMatch(this::mayBeShutBy);

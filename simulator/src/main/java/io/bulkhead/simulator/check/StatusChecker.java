@@ -1,5 +1,7 @@
 package io.bulkhead.simulator.check;
 
+import io.bulkhead.controller.Settings;
+
 import static io.bulkhead.simulator.check.Violation.Invariant.TRUE_STATUS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
@@ -19,8 +21,8 @@ import java.util.Map;
 
 /** Checks TrueStatus: what the operator is told about a flow, against the switches' tables. */
 final class StatusChecker {
-    /** For a dead group to be noticed, and for a change of the tables to be published. */
-    private static final long MAX_DELAY_NS = 5 * SECOND_NS;
+    /** For a change to pass up through the tiers, and be logged and published. */
+private static final long MAX_PUBLICATION_DELAY_NS = 5 * SECOND_NS / 2;
 
     /** An idle switch gets an echo request every 10 s, and has 3 s to answer. */
     private static final long MAX_SWITCH_SILENCE_NS = 15 * SECOND_NS;
@@ -37,7 +39,10 @@ final class StatusChecker {
     private final Checker checker;
     private final Map<String, Contradictions> contradictionsByFlow = new HashMap<>();
 
-    StatusChecker(Fabric fabric, Cluster cluster, Checker checker) {
+    private final long maxDelayNs;
+
+StatusChecker(Fabric fabric, Cluster cluster, Checker checker, Settings settings) {
+maxDelayNs = settings.failoverGraceNs() + settings.deadlineNs() + MAX_PUBLICATION_DELAY_NS;
         this.fabric = fabric;
         this.cluster = cluster;
         this.checker = checker;
@@ -101,10 +106,10 @@ final class StatusChecker {
                     : times.noLeaderNs + durationNs;
             times.noSwitchNs = monitor.ingress.isControllable() ? 0 : times.noSwitchNs + durationNs;
             times.noPathNs = mayForward || !areAllObserving ? 0 : times.noPathNs + durationNs;
-            if (times.noLeaderNs > MAX_DELAY_NS || times.noSwitchNs > MAX_SWITCH_SILENCE_NS) {
+            if (times.noLeaderNs > maxDelayNs || times.noSwitchNs > MAX_SWITCH_SILENCE_NS) {
                 throw createViolation(record, "no controller has seen " + monitor.ingress + " for seconds");
             }
-            if (times.noPathNs > MAX_DELAY_NS) {
+            if (times.noPathNs > maxDelayNs) {
                 throw createViolation(record, "its active path " + active + " has carried nothing for seconds");
             }
         }
@@ -119,16 +124,21 @@ final class StatusChecker {
             }
             List<Walk> walks = checker.getMonitor(record.getSpec()).getWalks();
             boolean isWorking = !walks.isEmpty() && fabric.isWorking(walks.get(0));
-            boolean isHealthy = record.getHealth().getLevel() == FlowHealth.Level.OK;
+            // It takes hundreds of packets to show that a loss has ended.
+FlowHealth.Level level = record.getHealth().getLevel();
+boolean isHealthTrue = level == FlowHealth.Level.OK || (level == FlowHealth.Level.DEGRADED && hasEverFailed(record));
             if (!listVersions(record).equals(Lists.transform(walks, Walk::version))
                     || isForwarding(record) != isWorking
-                    || (record.getState() == FlowState.INSTALLED && !isHealthy)) {
+                    || (record.getState() == FlowState.INSTALLED && !isHealthTrue)) {
                 throw createViolation(record, "the tables have " + walks);
             }
         }
     }
 
-    private static List<Long> listVersions(FlowRecord record) {
+    private boolean hasEverFailed(FlowRecord record) {
+return checker.listMonitors(record.getSpec()).stream().flatMap(monitor -> monitor.getWalks().stream()).anyMatch(walk -> fabric.hasFailedSince(walk, 0)); }
+
+private static List<Long> listVersions(FlowRecord record) {
         return Lists.transform(record.getPathsList(), PathRecord::getVersion);
     }
 

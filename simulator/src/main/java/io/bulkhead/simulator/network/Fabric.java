@@ -195,7 +195,12 @@ public final class Fabric {
         return walk.ingress().isDown || walk.ingress().lastDownNs >= sinceNs;
     }
 
-    private boolean wasDownSince(Wire wire, long sinceNs) {
+    /** As {@link #wasDownSince}, but a lie counts too. */
+public boolean hasFailedSince(Walk walk, long sinceNs) {
+return wasDownSince(walk, sinceNs) || walk.ingress().lastLieNs >= sinceNs || walk.wires().stream().anyMatch(wire -> wire.to().lastLieNs >= sinceNs);
+}
+
+private boolean wasDownSince(Wire wire, long sinceNs) {
         return !isUp(wire) || lastCutNs[wire.index() / 2] >= sinceNs || wire.to().lastDownNs >= sinceNs;
     }
 

@@ -36,7 +36,10 @@ public final class SwitchNode {
     boolean isDown;
     long lastDownNs = Long.MIN_VALUE;
 
-    private boolean wasCompromised;
+    
+/** The end of its domain's last lie; the largest value while that lasts. */
+long lastLieNs = Long.MIN_VALUE;
+
     private @Nullable Behavior behavior;
     private final Int2IntMap swappedPorts = new Int2IntArrayMap();
     private final Switch element;
@@ -63,12 +66,11 @@ public final class SwitchNode {
 
     /** Notes that its domain has started to lie. That is an excuse until {@link #markRecovered}. */
     public void markCompromised() {
-        wasCompromised = true;
+        lastLieNs = Long.MAX_VALUE;
     }
 
     /** Notes that its domain is honest again, and that the damage has been repaired. */
-    public void markRecovered() {
-        wasCompromised = false;
+    public void markRecovered(long nowNs) { lastLieNs = Math.min(lastLieNs, nowNs);
     }
 
     /** Returns whether a controller could reach it. */
@@ -79,7 +81,7 @@ public final class SwitchNode {
     /** Sets what its domain does from now on; null makes it honest. */
     public void setBehavior(@Nullable Behavior newBehavior) {
         behavior = newBehavior;
-        wasCompromised |= newBehavior != null;
+        if (newBehavior != null) { markCompromised(); }
     }
 
     /** Returns whether it drops a probe or a data packet that has crossed its domain and is about to leave. */
@@ -88,7 +90,7 @@ public final class SwitchNode {
     }
 
     public boolean wasCompromised() {
-        return wasCompromised;
+        return lastLieNs == Long.MAX_VALUE;
     }
 
     public boolean isDown() {

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
+import java.util.LinkedHashMap;
+
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
@@ -30,11 +32,13 @@ public final class FailureReports {
 
     /** One request to repeat the failures, and the routes in doubt. */
     private static final class Query {
-        final Session session;
+        final Child child;
+final Session session;
         final long sequence;
         final List<Route> routes = new ArrayList<>();
 
-        Query(Session session, long sequence) {
+        Query(Child child, Session session, long sequence) {
+this.child = child;
             this.session = session;
             this.sequence = sequence;
         }
@@ -43,7 +47,7 @@ public final class FailureReports {
     private final RouteTable routes;
     private final FailureHandler failures;
     private final DelayQueue<Route> unansweredRoutes;
-    private final Map<Route, Query> queriesByRoute = new HashMap<>();
+    private final Map<Route, Query> queriesByRoute = new LinkedHashMap<>();
     private @Nullable Query lastQuery;
 
     FailureReports(ParentContext parent, FailureHandler failures) {
@@ -88,7 +92,7 @@ public final class FailureReports {
             // A region does not know whether the failure lasts.
             failures.impairRoute(route, LATE_REPORT);
         } else if (route.isInUse()) {
-            Query query = getQuery(Objects.requireNonNull(child.getSession()));
+            Query query = getQuery(child);
             Query previous = queriesByRoute.put(route, query);
             if (previous != query) {
                 query.routes.add(route);
@@ -99,10 +103,18 @@ public final class FailureReports {
         }
     }
 
-    private Query getQuery(Session session) {
+    /** Asks a new session about the routes for which the last one gave no answer. */
+void repeatQueries(Child child) {
+for (Map.Entry<Route, Query> entry : queriesByRoute.entrySet()) {
+if (entry.getValue().child.equals(child)) { entry.setValue(getQuery(child)); entry.getValue().routes.add(entry.getKey()); }
+}
+}
+
+private Query getQuery(Child child) {
+Session session = Objects.requireNonNull(child.getSession());
         long sequence = session.getOutbox().setRepeatsFailures(true).getSequence();
         if (lastQuery == null || lastQuery.session != session || lastQuery.sequence != sequence) {
-            Query query = new Query(session, sequence);
+            Query query = new Query(child, session, sequence);
             session.runWhenApplied(() -> clearIntactRoutes(query));
             lastQuery = query;
         }
