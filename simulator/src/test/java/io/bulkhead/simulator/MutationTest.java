@@ -1,9 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.model.FlowSpec;
-
-import io.bulkhead.protocol.Report;
-
 import static io.bulkhead.simulator.TestNetworks.NARROW_KBPS;
 import static io.bulkhead.simulator.TestNetworks.createFlow;
 import static io.bulkhead.simulator.TestNetworks.installFlow;
@@ -13,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bulkhead.adversary.ForwardingDataPlane;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.check.Violation;
 import io.bulkhead.simulator.check.Violation.Invariant;
 import io.bulkhead.simulator.cluster.CommandFilter;
@@ -53,12 +51,12 @@ class MutationTest {
     }
 
     private static void installAndDelete(Simulation simulation) {
-changePath(simulation);
-simulation.getOperator().deleteFlow("flow-1");
-simulation.quiescence().waitUntilEmpty();
-}
+        changePath(simulation);
+        simulation.getOperator().deleteFlow("flow-1");
+        simulation.quiescence().waitUntilEmpty();
+    }
 
-private static void changePath(Simulation simulation) {
+    private static void changePath(Simulation simulation) {
         installFlow(simulation, createFlow(1, NARROW_KBPS));
         installFlow(simulation, createFlow(1, 2 * NARROW_KBPS));
     }
@@ -165,34 +163,44 @@ private static void changePath(Simulation simulation) {
             @Override
             public void removeSegment(int switchNumber, int label) {}
         });
-        
+
         assertCaught(noRemoval, MutationTest::installAndDelete, Invariant.NO_LEAK);
     }
 
     @Test
-void catchesFalseDeletion() {
-DomainWrapper noRemoval = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) { @Override public void removeIngress(FlowMatch match) {} });
-assertCaught(noRemoval, MutationTest::installAndDelete, Invariant.TRUE_STATUS);
-}
+    void catchesFalseDeletion() {
+        DomainWrapper noRemoval = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) {
+            @Override
+            public void removeIngress(FlowMatch match) {}
+        });
+        assertCaught(noRemoval, MutationTest::installAndDelete, Invariant.TRUE_STATUS);
+    }
 
-@Test
-void catchesRemovalLongAfterARepair() {
-ScriptedLiar scripts = new ScriptedLiar();
-Simulation simulation = Simulation.start(scheduler, TestNetworks.createLadder(), scripts);
-FlowSpec flow = createFlow(1, NARROW_KBPS);
-installFlow(simulation, flow);
-String linkId = TestNetworks.getActiveWires(simulation, flow).get(2).link().id();
-simulation.fabric().setLinkCut(linkId, true, 0);
-simulation.fabric().setLinkCut(linkId, false, 0);
-scheduler.runFor(3 * Scheduler.SECOND_NS);
+    @Test
+    void catchesRemovalLongAfterARepair() {
+        ScriptedLiar scripts = new ScriptedLiar();
+        Simulation simulation = Simulation.start(scheduler, TestNetworks.createLadder(), scripts);
+        FlowSpec flow = createFlow(1, NARROW_KBPS);
+        installFlow(simulation, flow);
+        String linkId =
+                TestNetworks.getActiveWires(simulation, flow).get(2).link().id();
+        simulation.fabric().setLinkCut(linkId, true, 0);
+        simulation.fabric().setLinkCut(linkId, false, 0);
+        scheduler.runFor(3 * Scheduler.SECOND_NS);
 
-int label = simulation.getOperator().findRecord(flow.getId()).getPaths(0).getRoute().getLabel();
-scripts.getScript("b").sendReport(Report.newBuilder().addFailedRoutes(label));
+        int label = simulation
+                .getOperator()
+                .findRecord(flow.getId())
+                .getPaths(0)
+                .getRoute()
+                .getLabel();
+        scripts.getScript("b").sendReport(Report.newBuilder().addFailedRoutes(label));
 
-assertThatThrownBy(() -> scheduler.runFor(Scheduler.SECOND_NS)).hasMessageContainingAll("FAIL_STATIC", "no current failure");
-}
+        assertThatThrownBy(() -> scheduler.runFor(Scheduler.SECOND_NS))
+                .hasMessageContainingAll("FAIL_STATIC", "no current failure");
+    }
 
-/** Confirms leadership without asking the log. */
+    /** Confirms leadership without asking the log. */
     private record UnfencedListener(DataPlane.Listener delegate, Scheduler scheduler) implements DataPlane.Listener {
         @Override
         public void confirmLeadership(Runnable onConfirmed) {

@@ -1,9 +1,5 @@
 package io.bulkhead.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
@@ -19,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Races between an update and a failure or a request, and what clients see meanwhile. */
 class UpdateEngineTest {
@@ -108,16 +106,17 @@ class UpdateEngineTest {
             return Report.getDefaultInstance();
         };
         Map<byte[], Wire> frames = new LinkedHashMap<>();
-        fixture.fabric.setFrameFilter((wire, frame) -> !wire.to().getDomain().equals("a")
-                || !wire.from().getDomain().equals("b")
-                || frames.put(frame.toByteArray(), wire) != null);
+        fixture.fabric.setControlFrameFilter(
+                (wire, frame) -> !wire.to().getDomain().equals("a")
+                        || !wire.from().getDomain().equals("b")
+                        || frames.put(frame.toByteArray(), wire) != null);
         fixture.cutLink("b");
         fixture.runForMs(300);
         fixture.fabric.setLinkCut(fixture.getWire("b").link().id(), false, ChainFixture.MS);
         fixture.runForMs(2_000);
 
         transit.reportFilter = report -> report;
-        fixture.fabric.setFrameFilter((wire, frame) -> true);
+        fixture.fabric.setControlFrameFilter((wire, frame) -> true);
         reports.forEach(report -> transit.sendReport(report.toBuilder()));
         frames.forEach((bytes, wire) -> fixture.fabric.injectFrame(wire, bytes));
 
@@ -128,21 +127,23 @@ class UpdateEngineTest {
     }
 
     /** The groups are paused from before a cut until long after its repair. */
-@ParameterizedTest
-@ValueSource(strings = {"a b", "a parent"})
-void stalledGroupLeavesARepairedPath(String groupIds) {
-FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("c"), 500);
-for (String id : groupIds.split(" ", -1)) { fixture.cluster.getGroup(id).injectFault(Group.Fault.PAUSE, 2_000 * ChainFixture.MS, true); }
-fixture.cutLink("a-b");
-fixture.runForMs(100);
-fixture.fabric.setLinkCut(fixture.getWire("a-b").link().id(), false, ChainFixture.MS);
+    @ParameterizedTest
+    @ValueSource(strings = {"a b", "a parent"})
+    void stalledGroupLeavesARepairedPath(String groupIds) {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("c"), 500);
+        for (String id : groupIds.split(" ", -1)) {
+            fixture.cluster.getGroup(id).injectFault(Group.Fault.PAUSE, 2_000 * ChainFixture.MS, true);
+        }
+        fixture.cutLink("a-b");
+        fixture.runForMs(100);
+        fixture.fabric.setLinkCut(fixture.getWire("a-b").link().id(), false, ChainFixture.MS);
 
-fixture.repeatTask(1, () -> assertThat(fixture.isForwarding(flow)).isTrue());
-fixture.runForMs(4_000);
-}
+        fixture.repeatTask(1, () -> assertThat(fixture.isForwarding(flow)).isTrue());
+        fixture.runForMs(4_000);
+    }
 
-@Test
-void flowWithinACutOffSwitchKeepsItsEntryAtATakeover() {
+    @Test
+    void flowWithinACutOffSwitchKeepsItsEntryAtATakeover() {
         FlowSpec.Builder request = fixture.createFlow("a", "a");
         FlowSpec flow = fixture.putFlow(request.setDestination(ChainFixture.TWIN_ENDPOINT), 500);
         Host ingress = fixture.fabric.getEndpointSwitch(flow.getSource()).getHost();

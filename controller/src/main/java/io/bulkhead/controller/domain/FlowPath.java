@@ -33,8 +33,8 @@ final class FlowPath {
     /** The data plane was given it, so it is in no batch that has yet to reach the switch. */
     boolean wasProgrammed;
 
-/** Its ingress switch has been ready since it was programmed. */
-boolean isConfirmed;
+    /** Its ingress switch has been ready since it was programmed. */
+    boolean isConfirmed;
 
     /** Set once it has lost its entry. */
     @Nullable

@@ -79,8 +79,8 @@ final class IngressFlow {
     /** The ingress switch is unavailable, and may not have the paths of {@link #loggedStatus}. */
     boolean isStatusDeferred;
 
-/** A status follows when the ingress switch is ready. */
-boolean isAwaitingSwitch;
+    /** A status follows when the ingress switch is ready. */
+    boolean isAwaitingSwitch;
 
     /** A path of {@link #loggedStatus} has failed, and may never have reached the switch. A later status follows. */
     boolean isStatusObsolete;

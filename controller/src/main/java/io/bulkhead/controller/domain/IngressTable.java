@@ -314,21 +314,24 @@ final class IngressTable {
     }
 
     /** Returns whether the switch has had all of {@code paths}. A fence stops old paths, but confirms no new one. */
-private boolean confirmPaths(IngressFlow flow, List<FlowPath> paths) {
-boolean isReady = interior.network.isSwitchReady(flow.getIngressSwitch());
-boolean areConfirmed = true;
-for (FlowPath path : paths) {
-path.isConfirmed |= isReady;
-areConfirmed &= path.isConfirmed || path.isBroken;
-}
-if (!areConfirmed && !flow.isAwaitingSwitch) {
-flow.isAwaitingSwitch = true;
-interior.network.runWhenSettled(flow.getIngressSwitch(), true, () -> { flow.isAwaitingSwitch = false; markDirty(flow); });
-}
-return areConfirmed;
-}
+    private boolean confirmPaths(IngressFlow flow, List<FlowPath> paths) {
+        boolean isReady = interior.network.isSwitchReady(flow.getIngressSwitch());
+        boolean areConfirmed = true;
+        for (FlowPath path : paths) {
+            path.isConfirmed |= isReady;
+            areConfirmed &= path.isConfirmed || path.isBroken;
+        }
+        if (!areConfirmed && !flow.isAwaitingSwitch) {
+            flow.isAwaitingSwitch = true;
+            interior.network.runWhenSettled(flow.getIngressSwitch(), true, () -> {
+                flow.isAwaitingSwitch = false;
+                markDirty(flow);
+            });
+        }
+        return areConfirmed;
+    }
 
-private void deferStatusIfUnsettled(IngressFlow flow) {
+    private void deferStatusIfUnsettled(IngressFlow flow) {
         if (interior.network.areAllSwitchesReady()) {
             return;
         }

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
 import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
@@ -68,7 +67,8 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
                     throw new IllegalArgumentException("id " + id + " does not contain " + INTERIOR_MARKER);
                 });
         clocks = new DecisionClocks(fabric, cluster);
-        statuses = new StatusChecker(fabric, cluster, this, scheduler.getConditions().settings());
+        statuses = new StatusChecker(
+                fabric, cluster, this, scheduler.getConditions().settings());
         Host host = new Host(scheduler, "checker");
         host.repeat(SAMPLE_INTERVAL_NS, () -> {
             clocks.advanceClocks(SAMPLE_INTERVAL_NS);

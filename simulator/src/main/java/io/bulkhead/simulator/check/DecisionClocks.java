@@ -11,8 +11,8 @@ import java.util.Set;
 
 /** Measures the time in which a decision could travel to a domain's switches: every group on its way was healthy, and every switch connected. */
 final class DecisionClocks {
-/** The way of a decision that a domain makes itself, or that a group above it makes. */
-record Channel(String domainId, boolean isFromParent) {}
+    /** The way of a decision that a domain makes itself, or that a group above it makes. */
+    record Channel(String domainId, boolean isFromParent) {}
 
     private final Fabric fabric;
     private final Cluster cluster;
@@ -31,17 +31,22 @@ record Channel(String domainId, boolean isFromParent) {}
             }
         }
         boolean areParentsHealthy = cluster.areParentsHealthy();
-for (Group group : cluster.getGroups()) {
+        for (Group group : cluster.getGroups()) {
             if (group.isHealthy() && !impairedIds.contains(group.getId())) {
                 timesNs.merge(new Channel(group.getId(), false), durationNs, Long::sum);
-timesNs.merge(new Channel(group.getId(), true), areParentsHealthy ? durationNs : 0, Long::sum);
+                timesNs.merge(new Channel(group.getId(), true), areParentsHealthy ? durationNs : 0, Long::sum);
             }
         }
     }
 
-    long getTimeNs(Channel channel) { return timesNs.getOrDefault(channel, 0L); }
+    long getTimeNs(Channel channel) {
+        return timesNs.getOrDefault(channel, 0L);
+    }
 
-/** Returns whether a report of a failure would reach a group that decides. */
-boolean canReceiveReport(Channel channel) {
-return channel.isFromParent() ? cluster.hasReachableAncestor(channel.domainId()) : cluster.getGroup(channel.domainId()).hasReachableLeader(); }
+    /** Returns whether a report of a failure would reach a group that decides. */
+    boolean canReceiveReport(Channel channel) {
+        return channel.isFromParent()
+                ? cluster.hasReachableAncestor(channel.domainId())
+                : cluster.getGroup(channel.domainId()).hasReachableLeader();
+    }
 }

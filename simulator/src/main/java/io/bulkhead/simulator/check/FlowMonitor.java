@@ -1,15 +1,13 @@
 package io.bulkhead.simulator.check;
 
-import io.bulkhead.model.FlowState;
-
-import io.bulkhead.protocol.FlowRecord;
-
 import static io.bulkhead.simulator.check.Violation.Invariant.CONTAINMENT;
 import static io.bulkhead.simulator.check.Violation.Invariant.FAIL_STATIC;
 import static io.bulkhead.simulator.check.Violation.Invariant.WHOLE_PATH;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
@@ -89,7 +87,9 @@ final class FlowMonitor {
             if (!hasVersion(newActive, previous) && !hasVersion(newStandby, previous)) {
                 // A standby can lack an entry for one message while it becomes active.
                 getVersion(previous).isRemoved = previous.equals(active);
-if (ingress.isDown()) { getVersion(previous).setOpen(false); }
+                if (ingress.isDown()) {
+                    getVersion(previous).setOpen(false);
+                }
             }
         }
         active = newActive;
@@ -181,7 +181,7 @@ if (ingress.isDown()) { getVersion(previous).setOpen(false); }
 
     /** From now on, earlier requests excuse nothing, and a change of an installed flow's paths needs a request or a failure on them. */
     void markQuiescent(@Nullable FlowRecord record) {
-boolean isInstalled = record != null && record.getState() == FlowState.INSTALLED;
+        boolean isInstalled = record != null && record.getState() == FlowState.INSTALLED;
         FlowSpec spec = history.getLatestSpec();
         isBystander = record != null && isInstalled && !record.hasHealth();
         isRetired = active == null && (spec == null || !FlowKey.listKeys(spec).contains(key));

@@ -1,17 +1,15 @@
 package io.bulkhead.simulator.check;
 
-import java.util.stream.Stream;
-
-import io.bulkhead.simulator.check.DecisionClocks.Channel;
-
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
+import io.bulkhead.simulator.check.DecisionClocks.Channel;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.Walk;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** One version of a flow's path, and what the outages on it allow the controllers to do. */
 final class PathVersion {
@@ -65,23 +63,34 @@ final class PathVersion {
         return fabric.hasFailedSince(reference, firstSeenNs - MAX_COMMIT_DELAY_NS);
     }
 
-    void setOpen(boolean isOpen) { lastShutNs = isOpen ? Math.min(lastShutNs, scheduler.getNowNs()) : Long.MAX_VALUE;
+    void setOpen(boolean isOpen) {
+        lastShutNs = isOpen ? Math.min(lastShutNs, scheduler.getNowNs()) : Long.MAX_VALUE;
     }
 
     void recordOutages() {
         if (hasCurrentOutage()) {
-            streamChannels().filter(clocks::canReceiveReport).forEach(this::recordReport); } }
+            streamChannels().filter(clocks::canReceiveReport).forEach(this::recordReport);
+        }
+    }
 
-private void recordReport(Channel channel) { reportTimesNs.put(channel, clocks.getTimeNs(channel)); }
+    private void recordReport(Channel channel) {
+        reportTimesNs.put(channel, clocks.getTimeNs(channel));
+    }
 
-private Stream<Channel> streamChannels() { return reference.listDomains().stream().flatMap(id -> Stream.of(new Channel(id, false), new Channel(id, true))); }
+    private Stream<Channel> streamChannels() {
+        return reference.listDomains().stream().flatMap(id -> Stream.of(new Channel(id, false), new Channel(id, true)));
+    }
 
     /**
      * Returns whether {@code domainId} may shut the path before it has a replacement. A decision that was right when it
      * was made cannot be recalled from a stalled process or connection, so only the channel's clock counts after it.
      */
     boolean mayBeShutBy(String domainId) {
-        return hasCurrentOutage() || reportTimesNs.entrySet().stream().anyMatch(entry -> entry.getKey().domainId().equals(domainId) && clocks.getTimeNs(entry.getKey()) - entry.getValue() <= getMaxReportAgeNs()); }
+        return hasCurrentOutage()
+                || reportTimesNs.entrySet().stream()
+                        .anyMatch(entry -> entry.getKey().domainId().equals(domainId)
+                                && clocks.getTimeNs(entry.getKey()) - entry.getValue() <= getMaxReportAgeNs());
+    }
 
     boolean mayLosePackets() {
         return reference.listDomains().stream().anyMatch(this::mayBeShutBy);

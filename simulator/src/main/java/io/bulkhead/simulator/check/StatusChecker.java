@@ -1,11 +1,10 @@
 package io.bulkhead.simulator.check;
 
-import io.bulkhead.controller.Settings;
-
 import static io.bulkhead.simulator.check.Violation.Invariant.TRUE_STATUS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
 import com.google.common.collect.Lists;
+import io.bulkhead.controller.Settings;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
@@ -22,7 +21,7 @@ import java.util.Map;
 /** Checks TrueStatus: what the operator is told about a flow, against the switches' tables. */
 final class StatusChecker {
     /** For a change to pass up through the tiers, and be logged and published. */
-private static final long MAX_PUBLICATION_DELAY_NS = 5 * SECOND_NS / 2;
+    private static final long MAX_PUBLICATION_DELAY_NS = 5 * SECOND_NS / 2;
 
     /** An idle switch gets an echo request every 10 s, and has 3 s to answer. */
     private static final long MAX_SWITCH_SILENCE_NS = 15 * SECOND_NS;
@@ -41,8 +40,8 @@ private static final long MAX_PUBLICATION_DELAY_NS = 5 * SECOND_NS / 2;
 
     private final long maxDelayNs;
 
-StatusChecker(Fabric fabric, Cluster cluster, Checker checker, Settings settings) {
-maxDelayNs = settings.failoverGraceNs() + settings.deadlineNs() + MAX_PUBLICATION_DELAY_NS;
+    StatusChecker(Fabric fabric, Cluster cluster, Checker checker, Settings settings) {
+        maxDelayNs = settings.failoverGraceNs() + settings.deadlineNs() + MAX_PUBLICATION_DELAY_NS;
         this.fabric = fabric;
         this.cluster = cluster;
         this.checker = checker;
@@ -125,8 +124,9 @@ maxDelayNs = settings.failoverGraceNs() + settings.deadlineNs() + MAX_PUBLICATIO
             List<Walk> walks = checker.getMonitor(record.getSpec()).getWalks();
             boolean isWorking = !walks.isEmpty() && fabric.isWorking(walks.get(0));
             // It takes hundreds of packets to show that a loss has ended.
-FlowHealth.Level level = record.getHealth().getLevel();
-boolean isHealthTrue = level == FlowHealth.Level.OK || (level == FlowHealth.Level.DEGRADED && hasEverFailed(record));
+            FlowHealth.Level level = record.getHealth().getLevel();
+            boolean isHealthTrue =
+                    level == FlowHealth.Level.OK || (level == FlowHealth.Level.DEGRADED && hasEverFailed(record));
             if (!listVersions(record).equals(Lists.transform(walks, Walk::version))
                     || isForwarding(record) != isWorking
                     || (record.getState() == FlowState.INSTALLED && !isHealthTrue)) {
@@ -136,9 +136,12 @@ boolean isHealthTrue = level == FlowHealth.Level.OK || (level == FlowHealth.Leve
     }
 
     private boolean hasEverFailed(FlowRecord record) {
-return checker.listMonitors(record.getSpec()).stream().flatMap(monitor -> monitor.getWalks().stream()).anyMatch(walk -> fabric.hasFailedSince(walk, 0)); }
+        return checker.listMonitors(record.getSpec()).stream()
+                .flatMap(monitor -> monitor.getWalks().stream())
+                .anyMatch(walk -> fabric.hasFailedSince(walk, 0));
+    }
 
-private static List<Long> listVersions(FlowRecord record) {
+    private static List<Long> listVersions(FlowRecord record) {
         return Lists.transform(record.getPathsList(), PathRecord::getVersion);
     }
 

@@ -109,12 +109,14 @@ public final class Cluster {
     }
 
     /** Returns whether a group above {@code groupId} has a reachable leader. A replicated top group always counts. */
-public boolean hasReachableAncestor(String groupId) {
-String regionId = regionIds.get(groupId);
-return regionId == null ? replicatedParent != null || getGroup(Network.PARENT_GROUP).hasReachableLeader() : getGroup(regionId).hasReachableLeader() || hasReachableAncestor(regionId);
-}
+    public boolean hasReachableAncestor(String groupId) {
+        String regionId = regionIds.get(groupId);
+        return regionId == null
+                ? replicatedParent != null || getGroup(Network.PARENT_GROUP).hasReachableLeader()
+                : getGroup(regionId).hasReachableLeader() || hasReachableAncestor(regionId);
+    }
 
-/** Returns the inventory of the top group, and then those of the regions, by group ID. */
+    /** Returns the inventory of the top group, and then those of the regions, by group ID. */
     public Map<String, ParentInventory> getParentInventories() {
         return parentInventories;
     }

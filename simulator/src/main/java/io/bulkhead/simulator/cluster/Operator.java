@@ -173,12 +173,13 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
             return;
         }
         if (outcome.getCode() == Outcome.Code.FLOW_LIMIT) {
-// A liar can claim to have no room for its own flows. The parent stores that answer under the request's key.
-GatewayMessage.Builder retry = queue.remove().toBuilder();
-retry.getCallerBuilder().setIdempotencyKey(++lastRequestId);
-queue.addFirst(retry.build());
-}
-if (outcome.getCode() == Outcome.Code.OVERLOADED || outcome.getCode() == Outcome.Code.FLOW_LIMIT) {
+            // A liar can claim to have no room for its own flows. The parent stores that answer under the request's
+            // key.
+            GatewayMessage.Builder retry = queue.remove().toBuilder();
+            retry.getCallerBuilder().setIdempotencyKey(++lastRequestId);
+            queue.addFirst(retry.build());
+        }
+        if (outcome.getCode() == Outcome.Code.OVERLOADED || outcome.getCode() == Outcome.Code.FLOW_LIMIT) {
             GatewayMessage request = queue.element();
             scheduler.schedule(OVERVIEW_INTERVAL_NS, () -> send(request));
             return;

@@ -46,6 +46,7 @@ public final class Fabric {
     private final long[] extraLatenciesNs;
 
     private double controlFrameFaultRate;
+    private BiPredicate<Wire, Frame> controlFrameFilter = (wire, frame) -> true;
     private BiPredicate<Wire, Frame> frameFilter = (wire, frame) -> true;
 
     /** The packet that a switch is forwarding; null for a controller's frame. */
@@ -125,6 +126,11 @@ public final class Fabric {
         frameFilter = filter;
     }
 
+    /** Sets which frames between neighbouring controllers enter a link. */
+    public void setControlFrameFilter(BiPredicate<Wire, Frame> filter) {
+        controlFrameFilter = filter;
+    }
+
     /** Sends a frame that no table produced. */
     public void injectFrame(Wire wire, byte[] bytes) {
         sendFrame(wire, new Frame(bytes), null, 0);
@@ -196,11 +202,13 @@ public final class Fabric {
     }
 
     /** As {@link #wasDownSince}, but a lie counts too. */
-public boolean hasFailedSince(Walk walk, long sinceNs) {
-return wasDownSince(walk, sinceNs) || walk.ingress().lastLieNs >= sinceNs || walk.wires().stream().anyMatch(wire -> wire.to().lastLieNs >= sinceNs);
-}
+    public boolean hasFailedSince(Walk walk, long sinceNs) {
+        return wasDownSince(walk, sinceNs)
+                || walk.ingress().lastLieNs >= sinceNs
+                || walk.wires().stream().anyMatch(wire -> wire.to().lastLieNs >= sinceNs);
+    }
 
-private boolean wasDownSince(Wire wire, long sinceNs) {
+    private boolean wasDownSince(Wire wire, long sinceNs) {
         return !isUp(wire) || lastCutNs[wire.index() / 2] >= sinceNs || wire.to().lastDownNs >= sinceNs;
     }
 
@@ -297,7 +305,7 @@ private boolean wasDownSince(Wire wire, long sinceNs) {
             } else if (frame.getEthType() == Frame.ETH_TYPE_MPLS) {
                 // A probe shares the fate of data, or the parent would rightly take the link for a blackhole.
                 sendFrame(wire, frame, null, 0);
-            } else {
+            } else if (controlFrameFilter.test(wire, frame)) {
                 sendControlFrame(wire, frame);
             }
         }

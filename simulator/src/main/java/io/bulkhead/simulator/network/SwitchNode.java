@@ -36,9 +36,8 @@ public final class SwitchNode {
     boolean isDown;
     long lastDownNs = Long.MIN_VALUE;
 
-    
-/** The end of its domain's last lie; the largest value while that lasts. */
-long lastLieNs = Long.MIN_VALUE;
+    /** The end of its domain's last lie; the largest value while that lasts. */
+    long lastLieNs = Long.MIN_VALUE;
 
     private @Nullable Behavior behavior;
     private final Int2IntMap swappedPorts = new Int2IntArrayMap();
@@ -70,7 +69,8 @@ long lastLieNs = Long.MIN_VALUE;
     }
 
     /** Notes that its domain is honest again, and that the damage has been repaired. */
-    public void markRecovered(long nowNs) { lastLieNs = Math.min(lastLieNs, nowNs);
+    public void markRecovered(long nowNs) {
+        lastLieNs = Math.min(lastLieNs, nowNs);
     }
 
     /** Returns whether a controller could reach it. */
@@ -81,7 +81,9 @@ long lastLieNs = Long.MIN_VALUE;
     /** Sets what its domain does from now on; null makes it honest. */
     public void setBehavior(@Nullable Behavior newBehavior) {
         behavior = newBehavior;
-        if (newBehavior != null) { markCompromised(); }
+        if (newBehavior != null) {
+            markCompromised();
+        }
     }
 
     /** Returns whether it drops a probe or a data packet that has crossed its domain and is about to leave. */

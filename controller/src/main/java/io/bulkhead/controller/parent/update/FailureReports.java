@@ -1,7 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import java.util.LinkedHashMap;
-
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
@@ -11,7 +9,7 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.protocol.FlowHealth;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,12 +31,12 @@ public final class FailureReports {
     /** One request to repeat the failures, and the routes in doubt. */
     private static final class Query {
         final Child child;
-final Session session;
+        final Session session;
         final long sequence;
         final List<Route> routes = new ArrayList<>();
 
         Query(Child child, Session session, long sequence) {
-this.child = child;
+            this.child = child;
             this.session = session;
             this.sequence = sequence;
         }
@@ -104,14 +102,17 @@ this.child = child;
     }
 
     /** Asks a new session about the routes for which the last one gave no answer. */
-void repeatQueries(Child child) {
-for (Map.Entry<Route, Query> entry : queriesByRoute.entrySet()) {
-if (entry.getValue().child.equals(child)) { entry.setValue(getQuery(child)); entry.getValue().routes.add(entry.getKey()); }
-}
-}
+    void repeatQueries(Child child) {
+        for (Map.Entry<Route, Query> entry : queriesByRoute.entrySet()) {
+            if (entry.getValue().child.equals(child)) {
+                entry.setValue(getQuery(child));
+                entry.getValue().routes.add(entry.getKey());
+            }
+        }
+    }
 
-private Query getQuery(Child child) {
-Session session = Objects.requireNonNull(child.getSession());
+    private Query getQuery(Child child) {
+        Session session = Objects.requireNonNull(child.getSession());
         long sequence = session.getOutbox().setRepeatsFailures(true).getSequence();
         if (lastQuery == null || lastQuery.session != session || lastQuery.sequence != sequence) {
             Query query = new Query(child, session, sequence);

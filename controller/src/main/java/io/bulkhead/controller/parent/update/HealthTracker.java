@@ -38,7 +38,8 @@ final class HealthTracker {
 
     void checkChildren(long nowNs) {
         // Most children being silent looks like congestion without end.
-long maxLagNs = context.settings.failoverGraceNs() + Math.min(context.parent.deadlines().getCongestionNs(), context.settings.deadlineNs());
+        long maxLagNs = context.settings.failoverGraceNs()
+                + Math.min(context.parent.deadlines().getCongestionNs(), context.settings.deadlineNs());
         for (Child child : context.children.getAll()) {
             Session session = child.getSession();
             boolean isSilent = session == null

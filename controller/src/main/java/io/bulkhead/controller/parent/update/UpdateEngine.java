@@ -89,7 +89,7 @@ public final class UpdateEngine {
 
     public void onSessionOpened(Child child, Session session, Hello hello, long nowNs) {
         synchronizer.synchronize(child, session, hello, nowNs);
-failureReports.repeatQueries(child);
+        failureReports.repeatQueries(child);
     }
 
     /** The child's holds end with its session, so the updates that rely on them start again. */
