@@ -21,7 +21,7 @@ public interface EmulatedNetwork extends AutoCloseable {
         /** Drops the flows' packets, and forwards probes. */
         DROP_DATA,
         DROP_ALL,
-        /** Forwards them, and with every flow's packet sends full-size copies, which exceed the reserved rate. */
+        /** Forwards them, and fills each boundary link with copies, which exceed the reserved rates. */
         REPLAY
     }
 
