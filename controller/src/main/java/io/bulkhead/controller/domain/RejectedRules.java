@@ -75,6 +75,10 @@ final class RejectedRules {
         if (flow == null || path == null || path.isBroken) {
             return;
         }
+        // Only the rate or the queue of a working path was rejected, and a new entry would be rejected too.
+        if (rule.isModification() && !rule.isFull() && flow.replacedPaths.isEmpty()) {
+            return;
+        }
         if (rule.isModification() || !rule.isFull()) {
             context.admission.startBackoff(flow, rule.isFull());
         }

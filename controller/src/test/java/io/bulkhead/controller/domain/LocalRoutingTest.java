@@ -43,6 +43,19 @@ class LocalRoutingTest {
     }
 
     @Test
+    void keepsPathWhoseNewQueueTheSwitchRejects() {
+        domain.apply(createLocalIngress(KEY, 1, 100));
+        IngressRule rule = domain.getRule(KEY);
+        RuleId id = new RuleId.IngressId(createMatch(KEY), rule.active().version());
+        List<RejectedRule> rules = List.of(new RejectedRule(id, "BAD_ACTION/BAD_QUEUE", false, true));
+
+        domain.dataPlane.getListener().onSwitchCapacity(0, new SwitchCapacity(100, 100, 100, 100, rules));
+        domain.settle();
+
+        assertThat(domain.getRule(KEY)).isEqualTo(rule);
+    }
+
+    @Test
     void keepsOldRevisionWhileSwitchRejectsItsReplacement() {
         domain.apply(createLocalIngress(KEY, 1, 100));
         IngressRule oldRule = domain.getRule(KEY);
