@@ -22,6 +22,8 @@ import io.bulkhead.controller.parent.state.RequestEditor;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.RuleId;
+import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
@@ -99,7 +101,12 @@ class ArchitectureTest {
                         .and(describe(
                                 "are implementations",
                                 not(belongToAnyOf(
-                                        DataPlane.class, LeaderLog.class, StoreContents.class, Write.class)))))
+                                        DataPlane.class,
+                                        RuleId.class,
+                                        SwitchCapacity.class,
+                                        LeaderLog.class,
+                                        StoreContents.class,
+                                        Write.class)))))
                 .check(CLASSES);
     }
 
