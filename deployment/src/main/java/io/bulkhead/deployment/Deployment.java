@@ -1,4 +1,7 @@
 package io.bulkhead.deployment;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.Set;
 
 import io.bulkhead.deployment.inventory.InventoryNumbers;
 import io.bulkhead.model.DomainEntry;
@@ -22,6 +25,8 @@ import java.util.stream.Stream;
 public record Deployment(Path root) {
     public static final int DEFAULT_GATEWAY_COUNT = 2;
 
+static final String CONTRACT_SUFFIX = ".contract.json";
+
     /**
      * Writes a new deployment to {@code root}, which may exist but must not hold one. A domain of {@code flat} that
      * is not in {@code domains} is external, and gets a {@link DomainBoundary} instead of directories.
@@ -38,7 +43,8 @@ public record Deployment(Path root) {
             throws IOException {
         Deployment deployment = checkUnused(root);
         DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
-        hierarchy.splitInventory(flat).forEach((group, inventory) -> {
+        Set<String> ownDomains = domains.stream().map(DomainInventory::getId).collect(Collectors.toSet());
+hierarchy.splitInventory(deployment.replaceExternalContracts(flat, id -> !ownDomains.contains(id))).forEach((group, inventory) -> {
             if (group.equals(Identity.PARENT_GROUP)) {
                 writer.planParent(inventory, gatewayCount);
             } else {
@@ -69,6 +75,7 @@ public record Deployment(Path root) {
                 false);
         writer.writeFiles((identity, hosts, directory) -> SigningRequests.create(
                 identity, directory.resolve(PemFiles.NEXT_KEY), deployment.getRequestFile(identity.name())));
+deployment.writeOwnContract(inventory);
         return deployment;
     }
 
@@ -102,7 +109,35 @@ public record Deployment(Path root) {
                 DomainBoundary.extract(flat, domain, parentGroup, readParentAddresses(parentGroup)));
     }
 
-    /** Returns the directory of the process that {@link ProcessNames} calls {@code name}. */
+    /** In an external domain's deployment, writes the contract that it sends to the parent's operator. */
+public void writeOwnContract(DomainInventory inventory) throws IOException {
+JsonFiles.write(getOwnContractFile(inventory.getId()), DomainContract.fromInventory(inventory));
+}
+
+/** Keeps the contract that came with the signing requests in {@code directory}, and returns whether it is new. */
+public boolean importContract(String domain, Path directory) throws IOException {
+Path source = directory.resolve(domain + CONTRACT_SUFFIX);
+Path target = getContractFile(domain);
+// A renewal of certificates must not change a contract.
+if (!Files.exists(source) || Files.exists(target)) { return false; }
+JsonFiles.write(target, DomainContract.readFile(source, domain));
+return true;
+}
+
+/** The network file lacks the interior of an external domain, so only the contract that it supplied counts. */
+public ParentInventory replaceExternalContracts(ParentInventory flat, Predicate<String> isExternal) throws IOException {
+ParentInventory.Builder inventory = flat.toBuilder();
+for (DomainEntry.Builder domain : inventory.getDomainsBuilderList()) {
+if (isExternal.test(domain.getId())) {
+Path file = getContractFile(domain.getId());
+domain.clearContract();
+if (Files.exists(file)) { domain.setContract(DomainContract.readFile(file, domain.getId()).toMessage()); }
+}
+}
+return inventory.build();
+}
+
+/** Returns the directory of the process that {@link ProcessNames} calls {@code name}. */
     public ProcessDirectory getProcess(String name) {
         return new ProcessDirectory(root.resolve(name));
     }
@@ -165,7 +200,11 @@ public record Deployment(Path root) {
         return root.resolve("boundaries").resolve(domain + ".json");
     }
 
-    public Path getRequestFile(String process) {
+    public Path getContractFile(String domain) { return root.resolve("contracts").resolve(domain + CONTRACT_SUFFIX); }
+
+public Path getOwnContractFile(String domain) { return root.resolve("requests").resolve(domain + CONTRACT_SUFFIX); }
+
+public Path getRequestFile(String process) {
         return root.resolve("requests").resolve(process + ".csr");
     }
 

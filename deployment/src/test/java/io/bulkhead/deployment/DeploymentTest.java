@@ -1,4 +1,5 @@
 package io.bulkhead.deployment;
+import io.bulkhead.model.network.Contracts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -171,6 +172,11 @@ final class DeploymentTest {
         assertThat(replica.readDomainInventory().getSwitchesCount()).isEqualTo(2);
         assertThat(replica.readDomainInventory().getEndpoints(0).getNumber()).isEqualTo(1);
         assertThat(utility.listProcessNames()).noneMatch(name -> name.contains("carrier"));
+
+assertThat(Contracts.listUncoveredChildren(utility.getProcess("controller-parent-1").readParentInventory())).containsExactly("carrier");
+assertThat(utility.importContract("carrier", carrier.root().resolve("requests"))).isTrue();
+assertThat(utility.importContract("carrier", carrier.root().resolve("requests"))).isFalse();
+assertThat(utility.replaceExternalContracts(split.parent(), "carrier"::equals).getDomains(1).getContract()).isEqualTo(Contracts.computeDomainContract(replica.readDomainInventory()));
     }
 
     @Test

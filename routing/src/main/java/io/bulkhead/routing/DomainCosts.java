@@ -9,7 +9,10 @@ import io.bulkhead.protocol.CostAdvertisement;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** A validated advertisement. Immutable. A port or an endpoint that it omits is unreachable. */
+/**
+ * A validated advertisement, raised to the floors of the domain's contract.
+ * Immutable. A port or an endpoint that it omits is unreachable.
+ */
 public final class DomainCosts {
     /** A square matrix over the domain's port indexes. */
     final int[] portLatenciesUs;
@@ -127,7 +130,7 @@ public final class DomainCosts {
             for (int exitIndex : portIndexes) {
                 int latencyUs = Latency.clampLatency(advertisement.getPortLatenciesUs(position++));
                 topology.checkLatency(domain, entryIndex, exitIndex, latencyUs);
-                matrix[entryIndex * portCount + exitIndex] = latencyUs;
+                matrix[entryIndex * portCount + exitIndex] = Math.max(latencyUs, topology.getContract(domain).getFloorUs(entryIndex, exitIndex));
             }
         }
         return matrix;

@@ -129,7 +129,7 @@ class BehaviorTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void impossibleCostsAttractFlowOnlyWithoutSites(boolean hasSites) {
+    void impossibleCostsAttractNoFlowAndAreProvedBySites(boolean hasSites) {
         Network network = createDiamond(SLOW_US, 1);
         // Light needs 3.7 ms for the 10 degrees between the switches of b.
         List<Switch> located = network.switches().stream()
@@ -145,14 +145,14 @@ class BehaviorTest {
         fixture.falsifyCosts("b");
         fixture.putFlow(FLOW, 1_000);
 
-        assertThat(fixture.isRoutedThrough(FLOW, hasSites ? "c" : "b")).isTrue();
+        assertThat(fixture.isRoutedThrough(FLOW, "c")).isTrue();
+assertThat(fixture.getDomainStatus("b").getState()).isEqualTo(hasSites ? TrustState.QUARANTINED : TrustState.HEALTHY);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void plausibleCostsKeepFlowOnlyWithoutAudits(boolean hasAudits) {
-        ContainmentFixture fixture = new ContainmentFixture(createDiamond(SLOW_US, 1));
-        if (!hasAudits) {
+        ContainmentFixture fixture = ContainmentFixture.createWithHiddenDelay(createDiamond(SLOW_US, 1)); if (!hasAudits) {
             forgeProbeArrivals(fixture);
         }
         fixture.ignoreLatencyLimits("b");
@@ -168,7 +168,7 @@ class BehaviorTest {
     @ParameterizedTest
     @ValueSource(ints = {12_000, 20_000})
     void falseLatencyIsDetected(int realLatencyUs) {
-        ContainmentFixture fixture = new ContainmentFixture(createDiamond(realLatencyUs, 1));
+        ContainmentFixture fixture = ContainmentFixture.createWithHiddenDelay(createDiamond(realLatencyUs, 1));
         fixture.ignoreLatencyLimits("b");
         fixture.falsifyCosts("b");
         FlowSpec flow = FLOW.toBuilder().setMaxLatencyUs(4_000).build();

@@ -1,4 +1,5 @@
 package io.bulkhead.simulator;
+import io.bulkhead.model.network.Link;
 
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
@@ -49,7 +50,19 @@ final class ContainmentFixture {
         simulation = Simulation.start(scheduler, network, regionIds, liar, ParentMode.MODEL);
     }
 
-    /** Domains a and e, joined through b by {@code linkCount} links on each side, and through c in 3 ms. */
+    /** The inventory, and so the contract, gives each interior link of domain b 1 us. The wires keep their latency. */
+static ContainmentFixture createWithHiddenDelay(Network real) {
+List<Link> links = real.links().stream().map(link -> isInDomainB(real, link) ? new Link(link.id(), link.a(), link.b(), 1, link.capacityKbps(), link.srlgs(), link.portA(), link.portB()) : link).toList();
+ContainmentFixture fixture = new ContainmentFixture(new Network(real.domains(), real.switches(), links, real.endpoints()));
+for (Wire wire : fixture.simulation.fabric().getWires()) {
+fixture.simulation.fabric().setExtraLatency(wire, 1_000L * (real.getLink(wire.link().id()).latencyUs() - wire.link().latencyUs()));
+}
+return fixture;
+}
+
+static boolean isInDomainB(Network network, Link link) { return !network.isBoundary(link) && network.getSwitch(link.a()).domain().equals("b"); }
+
+/** Domains a and e, joined through b by {@code linkCount} links on each side, and through c in 3 ms. */
     static Network createDiamond(int latencyOfBUs, int linkCount) {
         NetworkBuilder builder = new NetworkBuilder();
         List<Switch> source = builder.addDomain("a", 2);
@@ -91,7 +104,7 @@ final class ContainmentFixture {
     }
 
     private static Report.Builder lowerLatencies(Report report) {
-        Report.Builder lowered = report.toBuilder();
+        Report.Builder lowered = report.toBuilder().clearFindings();
         if (report.hasCosts()) {
             lowered.getCostsBuilder()
                     .clearPortLatenciesUs()

@@ -1,4 +1,7 @@
 package io.bulkhead.simulator;
+import io.bulkhead.model.network.Network;
+import java.util.List;
+import io.bulkhead.protocol.TrustState;
 
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
@@ -26,6 +29,19 @@ class DeadlineEvasionTest {
     }
 
     @Test
+    void plausibleCostsAttractNoFlow() {
+        Network network = createDiamond(4_000, 1);
+        ContainmentFixture fixture = new ContainmentFixture(network);
+        fixture.simulation.cluster().setLie("b", Optional.of(Lie.of(Behavior.FALSE_COSTS, Lie.Costs.PLAUSIBLE, network, List.of("b"))));
+        fixture.runForMs(100);
+
+        fixture.putFlow(FLOW, 1_000);
+
+        assertThat(fixture.getDomainStatus("b").getState()).isEqualTo(TrustState.HEALTHY);
+        assertThat(fixture.isRoutedThrough(FLOW, "c")).isTrue();
+    }
+
+@Test
     void ownFlowStallHoldsOnlyFlowsThatEndInTheLiar() {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
         FlowSpec own = createFlow(2, "a", "b");

@@ -1,4 +1,5 @@
 package io.bulkhead.cli.deployment;
+import io.bulkhead.model.DomainInventory;
 
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.DomainBoundary;
@@ -48,6 +49,8 @@ final class NetworkApplyCommand implements Callable<Integer> {
     @Mixin
     private PlacementOptions placement;
 
+private @Nullable DomainInventory externalInventory;
+
     @Override
     public Integer call() throws IOException {
         Network network = NetworkChecks.readNetwork(networkFile);
@@ -59,10 +62,15 @@ final class NetworkApplyCommand implements Callable<Integer> {
             update.getChanges()
                     .forEach((group, changes) -> changes.forEach(change -> output.println(group + ": " + change)));
             update.getNewDomainIds().forEach(domain -> output.println(domain + ": write its directories"));
-            update.check();
+            update.listDomainsWithoutContract().forEach(domain -> output.println("Warning: " + domain + " has ports without a contract. Save its latest as " + deployment.getContractFile(domain) + ", and apply again."));
+update.check();
             if (isConfirmed) {
                 update.apply(hosts);
                 NetworkFile.write(network, deployment.getNetworkFile());
+if (externalInventory != null) {
+deployment.writeOwnContract(externalInventory);
+output.println("Send " + deployment.getOwnContractFile(externalInventory.getId()) + " to the parent's operator.");
+}
             }
             if (update.getChanges().isEmpty() && update.getNewDomainIds().isEmpty()) {
                 output.println("No changes.");
@@ -77,7 +85,8 @@ final class NetworkApplyCommand implements Callable<Integer> {
         Inventories split = InitCommand.splitNetwork(network);
         if (boundaryFile != null) {
             DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
-            update.planDomain(boundary.selectInventory(split.domains()), boundary);
+            externalInventory = boundary.selectInventory(split.domains());
+update.planDomain(externalInventory, boundary);
         } else if (deployment.hasGroup(Network.PARENT_GROUP)) {
             update.planNetwork(split, Hierarchy.fromNetwork(network), placement.getExternalDomains(network));
         } else {

@@ -1,4 +1,9 @@
 package io.bulkhead.cli.deployment;
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.Contracts;
+import io.bulkhead.model.DomainEntry;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
@@ -30,27 +35,18 @@ final class NetworkChecks {
     private static final int MAX_LISTED_COUNT = 20;
 
     private final Network network;
-    private final ListMultimap<String, Link> interiorLinksBySwitch = ArrayListMultimap.create();
-    private final SetMultimap<String, Switch> borderSwitchesByDomain = LinkedHashMultimap.create();
-    private final List<String> errors = new ArrayList<>();
+    
+    private final Set<String> errors = new LinkedHashSet<>();
 
     private NetworkChecks(Network network) {
         this.network = network;
-        for (Link link : network.links()) {
-            for (Switch end : List.of(network.getSwitch(link.a()), network.getSwitch(link.b()))) {
-                if (!network.isBoundary(link)) {
-                    interiorLinksBySwitch.put(end.id(), link);
-                } else if (end.location() != null) {
-                    borderSwitchesByDomain.put(end.domain(), end);
-                }
-            }
-        }
+        
     }
 
     static Network readNetwork(Path file) throws IOException {
         NetworkChecks checks = new NetworkChecks(NetworkFile.read(file));
         checks.network.endpoints().forEach(checks::checkAddress);
-        checks.borderSwitchesByDomain.values().forEach(checks::checkCoordinates);
+        Inventories.split(checks.network, () -> 0).parent().getDomainsList().forEach(checks::checkCoordinates);
         if (!checks.errors.isEmpty()) {
             throw new IllegalArgumentException(
                     file + ": " + String.join("\n  ", Iterables.limit(checks.errors, MAX_LISTED_COUNT)));
@@ -69,37 +65,28 @@ final class NetworkChecks {
     }
 
     /** The parent would take a latency below that of light for a lie, and quarantine the domain. */
-    private void checkCoordinates(Switch from) {
-        Map<String, Long> latenciesUs = computeLatenciesUs(from.id());
-        for (Switch to : borderSwitchesByDomain.get(from.domain())) {
-            long latencyUs = latenciesUs.getOrDefault(to.id(), Long.MAX_VALUE);
-            int lightLatencyUs = SpeedOfLight.computeLatencyUs(createSite(from), createSite(to));
-            if (latencyUs < lightLatencyUs && from.id().compareTo(to.id()) < 0) {
-                errors.add("switches " + from.id() + " and " + to.id() + ": their links take " + latencyUs
-                        + " us, but light takes " + lightLatencyUs
-                        + " us between their coordinates; check whether latitude and longitude are swapped");
-            }
-        }
-    }
+    private void checkCoordinates(DomainEntry domain) {
+for (String entryId : domain.getContract().getLinkIdsList()) {
+for (String exitId : domain.getContract().getLinkIdsList()) {
+Switch from = getBorderSwitch(domain, entryId);
+Switch to = getBorderSwitch(domain, exitId);
+if (from.location() != null && to.location() != null && from.id().compareTo(to.id()) < 0) {
+checkLatency(from, to, Contracts.getFloorUs(domain.getContract(), entryId, exitId));
+} } } }
 
-    private Map<String, Long> computeLatenciesUs(String source) {
-        Map<String, Long> latenciesUs = new HashMap<>();
-        Queue<Map.Entry<String, Long>> queue = new PriorityQueue<>(Map.Entry.comparingByValue());
-        queue.add(Map.entry(source, 0L));
-        while (!queue.isEmpty()) {
-            Map.Entry<String, Long> nearest = queue.remove();
-            if (latenciesUs.putIfAbsent(nearest.getKey(), nearest.getValue()) == null) {
-                for (Link link : interiorLinksBySwitch.get(nearest.getKey())) {
-                    queue.add(Map.entry(
-                            link.a().equals(nearest.getKey()) ? link.b() : link.a(),
-                            nearest.getValue() + link.latencyUs()));
-                }
-            }
-        }
-        return latenciesUs;
-    }
+private void checkLatency(Switch from, Switch to, int latencyUs) {
+int lightLatencyUs = SpeedOfLight.computeLatencyUs(createSite(from), createSite(to));
+if (latencyUs < lightLatencyUs) {
+errors.add("switches " + from.id() + " and " + to.id() + ": their links take " + latencyUs + " us, but light takes "
+ + lightLatencyUs + " us between their coordinates; check whether latitude and longitude are swapped");
+} }
 
-    private static Site createSite(Switch element) {
+private Switch getBorderSwitch(DomainEntry domain, String linkId) {
+Link link = network.getLink(linkId);
+return network.getSwitch(network.getSwitch(link.a()).domain().equals(domain.getId()) ? link.a() : link.b());
+}
+
+private static Site createSite(Switch element) {
         Location location = Objects.requireNonNull(element.location());
         return Site.newBuilder()
                 .setLatitude(location.latitude())

@@ -1,4 +1,6 @@
 package io.bulkhead.deployment.administration;
+import io.bulkhead.model.network.Contracts;
+import java.util.function.Predicate;
 
 import static io.bulkhead.transport.Identity.PARENT_GROUP;
 
@@ -55,8 +57,8 @@ public final class NetworkUpdate implements AutoCloseable {
             throws IOException {
         hierarchy = newHierarchy;
         Map<String, ParentInventory> previousByGroup = fetchParentInventories();
-        flat = InventoryNumbers.renumberParent(
-                split.parent(), InventoryNumbers.collectElements(previousByGroup.values()));
+        Predicate<String> isExternal = id -> !deployment.hasGroup(id) && (newExternalDomains.contains(id) || Files.exists(deployment.getBoundaryFile(id)));
+flat = InventoryNumbers.renumberParent(deployment.replaceExternalContracts(split.parent(), isExternal), InventoryNumbers.collectElements(previousByGroup.values()));
         List<Step> lastSteps = new ArrayList<>();
         hierarchy.splitInventory(flat).forEach((group, next) -> {
             ParentInventory previous = Objects.requireNonNull(previousByGroup.get(group));
@@ -70,7 +72,7 @@ public final class NetworkUpdate implements AutoCloseable {
             DomainBoundary boundary = DomainBoundary.extract(flat, id, hierarchy.getParentGroup(id), List.of());
             if (deployment.hasGroup(id)) {
                 planDomain(domain, boundary);
-            } else if (newExternalDomains.contains(id) || Files.exists(deployment.getBoundaryFile(id))) {
+            } else if (isExternal.test(id)) {
                 externalDomains.add(id);
             } else {
                 newDomains.add(InventoryNumbers.renumberDomain(domain, domain, boundary));
@@ -106,7 +108,10 @@ public final class NetworkUpdate implements AutoCloseable {
         return newDomains.stream().map(DomainInventory::getId).toList();
     }
 
-    /** Throws if a group would refuse its change. */
+    /** Returns the IDs of the external domains whose contract is missing, or lacks a port. */
+public List<String> listDomainsWithoutContract() { return Contracts.listUncoveredChildren(flat); }
+
+/** Throws if a group would refuse its change. */
     public void check() throws IOException {
         for (Step step : dryRuns) {
             getClient(step.group).applyInventory(step.expected, step.inventory, true);

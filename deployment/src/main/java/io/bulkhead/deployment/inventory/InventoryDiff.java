@@ -16,7 +16,7 @@ import java.util.TreeSet;
 
 /** Compares two inventories of one group, in which the same element has the same number. */
 public final class InventoryDiff {
-    private static final Set<String> DESCRIPTIVE_FIELDS = Set.of("kind", "site_a", "site_b");
+    private static final Set<String> DESCRIPTIVE_FIELDS = Set.of("kind", "contract", "site_a", "site_b");
     private static final String CAPACITY_FIELD = "capacity_kbps";
 
     private record Key(Kind kind, String id) {}

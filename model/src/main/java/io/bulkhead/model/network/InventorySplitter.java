@@ -52,6 +52,7 @@ final class InventorySplitter {
             }
         }
         network.endpoints().forEach(this::addEndpoint);
+for (DomainEntry.Builder domain : parent.getDomainsBuilderList()) { domain.setContract(Contracts.computeDomainContract(domains.get(domain.getNumber()))); }
         return new Inventories(
                 parent.build(),
                 domains.stream().map(DomainInventory.Builder::build).toList());

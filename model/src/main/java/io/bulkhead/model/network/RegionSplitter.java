@@ -80,7 +80,7 @@ public final class RegionSplitter {
         return regionId.equals(groupId) ? id : findChildId(groupId, regionId);
     }
 
-    private static DomainEntry createChild(String id, List<DomainEntry> members) {
+    private DomainEntry createChild(String id, List<DomainEntry> members) {
         if (members.get(0).getId().equals(id)) {
             return members.get(0);
         }
@@ -88,7 +88,7 @@ public final class RegionSplitter {
                 .setNumber(
                         members.stream().mapToInt(DomainEntry::getNumber).min().orElseThrow())
                 .setId(id)
-                .setKind(REGION_KIND)
+                .setKind(REGION_KIND).setContract(Contracts.computeRegionContract(members, flat.getBoundaryLinksList()))
                 .addAllMemberDomains(members.stream().map(DomainEntry::getId).toList())
                 .build();
     }

@@ -1,4 +1,8 @@
 package io.bulkhead.controller.parent.child;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.bulkhead.model.network.Contracts;
+import java.util.List;
 
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.CostAdvertisement;
@@ -16,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the children say of their ports and costs, cross-checked, and the view of it that searches use. */
 public final class AbstractNetwork {
-    /** Each applied change discards the searches' caches, so each domain gets only a share of them. */
+    private static final Logger LOG = LoggerFactory.getLogger(AbstractNetwork.class);
+
+/** Each applied change discards the searches' caches, so each domain gets only a share of them. */
     private static final int CHANGE_BURST_COUNT = 32;
 
     private static final long CHANGE_INTERVAL_NS = 100 * Timing.MS;
@@ -84,7 +90,9 @@ public final class AbstractNetwork {
         this.children = children;
         this.trust = trust;
         this.changes = changes;
-        claims = new Claims[topology.getDomainCount()];
+        List<String> uncoveredChildren = Contracts.listUncoveredChildren(topology.getInventory());
+if (!uncoveredChildren.isEmpty()) { LOG.warn("{} have ports without a contract, so their false costs could attract flows; run 'bulkhead network apply'", uncoveredChildren); }
+claims = new Claims[topology.getDomainCount()];
         Arrays.setAll(claims, domain -> new Claims(nowNs));
         costs = new DomainCosts[claims.length];
         ports = new PortStatus[topology.getDirectedLinkCount()];
