@@ -62,7 +62,9 @@ public final class ApiRequest {
         return text.equals("true");
     }
 
-    /** May be called on any thread. */
+    public int getBodyLength() { return body.length; }
+
+/** May be called on any thread. */
     public JsonNode parseBody() {
         return Json.parseBody(body);
     }

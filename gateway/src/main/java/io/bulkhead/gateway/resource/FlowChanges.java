@@ -1,4 +1,5 @@
 package io.bulkhead.gateway.resource;
+import java.util.function.Supplier;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Creates, replaces and deletes flows, singly and in batches. */
 public final class FlowChanges {
     private static final int MAX_BATCH_SIZE = 5_000;
-    private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)([0-9]{1,18})\\1");
+    
+/** About 10 full batches. More are refused unparsed, so that refusals take little CPU time from the admitted ones. */
+private static final int MAX_BATCH_BYTES_IN_PROGRESS = 12 << 20;
+
+private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)([0-9]{1,18})\\1");
 
     private record Acknowledgement(String id, long revision) {}
 
@@ -53,6 +58,7 @@ public final class FlowChanges {
 
     private final ParentLink parent;
     private final ChangeSender sender;
+private int batchBytesInProgress;
 
     public FlowChanges(ParentLink parent, ChangeSender sender) {
         this.parent = parent;
@@ -120,9 +126,13 @@ public final class FlowChanges {
     }
 
     private Future<?> submitBatch(ApiRequest request) {
-        return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run")))
+        if (batchBytesInProgress + request.getBodyLength() > MAX_BATCH_BYTES_IN_PROGRESS) { throw new ProblemException(429, "the gateway has " + batchBytesInProgress + " bytes of batches in progress"); }
+batchBytesInProgress += request.getBodyLength();
+return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run")))
                 .compose(batch -> sender.submitFlowChanges(request, batch.submit())
-                        .compose(outcomes -> request.sendLargeJson(() -> mergeResults(batch, outcomes.iterator()))));
+                        .<Supplier<Object>>map((List<Outcome> outcomes) -> () -> mergeResults(batch, outcomes.iterator())))
+// Before the response, so that a client that does not read it holds up no other.
+.andThen(unused -> batchBytesInProgress -= request.getBodyLength()).compose(request::sendLargeJson);
     }
 
     private static Batch parseBatch(RequestObject body) {
