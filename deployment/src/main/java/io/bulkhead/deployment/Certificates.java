@@ -70,8 +70,10 @@ public record Certificates(Deployment deployment) {
         }
         List<SigningRequests.Request> requests = new ArrayList<>();
         for (Path file : requestFiles) {
-            if (file.toString().endsWith(Deployment.CONTRACT_SUFFIX)) { continue; }
-SigningRequests.Request request = SigningRequests.read(file);
+            if (file.toString().endsWith(Deployment.CONTRACT_SUFFIX)) {
+                continue;
+            }
+            SigningRequests.Request request = SigningRequests.read(file);
             if (!listIdentities(domain).contains(request.identity())) {
                 throw new IOException(file + " requests " + request.identity() + ", which is no process of " + domain);
             }

@@ -1,7 +1,4 @@
 package io.bulkhead.deployment;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.Set;
 
 import io.bulkhead.deployment.inventory.InventoryNumbers;
 import io.bulkhead.model.DomainEntry;
@@ -18,14 +15,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The output of {@code bulkhead init}: one directory per process, the certificate authority and client.json. */
 public record Deployment(Path root) {
     public static final int DEFAULT_GATEWAY_COUNT = 2;
 
-static final String CONTRACT_SUFFIX = ".contract.json";
+    static final String CONTRACT_SUFFIX = ".contract.json";
 
     /**
      * Writes a new deployment to {@code root}, which may exist but must not hold one. A domain of {@code flat} that
@@ -44,13 +44,15 @@ static final String CONTRACT_SUFFIX = ".contract.json";
         Deployment deployment = checkUnused(root);
         DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
         Set<String> ownDomains = domains.stream().map(DomainInventory::getId).collect(Collectors.toSet());
-hierarchy.splitInventory(deployment.replaceExternalContracts(flat, id -> !ownDomains.contains(id))).forEach((group, inventory) -> {
-            if (group.equals(Identity.PARENT_GROUP)) {
-                writer.planParent(inventory, gatewayCount);
-            } else {
-                writer.planRegion(group, inventory, writer.getPlannedParent(hierarchy.getParentGroup(group)));
-            }
-        });
+        hierarchy
+                .splitInventory(deployment.replaceExternalContracts(flat, id -> !ownDomains.contains(id)))
+                .forEach((group, inventory) -> {
+                    if (group.equals(Identity.PARENT_GROUP)) {
+                        writer.planParent(inventory, gatewayCount);
+                    } else {
+                        writer.planRegion(group, inventory, writer.getPlannedParent(hierarchy.getParentGroup(group)));
+                    }
+                });
         for (DomainInventory domain : domains) {
             writer.planDomain(domain, writer.getPlannedParent(hierarchy.getParentGroup(domain.getId())), true);
         }
@@ -75,7 +77,7 @@ hierarchy.splitInventory(deployment.replaceExternalContracts(flat, id -> !ownDom
                 false);
         writer.writeFiles((identity, hosts, directory) -> SigningRequests.create(
                 identity, directory.resolve(PemFiles.NEXT_KEY), deployment.getRequestFile(identity.name())));
-deployment.writeOwnContract(inventory);
+        deployment.writeOwnContract(inventory);
         return deployment;
     }
 
@@ -110,34 +112,40 @@ deployment.writeOwnContract(inventory);
     }
 
     /** In an external domain's deployment, writes the contract that it sends to the parent's operator. */
-public void writeOwnContract(DomainInventory inventory) throws IOException {
-JsonFiles.write(getOwnContractFile(inventory.getId()), DomainContract.fromInventory(inventory));
-}
+    public void writeOwnContract(DomainInventory inventory) throws IOException {
+        JsonFiles.write(getOwnContractFile(inventory.getId()), DomainContract.fromInventory(inventory));
+    }
 
-/** Keeps the contract that came with the signing requests in {@code directory}, and returns whether it is new. */
-public boolean importContract(String domain, Path directory) throws IOException {
-Path source = directory.resolve(domain + CONTRACT_SUFFIX);
-Path target = getContractFile(domain);
-// A renewal of certificates must not change a contract.
-if (!Files.exists(source) || Files.exists(target)) { return false; }
-JsonFiles.write(target, DomainContract.readFile(source, domain));
-return true;
-}
+    /** Keeps the contract that came with the signing requests in {@code directory}, and returns whether it is new. */
+    public boolean importContract(String domain, Path directory) throws IOException {
+        Path source = directory.resolve(domain + CONTRACT_SUFFIX);
+        Path target = getContractFile(domain);
+        // A renewal of certificates must not change a contract.
+        if (!Files.exists(source) || Files.exists(target)) {
+            return false;
+        }
+        JsonFiles.write(target, DomainContract.readFile(source, domain));
+        return true;
+    }
 
-/** The network file lacks the interior of an external domain, so only the contract that it supplied counts. */
-public ParentInventory replaceExternalContracts(ParentInventory flat, Predicate<String> isExternal) throws IOException {
-ParentInventory.Builder inventory = flat.toBuilder();
-for (DomainEntry.Builder domain : inventory.getDomainsBuilderList()) {
-if (isExternal.test(domain.getId())) {
-Path file = getContractFile(domain.getId());
-domain.clearContract();
-if (Files.exists(file)) { domain.setContract(DomainContract.readFile(file, domain.getId()).toMessage()); }
-}
-}
-return inventory.build();
-}
+    /** The network file lacks the interior of an external domain, so only the contract that it supplied counts. */
+    public ParentInventory replaceExternalContracts(ParentInventory flat, Predicate<String> isExternal)
+            throws IOException {
+        ParentInventory.Builder inventory = flat.toBuilder();
+        for (DomainEntry.Builder domain : inventory.getDomainsBuilderList()) {
+            if (isExternal.test(domain.getId())) {
+                Path file = getContractFile(domain.getId());
+                domain.clearContract();
+                if (Files.exists(file)) {
+                    domain.setContract(
+                            DomainContract.readFile(file, domain.getId()).toMessage());
+                }
+            }
+        }
+        return inventory.build();
+    }
 
-/** Returns the directory of the process that {@link ProcessNames} calls {@code name}. */
+    /** Returns the directory of the process that {@link ProcessNames} calls {@code name}. */
     public ProcessDirectory getProcess(String name) {
         return new ProcessDirectory(root.resolve(name));
     }
@@ -200,11 +208,15 @@ return inventory.build();
         return root.resolve("boundaries").resolve(domain + ".json");
     }
 
-    public Path getContractFile(String domain) { return root.resolve("contracts").resolve(domain + CONTRACT_SUFFIX); }
+    public Path getContractFile(String domain) {
+        return root.resolve("contracts").resolve(domain + CONTRACT_SUFFIX);
+    }
 
-public Path getOwnContractFile(String domain) { return root.resolve("requests").resolve(domain + CONTRACT_SUFFIX); }
+    public Path getOwnContractFile(String domain) {
+        return root.resolve("requests").resolve(domain + CONTRACT_SUFFIX);
+    }
 
-public Path getRequestFile(String process) {
+    public Path getRequestFile(String process) {
         return root.resolve("requests").resolve(process + ".csr");
     }
 

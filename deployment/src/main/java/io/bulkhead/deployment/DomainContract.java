@@ -3,15 +3,17 @@ package io.bulkhead.deployment;
 import io.bulkhead.model.Contract;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Contracts;
-import java.util.List;
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 
 /** The file in which an external domain gives the parent's operator its {@link Contract}. It names no interior element. */
-public record DomainContract(String domain, List<String> linkIds, List<Integer> latencyFloorsUs, List<Long> bandwidthCeilingsKbps) {
+public record DomainContract(
+        String domain, List<String> linkIds, List<Integer> latencyFloorsUs, List<Long> bandwidthCeilingsKbps) {
     public DomainContract {
-        if (linkIds.stream().anyMatch(Objects::isNull) || !linkIds.equals(linkIds.stream().sorted().distinct().toList())) {
+        if (linkIds.stream().anyMatch(Objects::isNull)
+                || !linkIds.equals(linkIds.stream().sorted().distinct().toList())) {
             throw new IllegalArgumentException("link_ids must be sorted and distinct");
         }
         checkMatrix("latency_floors_us", latencyFloorsUs, linkIds.size());
@@ -20,7 +22,11 @@ public record DomainContract(String domain, List<String> linkIds, List<Integer> 
 
     static DomainContract fromInventory(DomainInventory inventory) {
         Contract contract = Contracts.computeDomainContract(inventory);
-        return new DomainContract(inventory.getId(), contract.getLinkIdsList(), contract.getLatencyFloorsUsList(), contract.getBandwidthCeilingsKbpsList());
+        return new DomainContract(
+                inventory.getId(),
+                contract.getLinkIdsList(),
+                contract.getLatencyFloorsUsList(),
+                contract.getBandwidthCeilingsKbpsList());
     }
 
     static DomainContract readFile(Path file, String domain) throws IOException {
@@ -32,11 +38,16 @@ public record DomainContract(String domain, List<String> linkIds, List<Integer> 
     }
 
     Contract toMessage() {
-        return Contract.newBuilder().addAllLinkIds(linkIds).addAllLatencyFloorsUs(latencyFloorsUs).addAllBandwidthCeilingsKbps(bandwidthCeilingsKbps).build();
+        return Contract.newBuilder()
+                .addAllLinkIds(linkIds)
+                .addAllLatencyFloorsUs(latencyFloorsUs)
+                .addAllBandwidthCeilingsKbps(bandwidthCeilingsKbps)
+                .build();
     }
 
     private static void checkMatrix(String field, List<? extends Number> values, long linkCount) {
-        if (values.size() != linkCount * linkCount || values.stream().anyMatch(value -> value == null || value.longValue() < 0)) {
+        if (values.size() != linkCount * linkCount
+                || values.stream().anyMatch(value -> value == null || value.longValue() < 0)) {
             throw new IllegalArgumentException(field + " must have " + linkCount * linkCount + " values of at least 0");
         }
     }

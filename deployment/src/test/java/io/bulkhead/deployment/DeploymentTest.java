@@ -1,9 +1,9 @@
 package io.bulkhead.deployment;
-import io.bulkhead.model.network.Contracts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.bulkhead.model.network.Contracts;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
@@ -173,10 +173,17 @@ final class DeploymentTest {
         assertThat(replica.readDomainInventory().getEndpoints(0).getNumber()).isEqualTo(1);
         assertThat(utility.listProcessNames()).noneMatch(name -> name.contains("carrier"));
 
-assertThat(Contracts.listUncoveredChildren(utility.getProcess("controller-parent-1").readParentInventory())).containsExactly("carrier");
-assertThat(utility.importContract("carrier", carrier.root().resolve("requests"))).isTrue();
-assertThat(utility.importContract("carrier", carrier.root().resolve("requests"))).isFalse();
-assertThat(utility.replaceExternalContracts(split.parent(), "carrier"::equals).getDomains(1).getContract()).isEqualTo(Contracts.computeDomainContract(replica.readDomainInventory()));
+        assertThat(Contracts.listUncoveredChildren(
+                        utility.getProcess("controller-parent-1").readParentInventory()))
+                .containsExactly("carrier");
+        assertThat(utility.importContract("carrier", carrier.root().resolve("requests")))
+                .isTrue();
+        assertThat(utility.importContract("carrier", carrier.root().resolve("requests")))
+                .isFalse();
+        assertThat(utility.replaceExternalContracts(split.parent(), "carrier"::equals)
+                        .getDomains(1)
+                        .getContract())
+                .isEqualTo(Contracts.computeDomainContract(replica.readDomainInventory()));
     }
 
     @Test

@@ -38,7 +38,7 @@ public final class BoundaryTopology {
     private final int[] endpointCounts;
     private final int[] endpointIndexes;
     private final int[][] lightLatenciesUs;
-private final PortContract[] contracts;
+    private final PortContract[] contracts;
 
     /** By directed link. */
     final int[] fromDomains;
@@ -108,14 +108,18 @@ private final PortContract[] contracts;
         srlgLinks = IntLists.toArrays(srlgLists);
         lightLatenciesUs = new int[domains.length][];
         Arrays.setAll(lightLatenciesUs, domain -> computeLightLatencies(exits[domain]));
-contracts = new PortContract[domains.length];
-Arrays.setAll(contracts, this::createContract);
-}
+        contracts = new PortContract[domains.length];
+        Arrays.setAll(contracts, this::createContract);
+    }
 
-private PortContract createContract(int domain) {
-DomainEntry entry = Objects.requireNonNullElse(domains[domain], DomainEntry.getDefaultInstance());
-return new PortContract(entry.getContract(), Arrays.stream(exits[domain]).mapToObj(exit -> getLink(exit >> 1).getId()).toList());
-}
+    private PortContract createContract(int domain) {
+        DomainEntry entry = Objects.requireNonNullElse(domains[domain], DomainEntry.getDefaultInstance());
+        return new PortContract(
+                entry.getContract(),
+                Arrays.stream(exits[domain])
+                        .mapToObj(exit -> getLink(exit >> 1).getId())
+                        .toList());
+    }
 
     static <T> int getArraySize(List<T> elements, ToIntFunction<T> getNumber) {
         return elements.stream().mapToInt(getNumber).max().orElse(-1) + 1;
@@ -248,9 +252,11 @@ return new PortContract(entry.getContract(), Arrays.stream(exits[domain]).mapToO
         return exitIndexes[exit];
     }
 
-    PortContract getContract(int domain) { return contracts[domain]; }
+    PortContract getContract(int domain) {
+        return contracts[domain];
+    }
 
-int getLightLatencyUs(int domain, int entryIndex, int exitIndex) {
+    int getLightLatencyUs(int domain, int entryIndex, int exitIndex) {
         return lightLatenciesUs[domain][entryIndex * exits[domain].length + exitIndex];
     }
 

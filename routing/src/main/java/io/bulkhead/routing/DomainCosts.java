@@ -130,7 +130,8 @@ public final class DomainCosts {
             for (int exitIndex : portIndexes) {
                 int latencyUs = Latency.clampLatency(advertisement.getPortLatenciesUs(position++));
                 topology.checkLatency(domain, entryIndex, exitIndex, latencyUs);
-                matrix[entryIndex * portCount + exitIndex] = Math.max(latencyUs, topology.getContract(domain).getFloorUs(entryIndex, exitIndex));
+                matrix[entryIndex * portCount + exitIndex] =
+                        Math.max(latencyUs, topology.getContract(domain).getFloorUs(entryIndex, exitIndex));
             }
         }
         return matrix;

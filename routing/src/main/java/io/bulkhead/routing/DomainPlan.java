@@ -1,11 +1,11 @@
 package io.bulkhead.routing;
-import io.bulkhead.protocol.CostAlternative;
-import io.bulkhead.protocol.CostRow;
-import io.bulkhead.protocol.CostCorrection;
 
 import static io.bulkhead.routing.InvalidClaimException.MALFORMED;
 
 import com.google.common.primitives.Ints;
+import io.bulkhead.protocol.CostAlternative;
+import io.bulkhead.protocol.CostCorrection;
+import io.bulkhead.protocol.CostRow;
 import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
@@ -30,7 +30,7 @@ final class DomainPlan {
     private @Nullable LegRequest request;
     private @Nullable LegAnswer answer;
     private boolean held;
-private boolean hasRaisedLeg;
+    private boolean hasRaisedLeg;
 
     DomainPlan(Demand demand, int domain) {
         this.demand = demand;
@@ -117,48 +117,61 @@ private boolean hasRaisedLeg;
             side.heldLegs = received.getLegsList().subList(position, position + side.legs.length);
             position += side.legs.length;
             for (int index = 0; index < side.legs.length; index++) {
-                checkLeg(side, side.legs[index], side.heldLegs.get(index)); } } held = true;
-for (int sideIndex = 0; sideIndex < sides.size() && held; sideIndex++) { applyContract(sideIndex); }
-}
+                checkLeg(side, side.legs[index], side.heldLegs.get(index));
+            }
+        }
+        held = true;
+        for (int sideIndex = 0; sideIndex < sides.size() && held; sideIndex++) {
+            applyContract(sideIndex);
+        }
+    }
 
-/** Raises each transit leg to its latency floor, and turns one above its bandwidth ceiling into a rejection. */
-private void applyContract(int sideIndex) {
-Side side = sides.get(sideIndex);
-PortContract contract = demand.topology().getContract(domain);
-for (int index = 0; index < side.legs.length; index++) {
-int leg = side.legs[index];
-if (leg == 0 || leg == side.path.links.length) { continue; }
-int entryIndex = side.path.getEntryIndex(leg);
-int exitIndex = side.path.getExitIndex(leg);
-if (!contract.permitsBandwidth(entryIndex, exitIndex, demand.spec().getBandwidthKbps())) {
-held = false;
-answer = createCeilingRejection(sideIndex, leg);
-return;
-}
-HeldLeg heldLeg = side.heldLegs.get(index);
-int floorUs = contract.getFloorUs(entryIndex, exitIndex);
-if (Latency.clampLatency(heldLeg.getLatencyUs()) < floorUs) {
-side.heldLegs = new ArrayList<>(side.heldLegs);
-side.heldLegs.set(index, heldLeg.toBuilder().setLatencyUs(floorUs).build());
-hasRaisedLeg = true;
-}
-}
-}
+    /** Raises each transit leg to its latency floor, and turns one above its bandwidth ceiling into a rejection. */
+    private void applyContract(int sideIndex) {
+        Side side = sides.get(sideIndex);
+        PortContract contract = demand.topology().getContract(domain);
+        for (int index = 0; index < side.legs.length; index++) {
+            int leg = side.legs[index];
+            if (leg == 0 || leg == side.path.links.length) {
+                continue;
+            }
+            int entryIndex = side.path.getEntryIndex(leg);
+            int exitIndex = side.path.getExitIndex(leg);
+            if (!contract.permitsBandwidth(entryIndex, exitIndex, demand.spec().getBandwidthKbps())) {
+                held = false;
+                answer = createCeilingRejection(sideIndex, leg);
+                return;
+            }
+            HeldLeg heldLeg = side.heldLegs.get(index);
+            int floorUs = contract.getFloorUs(entryIndex, exitIndex);
+            if (Latency.clampLatency(heldLeg.getLatencyUs()) < floorUs) {
+                side.heldLegs = new ArrayList<>(side.heldLegs);
+                side.heldLegs.set(
+                        index, heldLeg.toBuilder().setLatencyUs(floorUs).build());
+                hasRaisedLeg = true;
+            }
+        }
+    }
 
-/** Returns what the domain would have answered with the interior of its contract. */
-private LegAnswer createCeilingRejection(int sideIndex, int leg) {
-AbstractPath path = sides.get(sideIndex).path;
-PortContract contract = demand.topology().getContract(domain);
-CostCorrection.Builder correction = CostCorrection.newBuilder().setCapacityLimited(true);
-CostRow.Builder row = correction.addAlternativesBuilder().addRowsBuilder().setSide(sideIndex).setTerminal(path.getEntryTerminal(leg));
-int[] exits = demand.topology().exits[domain];
-for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
-boolean isPermitted = contract.permitsBandwidth(path.getEntryIndex(leg), exitIndex, demand.spec().getBandwidthKbps());
-correction.addTerminals(Terminal.ofPort(exits[exitIndex] >> 1));
-row.addLatenciesUs(isPermitted ? 0 : Latency.UNREACHABLE);
-}
-return LegAnswer.newBuilder().setCorrection(correction).build();
-}
+    /** Returns what the domain would have answered with the interior of its contract. */
+    private LegAnswer createCeilingRejection(int sideIndex, int leg) {
+        AbstractPath path = sides.get(sideIndex).path;
+        PortContract contract = demand.topology().getContract(domain);
+        CostCorrection.Builder correction = CostCorrection.newBuilder().setCapacityLimited(true);
+        CostRow.Builder row = correction
+                .addAlternativesBuilder()
+                .addRowsBuilder()
+                .setSide(sideIndex)
+                .setTerminal(path.getEntryTerminal(leg));
+        int[] exits = demand.topology().exits[domain];
+        for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
+            boolean isPermitted = contract.permitsBandwidth(
+                    path.getEntryIndex(leg), exitIndex, demand.spec().getBandwidthKbps());
+            correction.addTerminals(Terminal.ofPort(exits[exitIndex] >> 1));
+            row.addLatenciesUs(isPermitted ? 0 : Latency.UNREACHABLE);
+        }
+        return LegAnswer.newBuilder().setCorrection(correction).build();
+    }
 
     private void checkLeg(Side side, int leg, HeldLeg heldLeg) throws InvalidClaimException {
         if (heldLeg.getId() == 0 || (demand.spec().getBidirectional() && heldLeg.getReverseId() == 0)) {
@@ -189,9 +202,11 @@ return LegAnswer.newBuilder().setCorrection(correction).build();
     void addFindings(Findings findings) throws InvalidClaimException {
         LegAnswer received = Objects.requireNonNull(answer);
         if (!received.hasCorrection() && hasRaisedLeg) {
-// The domain may be honest, and its contract out of date. An empty alternative excludes only these legs.
-received = LegAnswer.newBuilder().setCorrection(CostCorrection.newBuilder().addAlternatives(CostAlternative.getDefaultInstance())).build();
-} else if (!received.hasCorrection()) {
+            // The domain may be honest, and its contract out of date. An empty alternative excludes only these legs.
+            received = LegAnswer.newBuilder()
+                    .setCorrection(CostCorrection.newBuilder().addAlternatives(CostAlternative.getDefaultInstance()))
+                    .build();
+        } else if (!received.hasCorrection()) {
             throw new InvalidClaimException(MALFORMED, "an answer above target_us has no correction");
         }
         Correction correction =

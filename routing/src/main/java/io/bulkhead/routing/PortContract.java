@@ -23,7 +23,11 @@ final class PortContract {
         }
     }
 
-    int getFloorUs(int entryIndex, int exitIndex) { return floorsUs[entryIndex * portCount + exitIndex]; }
+    int getFloorUs(int entryIndex, int exitIndex) {
+        return floorsUs[entryIndex * portCount + exitIndex];
+    }
 
-    boolean permitsBandwidth(int entryIndex, int exitIndex, int bandwidthKbps) { return bandwidthKbps <= ceilingsKbps[entryIndex * portCount + exitIndex]; }
+    boolean permitsBandwidth(int entryIndex, int exitIndex, int bandwidthKbps) {
+        return bandwidthKbps <= ceilingsKbps[entryIndex * portCount + exitIndex];
+    }
 }

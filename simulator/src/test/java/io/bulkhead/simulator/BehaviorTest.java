@@ -146,13 +146,15 @@ class BehaviorTest {
         fixture.putFlow(FLOW, 1_000);
 
         assertThat(fixture.isRoutedThrough(FLOW, "c")).isTrue();
-assertThat(fixture.getDomainStatus("b").getState()).isEqualTo(hasSites ? TrustState.QUARANTINED : TrustState.HEALTHY);
+        assertThat(fixture.getDomainStatus("b").getState())
+                .isEqualTo(hasSites ? TrustState.QUARANTINED : TrustState.HEALTHY);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void plausibleCostsKeepFlowOnlyWithoutAudits(boolean hasAudits) {
-        ContainmentFixture fixture = ContainmentFixture.createWithHiddenDelay(createDiamond(SLOW_US, 1)); if (!hasAudits) {
+        ContainmentFixture fixture = ContainmentFixture.createWithHiddenDelay(createDiamond(SLOW_US, 1));
+        if (!hasAudits) {
             forgeProbeArrivals(fixture);
         }
         fixture.ignoreLatencyLimits("b");

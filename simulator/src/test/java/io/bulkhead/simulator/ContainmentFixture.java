@@ -1,11 +1,11 @@
 package io.bulkhead.simulator;
-import io.bulkhead.model.network.Link;
 
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.DomainStatus;
@@ -51,18 +51,39 @@ final class ContainmentFixture {
     }
 
     /** The inventory, and so the contract, gives each interior link of domain b 1 us. The wires keep their latency. */
-static ContainmentFixture createWithHiddenDelay(Network real) {
-List<Link> links = real.links().stream().map(link -> isInDomainB(real, link) ? new Link(link.id(), link.a(), link.b(), 1, link.capacityKbps(), link.srlgs(), link.portA(), link.portB()) : link).toList();
-ContainmentFixture fixture = new ContainmentFixture(new Network(real.domains(), real.switches(), links, real.endpoints()));
-for (Wire wire : fixture.simulation.fabric().getWires()) {
-fixture.simulation.fabric().setExtraLatency(wire, 1_000L * (real.getLink(wire.link().id()).latencyUs() - wire.link().latencyUs()));
-}
-return fixture;
-}
+    static ContainmentFixture createWithHiddenDelay(Network real) {
+        List<Link> links = real.links().stream()
+                .map(link -> isInDomainB(real, link)
+                        ? new Link(
+                                link.id(),
+                                link.a(),
+                                link.b(),
+                                1,
+                                link.capacityKbps(),
+                                link.srlgs(),
+                                link.portA(),
+                                link.portB())
+                        : link)
+                .toList();
+        ContainmentFixture fixture =
+                new ContainmentFixture(new Network(real.domains(), real.switches(), links, real.endpoints()));
+        for (Wire wire : fixture.simulation.fabric().getWires()) {
+            fixture.simulation
+                    .fabric()
+                    .setExtraLatency(
+                            wire,
+                            1_000L
+                                    * (real.getLink(wire.link().id()).latencyUs()
+                                            - wire.link().latencyUs()));
+        }
+        return fixture;
+    }
 
-static boolean isInDomainB(Network network, Link link) { return !network.isBoundary(link) && network.getSwitch(link.a()).domain().equals("b"); }
+    static boolean isInDomainB(Network network, Link link) {
+        return !network.isBoundary(link) && network.getSwitch(link.a()).domain().equals("b");
+    }
 
-/** Domains a and e, joined through b by {@code linkCount} links on each side, and through c in 3 ms. */
+    /** Domains a and e, joined through b by {@code linkCount} links on each side, and through c in 3 ms. */
     static Network createDiamond(int latencyOfBUs, int linkCount) {
         NetworkBuilder builder = new NetworkBuilder();
         List<Switch> source = builder.addDomain("a", 2);

@@ -208,7 +208,8 @@ class ContainmentTest {
 
     @Test
     void slowRoutesMakeOnlyTheirCommonDomainSuspectAndMoveNoFlowWithinItsBound() {
-        ContainmentFixture star = ContainmentFixture.createWithHiddenDelay(createStar()); star.falsifyCosts("b");
+        ContainmentFixture star = ContainmentFixture.createWithHiddenDelay(createStar());
+        star.falsifyCosts("b");
         int port = 0;
         for (String source : List.of("a", "c")) {
             for (String destination : List.of("d", "e")) {

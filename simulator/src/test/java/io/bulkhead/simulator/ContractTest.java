@@ -4,6 +4,7 @@ import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
+
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.adversary.Lie;
 import io.bulkhead.model.FlowSpec;
@@ -22,11 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Domain b, or the region around it, claims more than the inventory gives it. The network has no coordinates. */
 class ContractTest {
     private static final FlowSpec FLOW = createFlow(1, "a", "e");
-private static final Map<String, String> SHARED_REGION = Map.of("a", "ra", "b", "rm", "c", "rm", "e", "re");
+    private static final Map<String, String> SHARED_REGION = Map.of("a", "ra", "b", "rm", "c", "rm", "e", "re");
 
     static Stream<Arguments> listLiars() {
         Map<String, String> separateRegions = Map.of("a", "ra", "b", "rb", "c", "rc", "e", "re");
-        return Stream.of(arguments("b", Map.of()), arguments("b", SHARED_REGION), arguments("b", separateRegions), arguments("rb", separateRegions));
+        return Stream.of(
+                arguments("b", Map.of()),
+                arguments("b", SHARED_REGION),
+                arguments("b", separateRegions),
+                arguments("rb", separateRegions));
     }
 
     @ParameterizedTest
@@ -57,17 +62,30 @@ private static final Map<String, String> SHARED_REGION = Map.of("a", "ra", "b", 
     void legAboveCeilingCountsAsRejection(boolean hasRegions) {
         Network wide = createDiamond(500, 1);
         List<Link> links = wide.links().stream()
-                .map(link -> !ContainmentFixture.isInDomainB(wide, link) ? link
-                        : new Link(link.id(), link.a(), link.b(), link.latencyUs(), FLOW.getBandwidthKbps() - 1, link.srlgs(), link.portA(), link.portB()))
+                .map(link -> !ContainmentFixture.isInDomainB(wide, link)
+                        ? link
+                        : new Link(
+                                link.id(),
+                                link.a(),
+                                link.b(),
+                                link.latencyUs(),
+                                FLOW.getBandwidthKbps() - 1,
+                                link.srlgs(),
+                                link.portA(),
+                                link.portB()))
                 .toList();
-        ContainmentFixture fixture = new ContainmentFixture(new Network(wide.domains(), wide.switches(), links, wide.endpoints()), hasRegions ? SHARED_REGION : Map.of());
+        ContainmentFixture fixture = new ContainmentFixture(
+                new Network(wide.domains(), wide.switches(), links, wide.endpoints()),
+                hasRegions ? SHARED_REGION : Map.of());
         fixture.compromiseDomain("b").commandFilter = commands -> {
             var relaxed = commands.toBuilder();
-            relaxed.getReservesBuilderList().forEach(reserve -> reserve.getRequestBuilder().setBandwidthKbps(1));
+            relaxed.getReservesBuilderList()
+                    .forEach(reserve -> reserve.getRequestBuilder().setBandwidthKbps(1));
             relaxed.getHopsBuilderList().forEach(hop -> hop.setRateKbps(Math.min(1, hop.getRateKbps())));
             return relaxed.build();
         };
-        FlowSpec onlyThroughB = createFlow(2, "a", "e").toBuilder().addExcludeDomains("c").build();
+        FlowSpec onlyThroughB =
+                createFlow(2, "a", "e").toBuilder().addExcludeDomains("c").build();
 
         fixture.putFlow(FLOW, 500);
         fixture.putFlow(onlyThroughB, 2_000);

@@ -1,7 +1,4 @@
 package io.bulkhead.simulator;
-import io.bulkhead.model.network.Network;
-import java.util.List;
-import io.bulkhead.protocol.TrustState;
 
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
@@ -11,6 +8,9 @@ import io.bulkhead.adversary.Behavior;
 import io.bulkhead.adversary.Lie;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.TrustState;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +32,9 @@ class DeadlineEvasionTest {
     void plausibleCostsAttractNoFlow() {
         Network network = createDiamond(4_000, 1);
         ContainmentFixture fixture = new ContainmentFixture(network);
-        fixture.simulation.cluster().setLie("b", Optional.of(Lie.of(Behavior.FALSE_COSTS, Lie.Costs.PLAUSIBLE, network, List.of("b"))));
+        fixture.simulation
+                .cluster()
+                .setLie("b", Optional.of(Lie.of(Behavior.FALSE_COSTS, Lie.Costs.PLAUSIBLE, network, List.of("b"))));
         fixture.runForMs(100);
 
         fixture.putFlow(FLOW, 1_000);
@@ -41,7 +43,7 @@ class DeadlineEvasionTest {
         assertThat(fixture.isRoutedThrough(FLOW, "c")).isTrue();
     }
 
-@Test
+    @Test
     void ownFlowStallHoldsOnlyFlowsThatEndInTheLiar() {
         ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
         FlowSpec own = createFlow(2, "a", "b");

@@ -102,10 +102,12 @@ public final class CertificateCommand {
                 .openCertificates()
                 .sign(domain, requests, output)
                 .forEach(identity -> getOutput().println("Signed " + identity));
-Deployment master = Deployment.open(deployment.directory);
-if (master.importContract(domain, requests.get(0).resolveSibling(""))) {
-getOutput().println("Saved " + master.getContractFile(domain) + ". Run 'bulkhead network apply' to put it in force.");
-}
+        Deployment master = Deployment.open(deployment.directory);
+        if (master.importContract(domain, requests.get(0).resolveSibling(""))) {
+            getOutput()
+                    .println("Saved " + master.getContractFile(domain)
+                            + ". Run 'bulkhead network apply' to put it in force.");
+        }
     }
 
     @Command(name = "install", description = "Installs an external domain's signed certificates.")

@@ -1,5 +1,4 @@
 package io.bulkhead.cli.deployment;
-import io.bulkhead.model.DomainInventory;
 
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.DomainBoundary;
@@ -7,6 +6,7 @@ import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.JsonFiles;
 import io.bulkhead.deployment.administration.NetworkUpdate;
+import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.NetworkFile;
@@ -49,7 +49,7 @@ final class NetworkApplyCommand implements Callable<Integer> {
     @Mixin
     private PlacementOptions placement;
 
-private @Nullable DomainInventory externalInventory;
+    private @Nullable DomainInventory externalInventory;
 
     @Override
     public Integer call() throws IOException {
@@ -62,15 +62,19 @@ private @Nullable DomainInventory externalInventory;
             update.getChanges()
                     .forEach((group, changes) -> changes.forEach(change -> output.println(group + ": " + change)));
             update.getNewDomainIds().forEach(domain -> output.println(domain + ": write its directories"));
-            update.listDomainsWithoutContract().forEach(domain -> output.println("Warning: " + domain + " has ports without a contract. Save its latest as " + deployment.getContractFile(domain) + ", and apply again."));
-update.check();
+            update.listDomainsWithoutContract()
+                    .forEach(domain ->
+                            output.println("Warning: " + domain + " has ports without a contract. Save its latest as "
+                                    + deployment.getContractFile(domain) + ", and apply again."));
+            update.check();
             if (isConfirmed) {
                 update.apply(hosts);
                 NetworkFile.write(network, deployment.getNetworkFile());
-if (externalInventory != null) {
-deployment.writeOwnContract(externalInventory);
-output.println("Send " + deployment.getOwnContractFile(externalInventory.getId()) + " to the parent's operator.");
-}
+                if (externalInventory != null) {
+                    deployment.writeOwnContract(externalInventory);
+                    output.println("Send " + deployment.getOwnContractFile(externalInventory.getId())
+                            + " to the parent's operator.");
+                }
             }
             if (update.getChanges().isEmpty() && update.getNewDomainIds().isEmpty()) {
                 output.println("No changes.");
@@ -86,7 +90,7 @@ output.println("Send " + deployment.getOwnContractFile(externalInventory.getId()
         if (boundaryFile != null) {
             DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
             externalInventory = boundary.selectInventory(split.domains());
-update.planDomain(externalInventory, boundary);
+            update.planDomain(externalInventory, boundary);
         } else if (deployment.hasGroup(Network.PARENT_GROUP)) {
             update.planNetwork(split, Hierarchy.fromNetwork(network), placement.getExternalDomains(network));
         } else {

@@ -1,18 +1,12 @@
 package io.bulkhead.cli.deployment;
-import io.bulkhead.model.network.Inventories;
-import io.bulkhead.model.network.Contracts;
-import io.bulkhead.model.DomainEntry;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.SetMultimap;
+import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.Site;
 import io.bulkhead.model.network.Addresses;
+import io.bulkhead.model.network.Contracts;
 import io.bulkhead.model.network.Endpoint;
+import io.bulkhead.model.network.Inventories;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Location;
 import io.bulkhead.model.network.Network;
@@ -22,25 +16,20 @@ import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.routing.SpeedOfLight;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Set;
 
 /** Rejects a well-formed network that could not work once deployed. */
 final class NetworkChecks {
     private static final int MAX_LISTED_COUNT = 20;
 
     private final Network network;
-    
+
     private final Set<String> errors = new LinkedHashSet<>();
 
     private NetworkChecks(Network network) {
         this.network = network;
-        
     }
 
     static Network readNetwork(Path file) throws IOException {
@@ -66,27 +55,34 @@ final class NetworkChecks {
 
     /** The parent would take a latency below that of light for a lie, and quarantine the domain. */
     private void checkCoordinates(DomainEntry domain) {
-for (String entryId : domain.getContract().getLinkIdsList()) {
-for (String exitId : domain.getContract().getLinkIdsList()) {
-Switch from = getBorderSwitch(domain, entryId);
-Switch to = getBorderSwitch(domain, exitId);
-if (from.location() != null && to.location() != null && from.id().compareTo(to.id()) < 0) {
-checkLatency(from, to, Contracts.getFloorUs(domain.getContract(), entryId, exitId));
-} } } }
+        for (String entryId : domain.getContract().getLinkIdsList()) {
+            for (String exitId : domain.getContract().getLinkIdsList()) {
+                Switch from = getBorderSwitch(domain, entryId);
+                Switch to = getBorderSwitch(domain, exitId);
+                if (from.location() != null
+                        && to.location() != null
+                        && from.id().compareTo(to.id()) < 0) {
+                    checkLatency(from, to, Contracts.getFloorUs(domain.getContract(), entryId, exitId));
+                }
+            }
+        }
+    }
 
-private void checkLatency(Switch from, Switch to, int latencyUs) {
-int lightLatencyUs = SpeedOfLight.computeLatencyUs(createSite(from), createSite(to));
-if (latencyUs < lightLatencyUs) {
-errors.add("switches " + from.id() + " and " + to.id() + ": their links take " + latencyUs + " us, but light takes "
- + lightLatencyUs + " us between their coordinates; check whether latitude and longitude are swapped");
-} }
+    private void checkLatency(Switch from, Switch to, int latencyUs) {
+        int lightLatencyUs = SpeedOfLight.computeLatencyUs(createSite(from), createSite(to));
+        if (latencyUs < lightLatencyUs) {
+            errors.add("switches " + from.id() + " and " + to.id() + ": their links take " + latencyUs
+                    + " us, but light takes " + lightLatencyUs
+                    + " us between their coordinates; check whether latitude and longitude are swapped");
+        }
+    }
 
-private Switch getBorderSwitch(DomainEntry domain, String linkId) {
-Link link = network.getLink(linkId);
-return network.getSwitch(network.getSwitch(link.a()).domain().equals(domain.getId()) ? link.a() : link.b());
-}
+    private Switch getBorderSwitch(DomainEntry domain, String linkId) {
+        Link link = network.getLink(linkId);
+        return network.getSwitch(network.getSwitch(link.a()).domain().equals(domain.getId()) ? link.a() : link.b());
+    }
 
-private static Site createSite(Switch element) {
+    private static Site createSite(Switch element) {
         Location location = Objects.requireNonNull(element.location());
         return Site.newBuilder()
                 .setLatitude(location.latitude())

@@ -1,6 +1,4 @@
 package io.bulkhead.deployment.administration;
-import io.bulkhead.model.network.Contracts;
-import java.util.function.Predicate;
 
 import static io.bulkhead.transport.Identity.PARENT_GROUP;
 
@@ -17,6 +15,7 @@ import io.bulkhead.deployment.inventory.InventoryNumbers;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.network.Contracts;
 import io.bulkhead.model.network.Inventories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -57,8 +57,11 @@ public final class NetworkUpdate implements AutoCloseable {
             throws IOException {
         hierarchy = newHierarchy;
         Map<String, ParentInventory> previousByGroup = fetchParentInventories();
-        Predicate<String> isExternal = id -> !deployment.hasGroup(id) && (newExternalDomains.contains(id) || Files.exists(deployment.getBoundaryFile(id)));
-flat = InventoryNumbers.renumberParent(deployment.replaceExternalContracts(split.parent(), isExternal), InventoryNumbers.collectElements(previousByGroup.values()));
+        Predicate<String> isExternal = id -> !deployment.hasGroup(id)
+                && (newExternalDomains.contains(id) || Files.exists(deployment.getBoundaryFile(id)));
+        flat = InventoryNumbers.renumberParent(
+                deployment.replaceExternalContracts(split.parent(), isExternal),
+                InventoryNumbers.collectElements(previousByGroup.values()));
         List<Step> lastSteps = new ArrayList<>();
         hierarchy.splitInventory(flat).forEach((group, next) -> {
             ParentInventory previous = Objects.requireNonNull(previousByGroup.get(group));
@@ -109,9 +112,11 @@ flat = InventoryNumbers.renumberParent(deployment.replaceExternalContracts(split
     }
 
     /** Returns the IDs of the external domains whose contract is missing, or lacks a port. */
-public List<String> listDomainsWithoutContract() { return Contracts.listUncoveredChildren(flat); }
+    public List<String> listDomainsWithoutContract() {
+        return Contracts.listUncoveredChildren(flat);
+    }
 
-/** Throws if a group would refuse its change. */
+    /** Throws if a group would refuse its change. */
     public void check() throws IOException {
         for (Step step : dryRuns) {
             getClient(step.group).applyInventory(step.expected, step.inventory, true);

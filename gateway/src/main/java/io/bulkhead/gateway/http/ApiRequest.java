@@ -62,9 +62,11 @@ public final class ApiRequest {
         return text.equals("true");
     }
 
-    public int getBodyLength() { return body.length; }
+    public int getBodyLength() {
+        return body.length;
+    }
 
-/** May be called on any thread. */
+    /** May be called on any thread. */
     public JsonNode parseBody() {
         return Json.parseBody(body);
     }

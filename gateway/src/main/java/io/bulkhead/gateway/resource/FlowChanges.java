@@ -1,5 +1,4 @@
 package io.bulkhead.gateway.resource;
-import java.util.function.Supplier;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,6 +22,7 @@ import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Creates, replaces and deletes flows, singly and in batches. */
 public final class FlowChanges {
     private static final int MAX_BATCH_SIZE = 5_000;
-    
-/** About 10 full batches. More are refused unparsed, so that refusals take little CPU time from the admitted ones. */
-private static final int MAX_BATCH_BYTES_IN_PROGRESS = 12 << 20;
 
-private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)([0-9]{1,18})\\1");
+    /** About 10 full batches. More are refused unparsed, so that refusals take little CPU time from the admitted ones. */
+    private static final int MAX_BATCH_BYTES_IN_PROGRESS = 12 << 20;
+
+    private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)([0-9]{1,18})\\1");
 
     private record Acknowledgement(String id, long revision) {}
 
@@ -58,7 +58,7 @@ private static final Pattern ENTITY_TAG = Pattern.compile("(\"?)([0-9]{1,18})\\1
 
     private final ParentLink parent;
     private final ChangeSender sender;
-private int batchBytesInProgress;
+    private int batchBytesInProgress;
 
     public FlowChanges(ParentLink parent, ChangeSender sender) {
         this.parent = parent;
@@ -126,13 +126,18 @@ private int batchBytesInProgress;
     }
 
     private Future<?> submitBatch(ApiRequest request) {
-        if (batchBytesInProgress + request.getBodyLength() > MAX_BATCH_BYTES_IN_PROGRESS) { throw new ProblemException(429, "the gateway has " + batchBytesInProgress + " bytes of batches in progress"); }
-batchBytesInProgress += request.getBodyLength();
-return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run")))
+        if (batchBytesInProgress + request.getBodyLength() > MAX_BATCH_BYTES_IN_PROGRESS) {
+            throw new ProblemException(
+                    429, "the gateway has " + batchBytesInProgress + " bytes of batches in progress");
+        }
+        batchBytesInProgress += request.getBodyLength();
+        return request.runOnWorker(() -> parseBatch(request.parseObject("requests", "dry_run")))
                 .compose(batch -> sender.submitFlowChanges(request, batch.submit())
-                        .<Supplier<Object>>map((List<Outcome> outcomes) -> () -> mergeResults(batch, outcomes.iterator())))
-// Before the response, so that a client that does not read it holds up no other.
-.andThen(unused -> batchBytesInProgress -= request.getBodyLength()).compose(request::sendLargeJson);
+                        .<Supplier<Object>>map(
+                                (List<Outcome> outcomes) -> () -> mergeResults(batch, outcomes.iterator())))
+                // Before the response, so that a client that does not read it holds up no other.
+                .andThen(unused -> batchBytesInProgress -= request.getBodyLength())
+                .compose(request::sendLargeJson);
     }
 
     private static Batch parseBatch(RequestObject body) {

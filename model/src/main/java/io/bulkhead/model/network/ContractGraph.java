@@ -35,9 +35,11 @@ final class ContractGraph {
         for (int source : nodesByLinkId.values()) {
             Map<Integer, Long> latenciesUs = computeCosts(source, 0, (label, edge) -> label.cost + edge.latencyUs);
             // Negated, so that the widest path has the least cost.
-            Map<Integer, Long> negatedWidthsKbps = computeCosts(source, -Contracts.UNLIMITED_KBPS, (label, edge) -> Math.max(label.cost, -edge.capacityKbps));
+            Map<Integer, Long> negatedWidthsKbps = computeCosts(
+                    source, -Contracts.UNLIMITED_KBPS, (label, edge) -> Math.max(label.cost, -edge.capacityKbps));
             for (int target : nodesByLinkId.values()) {
-                contract.addLatencyFloorsUs((int) Math.min(Integer.MAX_VALUE, latenciesUs.getOrDefault(target, Long.MAX_VALUE)))
+                contract.addLatencyFloorsUs(
+                                (int) Math.min(Integer.MAX_VALUE, latenciesUs.getOrDefault(target, Long.MAX_VALUE)))
                         .addBandwidthCeilingsKbps(-negatedWidthsKbps.getOrDefault(target, 0L));
             }
         }

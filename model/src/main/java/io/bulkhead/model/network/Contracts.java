@@ -37,8 +37,12 @@ public final class Contracts {
             Map<String, Integer> portsOfA = portsByMember.get(link.getDomainA());
             Map<String, Integer> portsOfB = portsByMember.get(link.getDomainB());
             int nodeA = 2 * link.getNumber();
-            if (portsOfA != null) { portsOfA.put(link.getId(), nodeA); }
-            if (portsOfB != null) { portsOfB.put(link.getId(), nodeA + 1); }
+            if (portsOfA != null) {
+                portsOfA.put(link.getId(), nodeA);
+            }
+            if (portsOfB != null) {
+                portsOfB.put(link.getId(), nodeA + 1);
+            }
             if (portsOfA != null && portsOfB != null) {
                 graph.addEdge(nodeA, nodeA + 1, link.getLatencyUs(), link.getCapacityKbps());
             } else if (portsOfA != null || portsOfB != null) {
@@ -48,7 +52,8 @@ public final class Contracts {
         for (DomainEntry member : members) {
             Contract contract = member.getContract();
             Map<String, Integer> ports = portsByMember.getOrDefault(member.getNumber(), Map.of());
-            ports.forEach((entryId, entry) -> ports.forEach((exitId, exit) -> graph.addEdge(entry, exit, getFloorUs(contract, entryId, exitId), getCeilingKbps(contract, entryId, exitId))));
+            ports.forEach((entryId, entry) -> ports.forEach((exitId, exit) -> graph.addEdge(
+                    entry, exit, getFloorUs(contract, entryId, exitId), getCeilingKbps(contract, entryId, exitId))));
         }
         return graph.computeContract();
     }
@@ -67,9 +72,11 @@ public final class Contracts {
     public static List<String> listUncoveredChildren(ParentInventory inventory) {
         return inventory.getDomainsList().stream()
                 .filter(child -> inventory.getBoundaryLinksList().stream()
-                        .filter(link -> link.getDomainA() == child.getNumber() || link.getDomainB() == child.getNumber())
+                        .filter(link ->
+                                link.getDomainA() == child.getNumber() || link.getDomainB() == child.getNumber())
                         .anyMatch(link -> findCell(child.getContract(), link.getId(), link.getId()) < 0))
-                .map(DomainEntry::getId).toList();
+                .map(DomainEntry::getId)
+                .toList();
     }
 
     private static int findCell(Contract contract, String entryLinkId, String exitLinkId) {

@@ -52,7 +52,9 @@ final class InventorySplitter {
             }
         }
         network.endpoints().forEach(this::addEndpoint);
-for (DomainEntry.Builder domain : parent.getDomainsBuilderList()) { domain.setContract(Contracts.computeDomainContract(domains.get(domain.getNumber()))); }
+        for (DomainEntry.Builder domain : parent.getDomainsBuilderList()) {
+            domain.setContract(Contracts.computeDomainContract(domains.get(domain.getNumber())));
+        }
         return new Inventories(
                 parent.build(),
                 domains.stream().map(DomainInventory.Builder::build).toList());

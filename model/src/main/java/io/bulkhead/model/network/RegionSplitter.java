@@ -88,7 +88,8 @@ public final class RegionSplitter {
                 .setNumber(
                         members.stream().mapToInt(DomainEntry::getNumber).min().orElseThrow())
                 .setId(id)
-                .setKind(REGION_KIND).setContract(Contracts.computeRegionContract(members, flat.getBoundaryLinksList()))
+                .setKind(REGION_KIND)
+                .setContract(Contracts.computeRegionContract(members, flat.getBoundaryLinksList()))
                 .addAllMemberDomains(members.stream().map(DomainEntry::getId).toList())
                 .build();
     }

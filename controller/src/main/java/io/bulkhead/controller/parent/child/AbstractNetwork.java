@@ -1,10 +1,7 @@
 package io.bulkhead.controller.parent.child;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.bulkhead.model.network.Contracts;
-import java.util.List;
 
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.model.network.Contracts;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.PortStatus;
@@ -15,14 +12,17 @@ import io.bulkhead.routing.OutsideCosts;
 import io.bulkhead.routing.TopologyView;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the children say of their ports and costs, cross-checked, and the view of it that searches use. */
 public final class AbstractNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(AbstractNetwork.class);
 
-/** Each applied change discards the searches' caches, so each domain gets only a share of them. */
+    /** Each applied change discards the searches' caches, so each domain gets only a share of them. */
     private static final int CHANGE_BURST_COUNT = 32;
 
     private static final long CHANGE_INTERVAL_NS = 100 * Timing.MS;
@@ -91,8 +91,12 @@ public final class AbstractNetwork {
         this.trust = trust;
         this.changes = changes;
         List<String> uncoveredChildren = Contracts.listUncoveredChildren(topology.getInventory());
-if (!uncoveredChildren.isEmpty()) { LOG.warn("{} have ports without a contract, so their false costs could attract flows; run 'bulkhead network apply'", uncoveredChildren); }
-claims = new Claims[topology.getDomainCount()];
+        if (!uncoveredChildren.isEmpty()) {
+            LOG.warn(
+                    "{} have ports without a contract, so their false costs could attract flows; run 'bulkhead network apply'",
+                    uncoveredChildren);
+        }
+        claims = new Claims[topology.getDomainCount()];
         Arrays.setAll(claims, domain -> new Claims(nowNs));
         costs = new DomainCosts[claims.length];
         ports = new PortStatus[topology.getDirectedLinkCount()];

@@ -223,8 +223,8 @@ public final class LatencyAuditor {
         long quartileNs = audit.getQuartileNs(1) - TOLERANCE_NS;
         if (audit.delaysNs.size() < SAMPLE_COUNT) {
             // The median, because the lower quartile of a few samples is their minimum, which one late marker sets.
-boolean isFast = audit.getQuartileNs(2) - TOLERANCE_NS <= claimedNs;
-return audit.probeCount >= MAX_PROBE_COUNT || (isFast && !isImpaired);
+            boolean isFast = audit.getQuartileNs(2) - TOLERANCE_NS <= claimedNs;
+            return audit.probeCount >= MAX_PROBE_COUNT || (isFast && !isImpaired);
         }
         long measuredNs = quartileNs - SPREAD_MULTIPLE * (audit.getQuartileNs(3) - audit.getQuartileNs(1));
         if (measuredNs > claimedNs) {
