@@ -13,6 +13,8 @@ package io.bulkhead.controller;
  * @param busyUpdateCount with more updates than this, the parent sends fewer and larger messages
  * @param maxStartsPerStep keeps steps short, so that the first flows of a storm are installed while the last still wait
  * @param maxRetryCount most retries fail again, so only this many are in progress at a time
+ * @param planEntriesPerFlow the budget of all contingency plans together; 0 turns them off
+ * @param minPlannedFlowCount a risk with fewer flows is negotiated in a few rounds, and gets no plan
  */
 public record Settings(
         long drainNs,
@@ -23,9 +25,11 @@ public record Settings(
         long pendingDelayNs,
         int busyUpdateCount,
         int maxStartsPerStep,
-        int maxRetryCount) {
+        int maxRetryCount,
+        int planEntriesPerFlow,
+        int minPlannedFlowCount) {
     private static final long MS = 1_000_000;
 
     public static final Settings DEFAULTS =
-            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 512);
+            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 512, 0, 50);
 }

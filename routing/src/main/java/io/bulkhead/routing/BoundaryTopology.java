@@ -6,6 +6,7 @@ import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.Site;
+import io.bulkhead.protocol.PathRecord;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -284,5 +286,14 @@ public final class BoundaryTopology {
     /** Returns the endpoint's index among those of its domain. */
     int getEndpointIndex(int endpoint) {
         return endpointIndexes[endpoint];
+    }
+
+    public int getSrlgCount() {
+        return srlgLinks.length;
+    }
+
+    /** Visits the IDs of the legs in {@code domain} of a path that starts in {@code sourceDomain}. */
+    public void visitLegs(int sourceDomain, PathRecord path, int domain, LongConsumer visitor) {
+        RequestFactory.visitLegs(this, sourceDomain, path, domain, visitor);
     }
 }

@@ -41,7 +41,9 @@ final class RandomConditions {
                 drawDurationNs(defaults.pendingDelayNs(), 5, 2_000),
                 drawCount(defaults.busyUpdateCount()),
                 drawCount(defaults.maxStartsPerStep()),
-                drawCount(defaults.maxRetryCount()));
+                drawCount(defaults.maxRetryCount()),
+                Settings.DEFAULTS.planEntriesPerFlow(),
+                1);
     }
 
     private long drawDurationNs(long defaultNs, long minMs, long maxMs) {

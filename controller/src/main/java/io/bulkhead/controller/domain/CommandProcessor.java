@@ -8,6 +8,7 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.Inspection;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegRequest;
+import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.routing.Terminal;
@@ -23,12 +24,15 @@ final class CommandProcessor {
     private final HopTable hops;
     private final IngressTable flows;
     private final IngressUpdater updater;
+    private final PlanTable plans;
     private final Measurements measurements;
 
     /** The index of the next Reserve of the first queued Commands, or -1 if that has not been started. */
     private int reserveIndex = -1;
 
-    CommandProcessor(DomainContext context, HopTable hops, IngressTable flows, IngressUpdater updater) {
+    CommandProcessor(
+            DomainContext context, HopTable hops, IngressTable flows, IngressUpdater updater, PlanTable plans) {
+        this.plans = plans;
         this.context = context;
         this.hops = hops;
         this.flows = flows;
@@ -47,9 +51,7 @@ final class CommandProcessor {
             Commands commands = session.getQueuedCommands().element();
             if (reserveIndex < 0) {
                 applyChanges(commands, nowNs);
-                context.pipeline.recordStormEvents(
-                        commands.getReservesCount() + commands.getReleasedHoldsCount() + commands.getIngressesCount(),
-                        nowNs);
+                context.pipeline.recordStormEvents(countUpdateEvents(commands), nowNs);
                 budget -= 1 + commands.getRemovedFlowsCount() + commands.getHopsCount() + commands.getIngressesCount();
                 reserveIndex = 0;
             }
@@ -67,6 +69,18 @@ final class CommandProcessor {
         return !session.getQueuedCommands().isEmpty();
     }
 
+    /** Planning must not make real updates wait as they do in a storm. */
+    private static int countUpdateEvents(Commands commands) {
+        int count = commands.getIngressesCount();
+        for (Reserve reserve : commands.getReservesList()) {
+            count += reserve.getPlan() == 0 ? 1 : 0;
+        }
+        for (Hop hop : commands.getHopsList()) {
+            count += hop.getIsDormant() ? 0 : 1;
+        }
+        return count;
+    }
+
     private void applyChanges(Commands commands, long nowNs) {
         if (commands.hasDrainedSrlgs()) {
             context.drains.setSharedSrlgs(commands.getDrainedSrlgs().getSrlgsList());
@@ -79,6 +93,9 @@ final class CommandProcessor {
         }
         for (Ingress ingress : commands.getIngressesList()) {
             updater.applyIngress(ingress);
+        }
+        for (PlanCommand command : commands.getPlansList()) {
+            plans.applyCommand(command, nowNs);
         }
         for (int index = 0; index < commands.getReleasedHoldsCount(); index++) {
             context.holds.release(commands.getReleasedHolds(index));
@@ -93,7 +110,9 @@ final class CommandProcessor {
         IngressFlow flow = startsAtEndpoint(reserve.getRequest()) ? flows.findFlow(reserve.getFlowKey()) : null;
         IngressFlow reverse =
                 reserve.getRequest().getBidirectional() ? flows.findFlow(reserve.getReverseFlowKey()) : null;
-        LegAnswer answer = context.holds.reserve(reserve, flow, reverse);
+        LegAnswer answer = reserve.getPlan() == 0
+                ? context.holds.reserve(reserve, flow, reverse)
+                : context.holds.reserveForPlan(reserve, plans.findPlan(reserve.getPlan()));
         if (reserve.getDryRun()) {
             context.holds.releaseDirections(reserve);
         }

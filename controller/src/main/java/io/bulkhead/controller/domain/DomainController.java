@@ -32,6 +32,7 @@ public final class DomainController implements Controller {
     private final PathFailures failures;
     private final IngressUpdater updater;
     private final LocalRouter localRouter;
+    private final PlanTable plans;
     private final ParentClient parent;
     private final GatewayService gateways;
     private final SwitchListener switchListener;
@@ -51,7 +52,10 @@ public final class DomainController implements Controller {
         flows = new IngressTable(context, resources, routingQueue::reviewFlow);
         updater = new IngressUpdater(context, flows, resources);
         localRouter = new LocalRouter(context, flows, updater, routingQueue);
-        parent = new ParentClient(context, hops, flows, new CommandProcessor(context, hops, flows, updater));
+        PlanActivator activator = new PlanActivator(context, hops, flows, resources, updater);
+        plans = new PlanTable(context, hops, flows, resources, activator);
+        parent = new ParentClient(
+                context, hops, flows, new CommandProcessor(context, hops, flows, updater, plans), plans);
         cleanedAtNs = environment.getTimeNs();
         stalls = new StallDetector(cleanedAtNs);
         notifiedAtNs = cleanedAtNs;
@@ -64,10 +68,12 @@ public final class DomainController implements Controller {
         context.legs.restore(store);
         hops.restore(store);
         flows.restore(store);
+        activator.restore(store);
         parent.restore(store);
         failures = new PathFailures(context, resources, flows);
         context.switchResources.setFlowSource(flows::getFlowsAt);
-        switchListener = new SwitchListener(context, failures, new RejectedRules(context, hops, flows, failures));
+        switchListener =
+                new SwitchListener(context, failures, activator, new RejectedRules(context, hops, flows, failures));
         dataPlane.start(environment.getLog().getTerm(), switchListener);
     }
 
@@ -93,7 +99,9 @@ public final class DomainController implements Controller {
         if (applyFailures(nowNs)) {
             parent.sendReport(nowNs, false);
         }
-        localRouter.routeFlows(nowNs, MAX_LOCAL_SEARCHES_PER_STEP);
+        if (!plans.isActivationExpected(nowNs)) {
+            localRouter.routeFlows(nowNs, MAX_LOCAL_SEARCHES_PER_STEP);
+        }
         boolean hasCommands = parent.processInput(nowNs);
         if (nowNs - shortagesCheckedNs >= SHORTAGE_CHECK_INTERVAL_NS) {
             shortagesCheckedNs = nowNs;
@@ -111,10 +119,14 @@ public final class DomainController implements Controller {
             notifiedAtNs = nowNs;
             context.routes.repeatNotifications();
         }
+        if (plans.isActivationExpected(nowNs) && !context.pipeline.isExpedited()) {
+            return hasCommands || context.routes.hasNewFailure();
+        }
         if (nowNs - cleanedAtNs >= CLEANUP_INTERVAL_NS) {
             cleanUp(nowNs, hasCommands);
         }
         context.pipeline.submitDueChanges(nowNs);
+        plans.reviewPlans(nowNs);
         context.linkVerifier.advanceRounds(
                 nowNs, hasCommands || nowNs - failedAtNs < STORM_DURATION_NS || !context.pipeline.isIdle(nowNs));
         return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork();
@@ -153,6 +165,7 @@ public final class DomainController implements Controller {
             context.linkVerifier.updateLinkStates(nowNs);
             parent.markNetworkChanged(context.interior.updateRouters());
             context.neighbours.updatePortStates(nowNs);
+            plans.onNetworkChanged(nowNs);
             routingQueue.retryRefusedFlows();
         }
         return true;

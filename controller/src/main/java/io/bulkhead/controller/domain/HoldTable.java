@@ -3,6 +3,8 @@ package io.bulkhead.controller.domain;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.Reserve;
+import io.bulkhead.routing.CapacityLedger;
+import io.bulkhead.routing.InteriorRouter;
 import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -22,7 +24,11 @@ final class HoldTable {
     private static final int MAX_HOLD_COUNT = 1 << 20;
 
     /** {@code isOverbooked}: it fitted only with the credit for a path that it is to replace. */
-    private record Hold(List<Leg> legs, long bandwidthKbps, boolean isOverbooked) {}
+    private record Hold(
+            List<Leg> legs,
+            long bandwidthKbps,
+            boolean isOverbooked,
+            @Nullable CapacityLedger overlay) {}
 
     private final Interior interior;
     private final LegTable legTable;
@@ -61,15 +67,42 @@ final class HoldTable {
         return offer.answer();
     }
 
+    /** As {@link #reserve}, in the overlay of a plan. */
+    LegAnswer reserveForPlan(Reserve reserve, @Nullable PlanPart plan) {
+        release(reserve.getFlowKey());
+        if (plan == null) {
+            return createRejection(false).answer();
+        }
+        InteriorRouter router = plan.getRouter();
+        LegOffer offer = router.answerRequest(reserve.getRequest(), null, null, legFinder);
+        for (Leg leg : offer.legs()) {
+            if (!admission.hasRoomForPlans(leg)) {
+                return LegAnswer.newBuilder()
+                        .setCorrection(CostCorrection.newBuilder().setInconclusive(true))
+                        .build();
+            }
+        }
+        int bandwidthKbps = reserve.getRequest().getBandwidthKbps();
+        offer.legs().forEach(leg -> router.getLedger().reserve(leg, bandwidthKbps));
+        if (!offer.legs().isEmpty()) {
+            putHold(reserve.getFlowKey(), new Hold(offer.legs(), bandwidthKbps, false, router.getLedger()));
+        }
+        return offer.answer();
+    }
+
     private void addHold(long flowKey, List<Leg> legs, long bandwidthKbps) {
         boolean isOverbooked = false;
         for (Leg leg : legs) {
             interior.reserve(leg, bandwidthKbps);
             isOverbooked |= interior.isOverbooked(leg);
         }
-        holds.put(flowKey, new Hold(legs, bandwidthKbps, isOverbooked));
-        for (Leg leg : legs) {
-            if (isOverbooked) {
+        putHold(flowKey, new Hold(legs, bandwidthKbps, isOverbooked, null));
+    }
+
+    private void putHold(long flowKey, Hold hold) {
+        holds.put(flowKey, hold);
+        for (Leg leg : hold.legs()) {
+            if (hold.isOverbooked()) {
                 overbookedHoldCounts.addTo(leg.getId(), 1);
             }
             if (holdCounts.addTo(leg.getId(), 1) == 0) {
@@ -150,7 +183,11 @@ final class HoldTable {
             return;
         }
         for (Leg leg : hold.legs()) {
-            interior.release(leg, hold.bandwidthKbps());
+            if (hold.overlay() == null) {
+                interior.release(leg, hold.bandwidthKbps());
+            } else {
+                hold.overlay().release(leg, hold.bandwidthKbps());
+            }
             if (hold.isOverbooked() && overbookedHoldCounts.addTo(leg.getId(), -1) == 1) {
                 overbookedHoldCounts.remove(leg.getId());
             }

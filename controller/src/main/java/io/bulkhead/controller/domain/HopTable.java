@@ -10,19 +10,27 @@ import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
 import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that enter this domain by a boundary port. The parent admitted their rates against holds. */
 final class HopTable {
-    private static final class InstalledHop {
+    static final class InstalledHop {
         final InstalledLeg installedLeg;
         final Route route;
         final int entryPort;
@@ -32,12 +40,17 @@ final class HopTable {
 
         boolean isDirty;
         boolean isProgrammed;
+        boolean isLogged;
 
         InstalledHop(Hop hop, InstalledLeg installedLeg, Route route) {
             this.hop = hop;
             this.installedLeg = installedLeg;
             this.route = route;
             entryPort = hop.getEntryPort();
+        }
+
+        long getReservedKbps() {
+            return hop.getIsDormant() ? 0 : hop.getRateKbps();
         }
 
         Leg getLeg() {
@@ -54,6 +67,12 @@ final class HopTable {
     private final RouteTable routes;
     private final ReportBuffer reports;
     private final Long2ObjectMap<InstalledHop> hops = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** Apart from the others, which a failure must find quickly. */
+    private final Long2ObjectMap<InstalledHop> dormantHops = new Long2ObjectOpenHashMap<>();
+
+    /** The plans whose {@link StoredHopRates} the next records of the dirty hops replace. */
+    private final LongList activatedPlanIds = new LongArrayList();
 
     /** The hops that share interior capacity with the paths that they are to replace. */
     private final Set<InstalledHop> overbookedHops = new LinkedHashSet<>();
@@ -72,7 +91,21 @@ final class HopTable {
     }
 
     private static long getKey(Hop hop) {
-        return (long) hop.getRouteLabel() << Integer.SIZE | Integer.toUnsignedLong(hop.getEntryPort());
+        return getKey(hop.getRouteLabel(), hop.getEntryPort());
+    }
+
+    private static long getKey(int routeLabel, int entryPort) {
+        return (long) routeLabel << Integer.SIZE | Integer.toUnsignedLong(entryPort);
+    }
+
+    @Nullable
+    InstalledHop findHop(int routeLabel, int entryPort) {
+        InstalledHop installed = hops.get(getKey(routeLabel, entryPort));
+        return installed != null ? installed : dormantHops.get(getKey(routeLabel, entryPort));
+    }
+
+    private Long2ObjectMap<InstalledHop> getTable(Hop hop) {
+        return hop.getIsDormant() ? dormantHops : hops;
     }
 
     void restore(StoreContents store) {
@@ -82,27 +115,69 @@ final class HopTable {
             if (stored.getOverbooksLeg()) {
                 overbookedHops.add(installed);
             }
+            installed.isLogged = true;
             programHop(installed);
+        }
+        for (long planId : new TreeSet<>(
+                store.getTable(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS_VALUE).keySet())) {
+            StoredHopRates stored = StoreTables.readRecord(
+                    store, DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, planId, StoredHopRates.parser());
+            activatedPlanIds.add(planId);
+            for (int index = 0; index < stored.getKeysCount(); index++) {
+                InstalledHop installed =
+                        findHop((int) (stored.getKeys(index) >>> Integer.SIZE), (int) stored.getKeys(index));
+                if (installed != null) {
+                    activateRate(installed, stored.getRatesKbps(index));
+                    programHop(installed);
+                }
+            }
         }
     }
 
+    /** Sets the rate of a hop for an activation, which has admitted it. 0 removes the hop. */
+    void activateRate(InstalledHop installed, long rateKbps) {
+        if (rateKbps == 0) {
+            removeHop(installed);
+        } else {
+            setHop(
+                    installed,
+                    installed.hop.toBuilder()
+                            .setIsDormant(false)
+                            .setRateKbps(rateKbps)
+                            .build());
+        }
+    }
+
+    /** Programs the changes of all installed hops now, and returns the one record that stands for theirs. */
+    Write programAheadOfLog(long planId) {
+        StoredHopRates.Builder record = StoredHopRates.newBuilder();
+        for (InstalledHop installed : dirtyHops) {
+            if (installed.isProgrammed) {
+                programHop(installed);
+                record.addKeys(getKey(installed.hop)).addRatesKbps(installed.hop.getRateKbps());
+            }
+        }
+        activatedPlanIds.add(planId);
+        return StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, planId, record.build());
+    }
+
     void applyHop(Hop hop, long nowNs) {
-        InstalledHop present = hops.get(getKey(hop));
+        InstalledHop present = findHop(hop.getRouteLabel(), hop.getEntryPort());
         if (present == null) {
             if (hop.getRateKbps() != 0) {
                 createHop(hop, nowNs);
             }
         } else if (hop.getRateKbps() == 0) {
             removeHop(present);
-        } else if (hop.getLegId() != present.hop.getLegId()) {
+        } else if (hop.getLegId() != present.hop.getLegId()
+                || (present.hop.getIsDormant() && isBroken(hop, present.getLeg()))) {
             routes.failRoute(hop.getRouteLabel(), nowNs);
         } else {
-            if (hop.getIsOverbooked() != present.hop.getIsOverbooked()) {
-                present.hop = present.hop.toBuilder()
-                        .setIsOverbooked(hop.getIsOverbooked())
-                        .build();
+            long previousKbps = present.getReservedKbps();
+            setHop(present, hop);
+            if (present.getReservedKbps() > previousKbps) {
+                detectOverbooking(present);
             }
-            changeRate(present, hop.getRateKbps());
         }
     }
 
@@ -159,22 +234,26 @@ final class HopTable {
         Route route = routes.acquire(hop.getRouteLabel(), leg.leg);
         route.entryPorts.add(hop.getEntryPort());
         InstalledHop installed = new InstalledHop(hop, leg, route);
-        hops.put(getKey(hop), installed);
+        getTable(hop).put(getKey(hop), installed);
         admission.changeHopCount(leg.leg, 1);
-        interior.reserve(leg.leg, hop.getRateKbps());
+        interior.reserve(leg.leg, installed.getReservedKbps());
         return installed;
     }
 
-    private void changeRate(InstalledHop present, long rateKbps) {
-        long increaseKbps = rateKbps - present.hop.getRateKbps();
-        if (increaseKbps > 0) {
-            interior.reserve(present.getLeg(), increaseKbps);
-            detectOverbooking(present);
-        } else if (increaseKbps < 0) {
-            interior.release(present.getLeg(), -increaseKbps);
+    private void setHop(InstalledHop installed, Hop hop) {
+        long previousKbps = installed.getReservedKbps();
+        if (hop.getIsDormant() != installed.hop.getIsDormant()) {
+            getTable(installed.hop).remove(getKey(hop));
+            getTable(hop).put(getKey(hop), installed);
         }
-        present.hop = present.hop.toBuilder().setRateKbps(rateKbps).build();
-        markDirty(present);
+        installed.hop = hop;
+        long increaseKbps = installed.getReservedKbps() - previousKbps;
+        if (increaseKbps > 0) {
+            interior.reserve(installed.getLeg(), increaseKbps);
+        } else if (increaseKbps < 0) {
+            interior.release(installed.getLeg(), -increaseKbps);
+        }
+        markDirty(installed);
     }
 
     private void markDirty(InstalledHop installed) {
@@ -201,16 +280,16 @@ final class HopTable {
                         .setHop(hop)
                         .setOverbooksLeg(overbookedHops.contains(installed))
                         .build();
-                programHop(installed);
             } else {
                 removedHops.add(installed);
-                if (installed.isProgrammed) {
-                    dataPlane.removeHop(hop.getEntryPort(), hop.getRouteLabel());
-                }
             }
+            programHop(installed);
             pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_HOPS, getKey(hop), stored));
         }
 
+        activatedPlanIds.forEach((long planId) ->
+                pipeline.addWrite(StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, planId, null)));
+        activatedPlanIds.clear();
         pipeline.onConfirmed(() -> {
             changedHops.forEach(this::confirmChange);
             removedHops.forEach(this::confirmRemoval);
@@ -218,6 +297,7 @@ final class HopTable {
     }
 
     private void confirmChange(InstalledHop installed) {
+        installed.isLogged = true;
         if (installed.hop.getRateKbps() != 0 && isUnconfirmed(installed)) {
             reports.addUnconfirmedRoute(installed.route.label);
         }
@@ -243,10 +323,17 @@ final class HopTable {
     }
 
     private void programHop(InstalledHop installed) {
-        installed.isProgrammed = true;
         Hop hop = installed.hop;
+        if (hop.getRateKbps() == 0) {
+            if (installed.isProgrammed) {
+                dataPlane.removeHop(hop.getEntryPort(), hop.getRouteLabel());
+            }
+            installed.isProgrammed = false;
+            return;
+        }
+        installed.isProgrammed = true;
         LegStart start = legs.createStart(installed.installedLeg, hop.getRouteLabel(), hop.getEndpoint());
-        int queueClass = hop.getIsOverbooked() || overbookedHops.contains(installed)
+        int queueClass = hop.getIsDormant() || hop.getIsOverbooked() || overbookedHops.contains(installed)
                 ? QueueClasses.OVERBOOKED
                 : hop.getQueueClass();
         dataPlane.putHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, hop.getRateKbps(), start);
@@ -254,20 +341,17 @@ final class HopTable {
 
     private void removeHop(InstalledHop installed) {
         Hop hop = installed.hop;
-        hops.remove(getKey(hop));
+        getTable(hop).remove(getKey(hop));
         admission.changeHopCount(installed.getLeg(), -1);
         overbookedHops.remove(installed);
         installed.route.entryPorts.remove(hop.getEntryPort());
         routes.release(installed.route);
-        changeRate(installed, 0);
+        setHop(installed, hop.toBuilder().setRateKbps(0).build());
     }
 
     /** Fails the route of a hop that its switch lacks. After a rejected modification, the flows on the route stay. */
     void rejectHop(int routeLabel, int entryPort, boolean isModification, long nowNs) {
-        InstalledHop installed = hops.get(getKey(Hop.newBuilder()
-                .setRouteLabel(routeLabel)
-                .setEntryPort(entryPort)
-                .build()));
+        InstalledHop installed = findHop(routeLabel, entryPort);
         if (installed == null || installed.route.isFailed()) {
             return;
         }
@@ -299,7 +383,21 @@ final class HopTable {
         routes.repairRoutes(brokenLabels);
     }
 
+    void reportUnusableDormantHops(Predicate<Leg> isUsable) {
+        for (InstalledHop installed : dormantHops.values()) {
+            if (interior.network.isPortDown(installed.entryPort) || !isUsable.test(installed.getLeg())) {
+                reports.addUnusableRoute(installed.route.label);
+            }
+        }
+    }
+
+    /** Passes on each hop's leg and number of flows. */
+    void visitLoads(ObjIntConsumer<Leg> visitor) {
+        hops.values().forEach(installed -> visitor.accept(installed.getLeg(), installed.hop.getFlowCount()));
+    }
+
     void addHops(Hello.Builder hello) {
+        dormantHops.values().forEach(installed -> hello.addHops(installed.hop));
         for (InstalledHop installed : hops.values()) {
             hello.addHops(installed.hop);
             if (isUnconfirmed(installed)) {

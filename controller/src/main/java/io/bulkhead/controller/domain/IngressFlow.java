@@ -57,6 +57,9 @@ final class IngressFlow {
     /** The number of updates that wait until it is safe to move traffic. */
     int stagedCount;
 
+    /** The epoch of a planned commit that an earlier leader may have given the switch, until that is read; or 0. */
+    long undecidedEpoch;
+
     /** The paths of the latest change that went to the log. */
     List<FlowPath> loggedPaths = List.of();
 

@@ -191,6 +191,16 @@ final class IngressTable {
         flow.pathsRevision = revision;
     }
 
+    /** As {@link #replacePaths}, and programs them at once. Changes that are still in the log are obsolete. */
+    void commitAheadOfLog(IngressFlow flow, List<FlowPath> paths, long revision) {
+        replacePaths(flow, paths, revision);
+        flow.adoptedVersions =
+                paths.size() == 1 ? List.of(paths.get(0).version) : List.of(paths.get(0).version, paths.get(1).version);
+        flow.rollbackCount++;
+        flow.programmedRevision = revision;
+        programEntries(flow, paths);
+    }
+
     /** Schedules the flow's record and status, and lets local routing look at it. */
     void markChanged(IngressFlow flow) {
         if (!flow.needsLocalRouting()) {
@@ -349,7 +359,10 @@ final class IngressTable {
     void addStatuses(Report.Builder report) {
         for (IngressFlow flow : flows.values()) {
             IngressStatus status = flow.loggedStatus;
-            if (status != null) {
+            if (status != null && flow.undecidedEpoch != 0) {
+                report.addIngresses(
+                        status.toBuilder().setEpoch(flow.undecidedEpoch).setUnconfirmed(true));
+            } else if (status != null) {
                 deferStatusIfUnsettled(flow);
                 report.addIngresses(
                         !confirmPaths(flow, flow.programmedPaths) || flow.isStatusDeferred || flow.isStatusObsolete

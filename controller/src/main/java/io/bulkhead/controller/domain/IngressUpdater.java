@@ -154,7 +154,7 @@ final class IngressUpdater {
         return FlowPath.findVersion(flow.paths, version) != null || flow.adoptedVersions.contains(version);
     }
 
-    private static boolean isFirstLeg(IngressFlow flow, Leg leg, int routeLabel) {
+    static boolean isFirstLeg(IngressFlow flow, Leg leg, int routeLabel) {
         boolean isEndValid = leg.hasExitPort()
                 ? routeLabel >= DataPlane.MIN_LABEL && routeLabel <= DataPlane.MAX_LABEL
                 : routeLabel == DataPlane.NO_LABEL
@@ -191,17 +191,24 @@ final class IngressUpdater {
     private void stageUpdate(IngressFlow flow, List<FlowPath> newPaths, Runnable update) {
         flow.stagedCount++;
         context.pipeline.onSafeToMove(() -> {
-            flow.stagedCount--;
             if (!flow.isRemoved) {
                 update.run();
-                flows.markChanged(flow);
             }
-            for (FlowPath path : newPaths) {
-                if (!flow.paths.contains(path)) {
-                    resources.discardPath(path);
-                }
-            }
+            endStagedUpdate(flow, newPaths);
         });
+    }
+
+    /** Frees those of {@code newPaths} that the flow has not adopted. */
+    void endStagedUpdate(IngressFlow flow, List<FlowPath> newPaths) {
+        flow.stagedCount--;
+        if (!flow.isRemoved) {
+            flows.markChanged(flow);
+        }
+        for (FlowPath path : newPaths) {
+            if (!flow.paths.contains(path)) {
+                resources.discardPath(path);
+            }
+        }
     }
 
     private boolean adoptPaths(IngressFlow flow, List<Long> versions, List<FlowPath> newPaths, long revision) {
@@ -229,7 +236,7 @@ final class IngressUpdater {
         return true;
     }
 
-    private boolean canAdopt(IngressFlow flow, FlowPath path) {
+    boolean canAdopt(IngressFlow flow, FlowPath path) {
         return !path.isRouteFailed()
                 && !path.installedLeg.hasRejectedSegment()
                 && interior.isUsable(path.getLeg())

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,10 @@ final class LegTable {
 
         private int referenceCount;
         private boolean isLogged;
+
+        /** The batch that logs it; 0 if it was restored. */
+        long loggedBatch;
+
         private long drainedAtNs;
 
         private InstalledLeg(Leg leg, Segment[] segments) {
@@ -91,6 +96,8 @@ final class LegTable {
 
     /** Unreferenced legs, the oldest first. */
     private final Long2ObjectLinkedOpenHashMap<InstalledLeg> drainingLegs = new Long2ObjectLinkedOpenHashMap<>();
+
+    private Consumer<Leg> installListener = leg -> {};
 
     LegTable(Interior interior, UpdatePipeline pipeline, DataPlane dataPlane, Environment environment) {
         this.interior = interior;
@@ -159,6 +166,7 @@ final class LegTable {
         }
         InstalledLeg installed = new InstalledLeg(leg, chain);
         legs.put(leg.getId(), installed);
+        installListener.accept(leg);
         return installed;
     }
 
@@ -222,6 +230,7 @@ final class LegTable {
             return;
         }
         installed.isLogged = true;
+        installed.loggedBatch = pipeline.getBatchCount() + 1;
         Leg leg = installed.leg;
         StoredLeg.Builder stored =
                 StoredLeg.newBuilder().setStartSwitch(leg.getStartSwitch()).setExitPort(leg.getExitPort());
@@ -301,5 +310,9 @@ final class LegTable {
 
     int countLabels() {
         return Arrays.stream(labelPools).mapToInt(IdPool::getUsedCount).sum();
+    }
+
+    void setInstallListener(Consumer<Leg> listener) {
+        installListener = listener;
     }
 }

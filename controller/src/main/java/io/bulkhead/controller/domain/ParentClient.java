@@ -24,6 +24,7 @@ final class ParentClient implements Uplink.Child {
     private final HopTable hops;
     private final IngressTable flows;
     private final CommandProcessor processor;
+    private final PlanTable plans;
     private final FindingReporter findings;
     private final Pacer probeReportPacer;
     private final Uplink uplink;
@@ -31,7 +32,9 @@ final class ParentClient implements Uplink.Child {
     private boolean repeatsFailures;
     private @Nullable CostAdvertisement reportedCosts;
 
-    ParentClient(DomainContext context, HopTable hops, IngressTable flows, CommandProcessor processor) {
+    ParentClient(
+            DomainContext context, HopTable hops, IngressTable flows, CommandProcessor processor, PlanTable plans) {
+        this.plans = plans;
         this.context = context;
         this.hops = hops;
         this.flows = flows;
@@ -65,6 +68,7 @@ final class ParentClient implements Uplink.Child {
     public void onSessionEnded() {
         processor.onSessionEnded();
         context.holds.releaseAll();
+        plans.closeAllPlans();
     }
 
     @Override
@@ -120,11 +124,15 @@ final class ParentClient implements Uplink.Child {
         findings.addState(report, true);
         context.routes.addFailedRoutes(report);
         flows.addStatuses(report);
+        plans.addReports(report, true);
     }
 
     private void sendChanges(ParentSession current, long nowNs, boolean hasMoreCommands) {
 
-        boolean isAwaited = repeatsFailures || current.isAcknowledgementAwaited() || context.reports.hasAwaitedEvents();
+        boolean isAwaited = plans.hasUrgentReport()
+                || repeatsFailures
+                || current.isAcknowledgementAwaited()
+                || context.reports.hasAwaitedEvents();
         if (!isAwaited && context.reports.hasProbes() && probeReportPacer.hasToken(nowNs)) {
             probeReportPacer.takeToken(nowNs);
             isAwaited = true;
@@ -146,6 +154,7 @@ final class ParentClient implements Uplink.Child {
             addNetworkChanges(report);
         }
         findings.addState(report, false);
+        plans.addReports(report, false);
         context.reports.drainTo(report);
         current.sendReport(report, nowNs);
     }

@@ -4,9 +4,12 @@ import io.bulkhead.controller.domain.LegTable.InstalledLeg;
 import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Gives ingress paths their leg, route, exit counter and capacity, and takes them back. A path that has lost its entry
@@ -20,6 +23,7 @@ final class PathResources {
 
     private final ExitCounters exitCounters;
     private final List<FlowPath> livePaths = new ArrayList<>();
+    private final Set<FlowPath> withdrawnPaths = new ObjectLinkedOpenHashSet<>();
 
     PathResources(DomainContext context) {
         interior = context.interior;
@@ -157,6 +161,7 @@ final class PathResources {
 
     /** Frees the path's capacity. The caller removes its entry, and then calls {@link #finishRetirement}. */
     void startWithdrawal(FlowPath path) {
+        withdrawnPaths.add(path);
         releaseCapacity(path);
         startRetirement(path);
     }
@@ -175,6 +180,7 @@ final class PathResources {
 
     /** The ingress switch has confirmed that the path has no entry, or has become unavailable. */
     void finishRetirement(FlowPath path) {
+        withdrawnPaths.remove(path);
         RetiringPath retiring = Objects.requireNonNull(path.retirement);
         if (interior.network.isSwitchSettled(path.getLeg().getStartSwitch(), retiring.getNeedsNoInteriorLink())) {
             path.flow.retiringPaths.remove(retiring);
@@ -210,5 +216,10 @@ final class PathResources {
 
     private void releaseCapacity(FlowPath path) {
         interior.release(path.getLeg(), path.bandwidthKbps);
+    }
+
+    /** Returns the paths whose capacity is free, and whose entries a switch may still have. */
+    Collection<FlowPath> getWithdrawnPaths() {
+        return withdrawnPaths;
     }
 }

@@ -8,6 +8,7 @@ import io.bulkhead.protocol.InspectionReply;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.protocol.RouteCounters;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -23,6 +24,7 @@ final class ReportBuffer {
     private final List<ReserveReply> replies = new ArrayList<>();
     private final List<InspectionReply> inspectionReplies = new ArrayList<>();
     private final List<BrokenPath> brokenPaths = new ArrayList<>();
+    private final IntArrayList unusableRoutes = new IntArrayList();
     private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
     private final LongArrayList probeTimesNs = new LongArrayList();
@@ -76,6 +78,10 @@ final class ReportBuffer {
         removedFlows.add(flowKey);
     }
 
+    void addUnusableRoute(int routeLabel) {
+        unusableRoutes.add(routeLabel);
+    }
+
     void addFailedRoute(int routeLabel) {
         failedRoutes.add(routeLabel);
     }
@@ -102,6 +108,7 @@ final class ReportBuffer {
         return !(replies.isEmpty()
                 && brokenPaths.isEmpty()
                 && removedFlows.isEmpty()
+                && unusableRoutes.isEmpty()
                 && failedRoutes.isEmpty()
                 && unconfirmedRoutes.isEmpty()
                 && statuses.isEmpty());
@@ -127,6 +134,7 @@ final class ReportBuffer {
                 .addAllIngresses(statuses.values())
                 .setUnblockedBandwidths(unblockedBandwidths);
         counters.addTo(report);
+        unusableRoutes.forEach(report::addUnusableRoutes);
         removedFlows.forEach(report::addRemovedFlows);
         probeNonces.forEach(report::addReceivedProbes);
         probeTimesNs.forEach(report::addProbeTimesNs);
@@ -143,6 +151,7 @@ final class ReportBuffer {
         brokenPaths.clear();
         inspectionReplies.clear();
         removedFlows.clear();
+        unusableRoutes.clear();
         probeNonces.clear();
         probeTimesNs.clear();
         counters.clear();

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -252,5 +253,15 @@ final class SwitchAdmission {
             }
         }
         return true;
+    }
+
+    boolean hasShortage() {
+        return !shortages.isEmpty();
+    }
+
+    boolean hasRoomForPlans(Leg leg) {
+        return resources.areAllUnlimited()
+                || IntStream.rangeClosed(0, leg.getLinkCount())
+                        .allMatch(index -> resources.hasRoomForPlans(interior.getSwitch(leg, index)));
     }
 }

@@ -11,11 +11,13 @@ import java.util.List;
 final class SwitchListener implements DataPlane.Listener {
     private final DomainContext context;
     private final PathFailures failures;
+    private final PlanActivator activator;
     private final RejectedRules rejectedRules;
 
-    SwitchListener(DomainContext context, PathFailures failures, RejectedRules rejectedRules) {
+    SwitchListener(DomainContext context, PathFailures failures, PlanActivator activator, RejectedRules rejectedRules) {
         this.rejectedRules = rejectedRules;
         this.failures = failures;
+        this.activator = activator;
         this.context = context;
     }
 
@@ -26,6 +28,7 @@ final class SwitchListener implements DataPlane.Listener {
 
     @Override
     public void onActiveVersions(int switchNumber, LongSet versions) {
+        activator.adoptActivePaths(switchNumber, versions);
         failures.adoptSwitchovers(switchNumber, versions);
         failures.resumeReplacedPaths(switchNumber, versions);
     }

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -20,6 +21,9 @@ import java.util.function.ToIntFunction;
 final class SwitchResources {
     /** How long a rejection stays in the alarm, and delays the next attempt of its flow. */
     static final long REJECTION_TIMEOUT_NS = 10_000_000_000L;
+
+    /** Contingency plans leave this many entries of each kind to real flows. */
+    private static final int PLAN_HEADROOM_COUNT = 256;
 
     enum Kind {
         INGRESS_ENTRIES("ingress entries", SwitchCapacity::freeIngressEntryCount),
@@ -139,5 +143,10 @@ final class SwitchResources {
                     + capacity.rejectedRules().get(0).error());
         }
         return problems;
+    }
+
+    boolean hasRoomForPlans(int switchNumber) {
+        return Arrays.stream(Kind.values())
+                .allMatch(kind -> kind.accessor.applyAsInt(getCapacity(switchNumber)) >= PLAN_HEADROOM_COUNT);
     }
 }

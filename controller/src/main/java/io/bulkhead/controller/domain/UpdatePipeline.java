@@ -42,6 +42,7 @@ final class UpdatePipeline {
         final List<Runnable> switchChanges = new ArrayList<>();
         final List<Runnable> confirmationActions = new ArrayList<>();
         boolean isAwaited;
+        boolean isExpedited;
 
         /** It has moves, which were paced already. */
         boolean hasMoves;
@@ -195,7 +196,7 @@ final class UpdatePipeline {
         open.isAwaited &= !isOpenBatchEmpty;
         open.hasMoves &= !isOpenBatchEmpty;
         boolean canAppend = lastCommittedBatch == open.number - 1 && getInFlightCount() < MAX_IN_FLIGHT_COUNT;
-        if (open.hasMoves) {
+        if (open.hasMoves || open.isExpedited) {
             if (canAppend) {
                 submitBatch();
             }
@@ -279,5 +280,18 @@ final class UpdatePipeline {
             flushedMoves.remove().moves.forEach(Runnable::run);
             open.hasMoves = true;
         }
+    }
+
+    /** Submits the open batch without pacing. */
+    void expedite() {
+        open.isExpedited = true;
+    }
+
+    boolean isExpedited() {
+        return open.isExpedited;
+    }
+
+    boolean isConfirmed(long batchNumber) {
+        return batchNumber <= lastConfirmedBatch;
     }
 }

@@ -9,6 +9,7 @@ import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.contingency.Contingencies;
 import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
@@ -17,8 +18,10 @@ import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -50,6 +53,11 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final UpdateEngine engine;
     private final ReportHandler reports;
     private final PathInspector inspector;
+    private final Contingencies contingencies;
+
+    /** What has arrived during the activation of a plan, in order. */
+    private final ArrayDeque<Runnable> deferredInputs = new ArrayDeque<>();
+
     private final Map<Connection<ParentMessage>, Peer> peers = new LinkedHashMap<>();
     private final long electedNs;
     private long warmUpEndNs;
@@ -60,7 +68,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             UpdateEngine engine,
             ReportHandler reports,
             PathInspector inspector,
+            Contingencies contingencies,
             long electedNs) {
+        this.contingencies = contingencies;
         environment = context.environment();
         topology = context.topology();
         children = context.children();
@@ -87,6 +97,30 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     @Override
     public void onMessage(Connection<ParentMessage> connection, ChildMessage message) {
         Peer peer = peers.get(connection);
+        Session session = peer == null ? null : peer.child.getSession();
+        Report report = message.getReport();
+        if (peer != null && session != null && session.connection == connection && report.getPlansCount() > 0) {
+            contingencies.applyUrgentReport(peer.child, session, report, environment.getTimeNs());
+        }
+        runOrDefer(() -> handleMessage(connection, message));
+    }
+
+    private void runOrDefer(Runnable input) {
+        if (contingencies.isActivating() || !deferredInputs.isEmpty()) {
+            deferredInputs.add(input);
+        } else {
+            input.run();
+        }
+    }
+
+    void runDeferredInputs() {
+        while (!deferredInputs.isEmpty()) {
+            deferredInputs.remove().run();
+        }
+    }
+
+    private void handleMessage(Connection<ParentMessage> connection, ChildMessage message) {
+        Peer peer = peers.get(connection);
         if (peer == null) {
             return;
         }
@@ -100,6 +134,10 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     @Override
     public void onDisconnected(Connection<ParentMessage> connection) {
+        runOrDefer(() -> handleDisconnection(connection));
+    }
+
+    private void handleDisconnection(Connection<ParentMessage> connection) {
         Peer peer = peers.remove(connection);
         if (peer != null && peer.child.getSession() != null && peer.child.getSession().connection == connection) {
             endSession(peer.child, "the connection closed");
@@ -143,6 +181,10 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     /** The child's holds end with its session, so the updates that rely on them start again. */
     void endSession(Child child, String reason) {
+        if (contingencies.isActivating()) {
+            deferredInputs.add(() -> endSession(child, reason));
+            return;
+        }
         Session session = child.getSession();
         if (session == null) {
             return;
@@ -155,6 +197,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         session.connection.close(reason);
         network.onSessionLost(child);
         engine.onSessionEnded(child, nowNs);
+        contingencies.onSessionEnded(child);
     }
 
     /** Returns whether a new leader should still wait for its children, rather than plan around them. */

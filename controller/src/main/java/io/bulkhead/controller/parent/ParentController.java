@@ -14,6 +14,7 @@ import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.controller.parent.child.OutsideCostSender;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
+import io.bulkhead.controller.parent.contingency.Contingencies;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LatencyAuditor;
 import io.bulkhead.controller.parent.detection.LossAttribution;
@@ -64,6 +65,7 @@ public final class ParentController implements Controller {
 
     private final ParentContext context;
     private final UpdateEngine engine;
+    private final Contingencies contingencies;
     private final ChangeFeed feed;
     private final RouteMonitor monitor;
     private final LatencyAuditor auditor;
@@ -110,7 +112,9 @@ public final class ParentController implements Controller {
         inspector = new PathInspector(context, engine);
         reports.addListener(inspector::handleReport);
         outsideCosts = new OutsideCostSender(context);
-        childSessions = new ChildSessions(context, engine, reports, inspector, nowNs);
+        contingencies = new Contingencies(context, engine);
+        reports.addListener((child, report) -> contingencies.handleReport(child, report, context.getTimeNs()));
+        childSessions = new ChildSessions(context, engine, reports, inspector, contingencies, nowNs);
         quarantines = new Quarantines(topology, store, batch, counters, children, trust, childSessions, inspector);
         overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger);
 
@@ -156,6 +160,7 @@ public final class ParentController implements Controller {
     private void restoreFlows(StoreContents store, long nowNs) {
         List<FlowRecord> records = FlowRecords.readRecords(store);
         engine.restoreFlows(records, nowNs);
+        contingencies.restoreCommits(store);
         findings.restoreFindings();
         feed.append(
                 records.stream()
@@ -180,6 +185,13 @@ public final class ParentController implements Controller {
     @Override
     public boolean step() {
         long nowNs = context.getTimeNs();
+        contingencies.advanceActivation(nowNs);
+        if (contingencies.isActivating()) {
+            childSessions.sendMessages(nowNs);
+            writeChanges(true, nowNs);
+            return feed.sendChanges() || contingencies.hasWork();
+        }
+        childSessions.runDeferredInputs();
         boolean isBusy = engine.getUpdateCount() > context.getSettings().busyUpdateCount();
         if (isBusy && nowNs - steppedNs < BUSY_STEP_INTERVAL_NS) {
             return false;
@@ -201,6 +213,7 @@ public final class ParentController implements Controller {
         }
 
         operations.advanceDryRuns(nowNs);
+        contingencies.advancePlans(nowNs);
         context.rounds().closeBatch(nowNs);
         engine.sendHops(nowNs);
         childSessions.sendMessages(nowNs);
@@ -229,6 +242,7 @@ public final class ParentController implements Controller {
         childSessions.checkLags(context.deadlines(), nowNs);
         context.trust().refresh(nowNs);
         engine.checkTimeouts(nowNs);
+        contingencies.checkTimeouts(nowNs);
         findings.applyFindings(nowNs);
         operations.runTick(nowNs);
         quarantines.sendRequests();
@@ -249,6 +263,7 @@ public final class ParentController implements Controller {
     @Override
     public void collectMetrics(ObjDoubleConsumer<String> collector) {
         engine.collectMetrics(collector);
+        contingencies.collectMetrics(collector);
         if (region != null) {
             region.collectMetrics(collector);
         }

@@ -276,4 +276,9 @@ public final class AbstractNetwork {
             changes.onTopologyChanged();
         }
     }
+
+    /** Returns whether a new path may take the boundary link. */
+    public boolean isUsable(int link) {
+        return usableLinks.get(link) && !drainedLinks.get(link);
+    }
 }

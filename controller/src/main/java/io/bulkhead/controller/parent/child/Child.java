@@ -29,6 +29,12 @@ public final class Child {
     /** After a restore from a backup, an honest child has some flows whose keys were issued again. */
     public final TokenBucket foreignStatusLimit;
 
+    /** For the contingency plans of the risks that only this child knows. */
+    public final TokenBucket planLimit;
+
+    /** For its reports that cost time in proportion to the size of a plan. */
+    public final TokenBucket planScanLimit;
+
     private @Nullable Session session;
 
     private long sessionLostNs;
@@ -49,6 +55,8 @@ public final class Child {
         sessionLostNs = nowNs;
         lastFlowStatusNs = nowNs;
         foreignStatusLimit = new TokenBucket(500, 1_000 * Timing.MS, nowNs);
+        planLimit = new TokenBucket(8, 60_000 * Timing.MS, nowNs);
+        planScanLimit = new TokenBucket(256, 50 * Timing.MS, nowNs);
         welcomeLimit = new TokenBucket(8, 500 * Timing.MS, nowNs);
     }
 

@@ -19,11 +19,36 @@ public final class BoundaryLedger {
     /** The residuals less what finished searches are about to ask for. Workers read and change it, for proposals only. */
     private final long[] projectedResidualsKbps;
 
+    /** Of an overlay: the ledger that it follows, and that ledger's residuals when it last did. */
+    private final BoundaryLedger base;
+
+    private final long[] baseResidualsKbps;
+
     public BoundaryLedger(BoundaryTopology topology) {
+        this(topology, null);
+    }
+
+    private BoundaryLedger(BoundaryTopology topology, @Nullable BoundaryLedger base) {
+        this.base = base == null ? this : base;
         this.topology = topology;
         residualsKbps = new long[topology.getDirectedLinkCount()];
         Arrays.setAll(residualsKbps, topology::getCapacityKbps);
         projectedResidualsKbps = residualsKbps.clone();
+        baseResidualsKbps = residualsKbps.clone();
+    }
+
+    /** Returns a ledger of differences: its residuals are this one's, as of its last {@link #followBase}, less its own reservations. */
+    public BoundaryLedger createOverlay() {
+        return new BoundaryLedger(topology, this);
+    }
+
+    public void followBase() {
+        for (int link = 0; link < residualsKbps.length; link++) {
+            if (baseResidualsKbps[link] != base.residualsKbps[link]) {
+                reserve(link, baseResidualsKbps[link] - base.residualsKbps[link]);
+                baseResidualsKbps[link] = base.residualsKbps[link];
+            }
+        }
     }
 
     public void reserve(int[] directedLinks, long bandwidthKbps) {
@@ -32,7 +57,7 @@ public final class BoundaryLedger {
         }
     }
 
-    void reserve(int directedLink, long bandwidthKbps) {
+    public void reserve(int directedLink, long bandwidthKbps) {
         residualsKbps[directedLink] -= bandwidthKbps;
         announce(directedLink, bandwidthKbps);
     }

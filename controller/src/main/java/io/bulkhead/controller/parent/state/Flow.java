@@ -304,4 +304,9 @@ public final class Flow {
         }
         return reservedKbps;
     }
+
+    /** Returns whether the flow's record in the log is current. */
+    public boolean isLogged() {
+        return !isDirty && !isUnpublished;
+    }
 }

@@ -22,6 +22,9 @@ public final class LogBatch {
     /** A region's highest parent term, under key 0. */
     public static final int PARENT_TERM_TABLE = 13;
 
+    public static final int PLAN_ENTRY_TABLE = 30;
+    public static final int ACTIVATION_TABLE = 31;
+
     private final LeaderLog log;
     private List<Write> writes = new ArrayList<>();
     private List<Runnable> actions = new ArrayList<>();

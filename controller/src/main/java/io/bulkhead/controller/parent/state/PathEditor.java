@@ -4,8 +4,12 @@ import com.google.common.base.Preconditions;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,8 @@ public final class PathEditor {
 
     /** Failed routes that an unanswered commit names. */
     private final List<Route> namedFailedRoutes = new ArrayList<>();
+
+    private final Set<Flow> committingFlows = new ObjectLinkedOpenHashSet<>();
 
     public PathEditor(RouteTable routes, BoundaryLedger ledger, Counters counters, long drainNs, LongSupplier clock) {
         this.clock = clock;
@@ -222,6 +228,43 @@ public final class PathEditor {
         reservations.setInheritedRate(route, rateKbps, isOverbooked);
     }
 
+    public Route acquirePlannedRoute(RouteRecord agreed, int queueClass, long nowNs) {
+        Route route = routes.findOrAddRoute(agreed, queueClass, nowNs);
+        if (route.plannedPathCount++ == 0 && route.isDormant) {
+            routes.markDirty(route);
+        }
+        return route;
+    }
+
+    public void releasePlannedRoute(Route route) {
+        if (--route.plannedPathCount == 0 && route.isDormant && !route.isRemoved) {
+            removeDormantRoute(route);
+        }
+    }
+
+    public void removeDormantRoute(Route route) {
+        routes.markDirty(route);
+        routes.removeRoute(route);
+    }
+
+    public void markChanged(Route route) {
+        if (!route.isRemoved) {
+            routes.markDirty(route);
+        }
+    }
+
+    public IntSet collectOfferedLabels() {
+        IntSet labels = new IntOpenHashSet();
+        for (Flow direction : committingFlows) {
+            for (Path path : direction.heldPaths) {
+                if (path.getState() == PathState.OFFERED && path.route != null) {
+                    labels.add(path.route.label);
+                }
+            }
+        }
+        return labels;
+    }
+
     public void releaseDuePaths(long nowNs) {
         drainingPaths.drainDue(nowNs, this::releasePath);
         namedFailedRoutes.removeIf(this::releaseUnnamedRoute);
@@ -242,12 +285,17 @@ public final class PathEditor {
         path.enterState(next);
     }
 
-    private static void enterState(Flow direction, IngressState next) {
+    private void enterState(Flow direction, IngressState next) {
         Preconditions.checkState(
                 direction.ingressState.canPrecede(next),
                 "an ingress cannot change from %s to %s",
                 direction.ingressState,
                 next);
         direction.ingressState = next;
+        if (next == IngressState.COMMITTING) {
+            committingFlows.add(direction);
+        } else {
+            committingFlows.remove(direction);
+        }
     }
 }

@@ -31,8 +31,10 @@ final class Reservations {
 
     /** {@code path} must not be among its flow's held paths yet. */
     void reservePath(Path path) {
+        routes.getRiskLoads().addPath(path, 1);
         Route route = path.route;
         if (route != null) {
+            routes.wakeRoute(route);
             route.addPath(path);
             if (!route.isInherited && chargePath(path, route, 1)) {
                 overlappingPaths.add(path);
@@ -42,6 +44,7 @@ final class Reservations {
 
     /** {@code path} must have left its flow's held paths. */
     void releasePath(Path path) {
+        routes.getRiskLoads().addPath(path, -1);
         Route route = path.route;
         if (route == null) {
             return;

@@ -89,6 +89,12 @@ public final class Route {
     /** It has left the {@link RouteTable}, for good. */
     boolean isRemoved;
 
+    /** Only contingency plans use it. */
+    boolean isDormant;
+
+    /** The number of planned paths on it. */
+    int plannedPathCount;
+
     @Nullable
     Impairment impairment;
 
@@ -128,7 +134,7 @@ public final class Route {
     }
 
     public boolean isInUse() {
-        return !isFailed && !isRemoved;
+        return !isFailed && !isRemoved && !isDormant;
     }
 
     public boolean isRemoved() {
@@ -199,7 +205,9 @@ public final class Route {
                 .setLegId(index == PREFIX_INDEX ? key.prefixId : key.legIds[index])
                 .setQueueClass(key.queueClass)
                 .setIsOverbooked(isOverbooked)
-                .setRateKbps(rateKbps);
+                .setFlowCount(paths.size())
+                .setIsDormant(isDormant)
+                .setRateKbps(isDormant && !isRemoved ? 1 : rateKbps);
         if (index == links.length - 1) {
             hop.setEndpoint(key.endpoint);
         }
@@ -284,5 +292,13 @@ public final class Route {
 
     public boolean isOverbooked() {
         return isOverbooked;
+    }
+
+    public boolean isDormant() {
+        return isDormant;
+    }
+
+    public long getLegId(int linkIndex) {
+        return key.legIds[linkIndex];
     }
 }

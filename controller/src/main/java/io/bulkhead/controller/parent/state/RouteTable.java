@@ -26,6 +26,9 @@ public final class RouteTable {
 
         default void onImpairmentChanged(Route route) {}
 
+        /** A route with planned paths has failed or was removed. Dormant routes cause no other call. */
+        default void onPlannedRouteLost(Route route) {}
+
         /** The route still has its paths. */
         default void onRouteFailed(Route route) {}
     }
@@ -38,6 +41,8 @@ public final class RouteTable {
     private final Map<Route.Key, Route> routesByKey = new HashMap<>();
 
     private final Int2ObjectMap<Route> routesByLabel = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Route> dormantRoutes = new Int2ObjectOpenHashMap<>();
+    private final RiskLoads riskLoads;
     private final LinkIndex routesByLink;
     private final Multiset<Integer> lingeringLabels = HashMultiset.create();
     private List<Route> dirtyRoutes = new ArrayList<>();
@@ -45,6 +50,7 @@ public final class RouteTable {
     public RouteTable(BoundaryTopology topology, Counters counters) {
         this.topology = topology;
         this.counters = counters;
+        riskLoads = new RiskLoads(topology);
         routesByLink = new LinkIndex(topology.getDirectedLinkCount());
     }
 
@@ -67,7 +73,23 @@ public final class RouteTable {
 
     /** Half of the label space stays free, so that labels rest before their reuse. */
     public boolean isFull() {
-        return routesByKey.size() >= counters.getLabelCount() / 2;
+        return routesByLabel.size() >= counters.getLabelCount() / 2;
+    }
+
+    public boolean hasRoomForPlans() {
+        return dormantRoutes.size() < counters.getLabelCount() / 4;
+    }
+
+    public @Nullable Route findDormantRoute(int label) {
+        return dormantRoutes.get(label);
+    }
+
+    public List<Route> copyDormantRoutes() {
+        return List.copyOf(dormantRoutes.values());
+    }
+
+    public RiskLoads getRiskLoads() {
+        return riskLoads;
     }
 
     /** Returns the labels that no new route may get, once for each entry that a child still has. */
@@ -75,6 +97,7 @@ public final class RouteTable {
         return lingeringLabels;
     }
 
+    /** A new route is dormant until {@link #wakeRoute}. */
     Route findOrAddRoute(RouteRecord agreed, int queueClass, long nowNs) {
         Route.Key key = new Route.Key(agreed, queueClass);
         Route route = routesByKey.get(key);
@@ -90,20 +113,31 @@ public final class RouteTable {
                         nowNs);
     }
 
+    void wakeRoute(Route route) {
+        if (route.isDormant) {
+            route.isDormant = false;
+            dormantRoutes.remove(route.label);
+            listeners.forEach(listener -> listener.onRouteAdded(route));
+            routesByLabel.put(route.label, route);
+            routesByLink.add(route);
+        }
+    }
+
     Route restoreRoute(RouteRecord record, long nowNs) {
-        Route route = routesByLabel.get(record.getLabel());
+        Route route = routesByLabel.getOrDefault(record.getLabel(), dormantRoutes.get(record.getLabel()));
         return route != null ? route : addVerifiedRoute(record, false, nowNs);
     }
 
     Route addVerifiedRoute(RouteRecord record, boolean isInherited, long nowNs) {
         Route route = addRoute(new Route.Key(record, record.getQueueClass()), record, isInherited, nowNs);
         route.markVerified(Long.MIN_VALUE);
+        wakeRoute(route);
         return route;
     }
 
     void markFailed(Route route) {
         route.isFailed = true;
-        routesByKey.remove(route.key, route);
+        closeRoute(route);
         listeners.forEach(listener -> listener.onRouteFailed(route));
     }
 
@@ -114,8 +148,12 @@ public final class RouteTable {
 
     void removeRoute(Route route) {
         route.isRemoved = true;
+        closeRoute(route);
+        if (route.isDormant) {
+            dormantRoutes.remove(route.label);
+            return;
+        }
         listeners.forEach(listener -> listener.onRouteRemoved(route));
-        routesByKey.remove(route.key, route);
         routesByLabel.remove(route.label);
         routesByLink.onRemoved(route);
     }
@@ -139,7 +177,9 @@ public final class RouteTable {
 
     private int findFreeLabel() {
         int label = counters.issueRouteLabel();
-        while (routesByLabel.containsKey(label) || lingeringLabels.contains(label)) {
+        while (routesByLabel.containsKey(label)
+                || dormantRoutes.containsKey(label)
+                || lingeringLabels.contains(label)) {
             label = counters.issueRouteLabel();
         }
         return label;
@@ -147,12 +187,18 @@ public final class RouteTable {
 
     private Route addRoute(Route.Key key, RouteRecord record, boolean isInherited, long nowNs) {
         Route route = new Route(key, record, topology, isInherited, nowNs);
-        listeners.forEach(listener -> listener.onRouteAdded(route));
+        route.isDormant = true;
+        dormantRoutes.put(route.label, route);
         if (!isInherited) {
             routesByKey.put(key, route);
         }
-        routesByLabel.put(route.label, route);
-        routesByLink.add(route);
         return route;
+    }
+
+    private void closeRoute(Route route) {
+        routesByKey.remove(route.key, route);
+        if (route.plannedPathCount > 0) {
+            listeners.forEach(listener -> listener.onPlannedRouteLost(route));
+        }
     }
 }

@@ -25,6 +25,9 @@ public abstract class Attempt {
     /** The domains answer, and nothing is held. */
     protected boolean isDryRun;
 
+    /** The contingency plan in whose overlay the domains search, or 0. */
+    protected long planId;
+
     /** The domains offer no leg over a link that they have found lossy or slow. */
     protected boolean excludesImpairedLinks;
 

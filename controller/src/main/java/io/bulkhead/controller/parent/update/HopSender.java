@@ -39,7 +39,11 @@ final class HopSender {
     void sendHops(List<Route> changedRoutes, long nowNs) {
         removals.drainDue(nowNs, this::sendRemoval);
         for (Route route : changedRoutes) {
-            boolean lingers = route.isRemoved() && route.isVerified() && !route.isFailed() && !route.isInherited;
+            boolean lingers = route.isRemoved()
+                    && route.isVerified()
+                    && !route.isFailed()
+                    && !route.isInherited
+                    && !route.isDormant();
             for (int index = route.getFirstHopIndex(); index < route.links.length; index++) {
                 Session session = children.findSession(route.domains[index + 1]);
                 if (session != null && lingers) {

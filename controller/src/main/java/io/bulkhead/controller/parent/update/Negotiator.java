@@ -128,6 +128,7 @@ public final class Negotiator<T extends Attempt> {
                 .setFlowKey(attempt.flowKey)
                 .setReverseFlowKey(attempt.reverseKey)
                 .setDryRun(attempt.isDryRun)
+                .setPlan(attempt.planId)
                 .setExcludesImpairedLinks(attempt.excludesImpairedLinks);
         attempt.roundStartNs = nowNs;
         attempt.round = parent.rounds()

@@ -96,4 +96,8 @@ public final class RouteVerifier<T> {
             }
         }
     }
+
+    public boolean hasRoutes() {
+        return !verificationsByLabel.isEmpty();
+    }
 }

@@ -66,6 +66,14 @@ final class Synchronizer {
                 synchronizeHop(route, Route.PREFIX_INDEX, actualHops, session, nowNs);
             }
         }
+        for (Route route : routes.copyDormantRoutes()) {
+            for (int index = 0; index < route.links.length; index++) {
+                if (route.domains[index + 1] == child.number && !route.isRemoved()) {
+                    hopCount++;
+                    synchronizeHop(route, index, actualHops, session, nowNs);
+                }
+            }
+        }
         actualHops.values().forEach(hop -> context.hops.removeUnknownHop(child.number, session, hop, nowNs));
         return hopCount;
     }
@@ -73,10 +81,13 @@ final class Synchronizer {
     private void synchronizeHop(Route route, int index, Long2ObjectMap<Hop> actualHops, Session session, long nowNs) {
         Hop expected = route.buildHop(index);
         Hop actual = actualHops.remove(getHopKey(expected));
-        if (actual == null || actual.getLegId() != expected.getLegId()) {
+        boolean isMissing = actual == null || actual.getLegId() != expected.getLegId();
+        if (isMissing && route.isDormant()) {
+            context.paths.removeDormantRoute(route);
+        } else if (isMissing) {
             // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
             failures.failRoute(route, nowNs);
-        } else if (!actual.equals(expected)) {
+        } else if (!expected.equals(actual)) {
             session.getOutbox().addHops(expected);
         }
     }

@@ -32,6 +32,7 @@ public final class UpdateEngine {
     public final FailureHandler failures;
     public final FailureReports failureReports;
     public final Mover mover;
+    public final PlannedCommits plannedCommits;
     public final PathValidator validator;
 
     private final EngineContext context;
@@ -54,6 +55,7 @@ public final class UpdateEngine {
         requests = new Requests(context, committer);
         failures = new FailureHandler(context, updates, lossListener);
         failureReports = new FailureReports(parent, failures);
+        plannedCommits = new PlannedCommits(context, failures);
         refusals = new Refusals(context, updates);
         installer = new Installer(context, updates, committer, failures, refusals);
         planner = new Planner(context, updates, installer, refusals);

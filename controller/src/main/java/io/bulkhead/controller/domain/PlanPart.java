@@ -1,0 +1,181 @@
+package io.bulkhead.controller.domain;
+
+import com.google.common.primitives.Ints;
+import io.bulkhead.protocol.Overcommitment;
+import io.bulkhead.protocol.PlanReport;
+import io.bulkhead.protocol.PlannedIngress;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.routing.CapacityLedger;
+import io.bulkhead.routing.InteriorRouter;
+import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This domain's side of one contingency plan: its part of the risk, its overlay of the ledger, and its planned ingresses. */
+final class PlanPart {
+    /** A planned ingress, with a reference to each of its first legs. */
+    record Entry(PlannedIngress ingress, IngressFlow flow, List<LegTable.InstalledLeg> legs) {}
+
+    private static final class LegChange {
+        final Leg leg;
+        long changeKbps;
+
+        LegChange(Leg leg) {
+            this.leg = leg;
+        }
+    }
+
+    final long id;
+    final Int2ObjectMap<Entry> entries = new Int2ObjectOpenHashMap<>();
+
+    private final DomainContext context;
+    private final Interior interior;
+    private final BitSet failedLinks;
+    private final int[] failedPorts;
+    private final Long2ObjectMap<LegChange> legChanges = new Long2ObjectOpenHashMap<>();
+
+    /** Created at the first use, since most plans never enter most domains. */
+    private @Nullable InteriorRouter router;
+
+    private boolean isRouterCurrent;
+    private int downCount;
+    private PlanReport.@Nullable Builder report;
+
+    PlanPart(DomainContext context, long id, BitSet failedLinks, List<Integer> failedPorts) {
+        this.context = context;
+        this.id = id;
+        this.failedLinks = failedLinks;
+        this.failedPorts = failedPorts.stream()
+                .mapToInt(Integer::intValue)
+                .filter(port -> context.interior.graph.findPortSwitch(port) >= 0)
+                .toArray();
+        interior = context.interior;
+        downCount = countDownElements();
+        getReport().setState(getElementCount() == 0 ? PlanReport.State.NO_PART : PlanReport.State.INTACT);
+        if (!failedLinks.isEmpty()) {
+            reportCosts();
+            context.legs.streamLegs().forEach(this::reportIfBroken);
+        }
+    }
+
+    PlanReport.Builder getReport() {
+        if (report == null) {
+            report = PlanReport.newBuilder().setPlan(id);
+        }
+        return report;
+    }
+
+    void drainReport(Report.Builder target) {
+        if (report != null) {
+            target.addPlans(report);
+            report = null;
+        }
+    }
+
+    /** Returns the router for the network without the risk's links, whose ledger is the real one and the plan's changes. */
+    InteriorRouter getRouter() {
+        if (router == null) {
+            router = new InteriorRouter(interior.graph);
+        }
+        if (!isRouterCurrent) {
+            isRouterCurrent = true;
+            interior.updateRouter(router);
+            for (int link = failedLinks.nextSetBit(0); link >= 0; link = failedLinks.nextSetBit(link + 1)) {
+                router.setLinkUsable(link, false);
+            }
+        }
+        router.getLedger().followBase(interior.router.getLedger());
+        return router;
+    }
+
+    void chargeLeg(long legId, long changeKbps) {
+        LegChange change = legChanges.get(legId);
+        if (change == null) {
+            Leg leg = context.holds.findLeg(legId);
+            if (leg == null) {
+                return;
+            }
+            change = new LegChange(leg);
+            legChanges.put(legId, change);
+        }
+        getRouter().getLedger().reserve(change.leg, changeKbps);
+        change.changeKbps += changeKbps;
+        if (change.changeKbps == 0) {
+            legChanges.remove(legId);
+        }
+    }
+
+    void reportIfBroken(Leg leg) {
+        for (int index = 0; !failedLinks.isEmpty() && index < leg.getLinkCount(); index++) {
+            if (failedLinks.get(leg.getLink(index) >> 1)) {
+                getReport().addBrokenLegIds(leg.getId());
+                return;
+            }
+        }
+    }
+
+    /** Reports what has become of this domain's part of the risk, and returns whether more of it is down. */
+    boolean onNetworkChanged() {
+        isRouterCurrent = false;
+        int previousCount = downCount;
+        downCount = countDownElements();
+        if (downCount != previousCount) {
+            getReport()
+                    .setState(
+                            downCount < previousCount
+                                    ? PlanReport.State.INTACT
+                                    : isFailed() ? PlanReport.State.FAILED : PlanReport.State.DAMAGED);
+        }
+        return downCount > previousCount;
+    }
+
+    private boolean isFailed() {
+        return downCount > 0 && downCount == getElementCount();
+    }
+
+    private int getElementCount() {
+        return failedLinks.cardinality() + failedPorts.length;
+    }
+
+    private int countDownElements() {
+        int count = 0;
+        for (int link = failedLinks.nextSetBit(0); link >= 0; link = failedLinks.nextSetBit(link + 1)) {
+            count += interior.network.isLinkDown(link) ? 1 : 0;
+        }
+        for (int port : failedPorts) {
+            count += interior.network.isPortDown(port) ? 1 : 0;
+        }
+        return count;
+    }
+
+    void reportCosts() {
+        if (!failedLinks.isEmpty()) {
+            getReport().setCosts(getRouter().computeAdvertisement());
+        }
+    }
+
+    /** Reports one link on which real reservations have left too little for the plan. */
+    void reportOvercommitment() {
+        if (legChanges.isEmpty()) {
+            return;
+        }
+        CapacityLedger ledger = getRouter().getLedger();
+        for (int link = 0; link < 2 * interior.graph.getLinkCount(); link++) {
+            if (ledger.getResidualKbps(link) < 0 && interior.router.getLedger().getResidualKbps(link) >= 0) {
+                Overcommitment.Builder overcommitment =
+                        getReport().addOvercommitmentsBuilder().setExcessKbps(-ledger.getResidualKbps(link));
+                for (LegChange change : legChanges.values()) {
+                    if (change.changeKbps > 0 && Ints.contains(change.leg.getLinks(), link)) {
+                        overcommitment.addLegIds(change.leg.getId());
+                    }
+                }
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.protocol.InteriorRisk;
+import io.bulkhead.protocol.InteriorRiskList;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Risk;
+import io.bulkhead.routing.InteriorGraph;
+import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
+
+/** The risks that only this domain knows: its private SRLGs, and its links that are in no SRLG. */
+final class RiskCatalog {
+    private static final int MAX_REPORTED_COUNT = 8;
+    private static final long RANKING_INTERVAL_NS = 2_000_000_000;
+
+    private final DomainContext context;
+    private final HopTable hops;
+    private final PathResources resources;
+
+    /** By opaque ID. */
+    private final Long2ObjectMap<BitSet> linksByRisk = new Long2ObjectLinkedOpenHashMap<>();
+
+    private InteriorRiskList ranking = InteriorRiskList.getDefaultInstance();
+    private boolean isReported = true;
+    private long rankedNs;
+    private long rankedReservationKbps;
+
+    RiskCatalog(DomainContext context, HopTable hops, PathResources resources) {
+        this.context = context;
+        this.hops = hops;
+        this.resources = resources;
+        rankedNs = context.environment.getTimeNs() - RANKING_INTERVAL_NS;
+        Map<Integer, BitSet> linksBySrlg = new TreeMap<>();
+        for (InteriorLink link : context.interior.inventory.getLinksList()) {
+            link.getPrivateSrlgsList()
+                    .forEach(srlg -> linksBySrlg
+                            .computeIfAbsent(srlg, unused -> new BitSet())
+                            .set(link.getNumber()));
+            if (link.getPrivateSrlgsCount() + link.getSharedSrlgsCount() == 0) {
+                BitSet links = new BitSet();
+                links.set(link.getNumber());
+                addRisk(links);
+            }
+        }
+        linksBySrlg.values().forEach(this::addRisk);
+    }
+
+    /** Leg IDs are keyed hashes, so their sum is opaque, and the same for every leader. */
+    private void addRisk(BitSet links) {
+        InteriorGraph graph = context.interior.graph;
+        linksByRisk.put(
+                links.stream()
+                        .mapToLong(link -> 3
+                                * graph.createLeg(
+                                                graph.getFromSwitch(2 * link),
+                                                new int[] {2 * link, 2 * link + 1},
+                                                Leg.NO_EXIT_PORT)
+                                        .getId())
+                        .sum(),
+                links);
+    }
+
+    /** Returns the interior links that fail with {@code risk}. The caller must not change them. */
+    BitSet findLinks(Risk risk) {
+        BitSet links = new BitSet();
+        for (InteriorLink link : context.interior.inventory.getLinksList()) {
+            links.set(
+                    link.getNumber(),
+                    risk.hasSharedSrlg() && link.getSharedSrlgsList().contains(risk.getSharedSrlg()));
+        }
+        return risk.hasInteriorId() ? linksByRisk.getOrDefault(risk.getInteriorId(), links) : links;
+    }
+
+    void rankRisks(long nowNs) {
+        long reservedKbps = context.interior.getReservedKbps();
+        // A ranking visits every path, so it waits longer while the load is steady.
+        boolean isSteady = Math.abs(reservedKbps - rankedReservationKbps) <= rankedReservationKbps / 50;
+        if (nowNs - rankedNs < (isSteady ? 15 : 1) * RANKING_INTERVAL_NS) {
+            return;
+        }
+        rankedNs = nowNs;
+        rankedReservationKbps = reservedKbps;
+        int[] flowCounts = new int[context.interior.graph.getLinkCount()];
+        ObjIntConsumer<Leg> counter = (leg, flowCount) -> {
+            for (int index = 0; index < leg.getLinkCount(); index++) {
+                flowCounts[leg.getLink(index) >> 1] += flowCount;
+            }
+        };
+        hops.visitLoads(counter);
+        resources.getLivePaths().forEach(path -> counter.accept(path.getLeg(), 1));
+        InteriorRiskList previous = ranking;
+        ranking = InteriorRiskList.newBuilder()
+                .addAllRisks(linksByRisk.long2ObjectEntrySet().stream()
+                        .map(risk -> InteriorRisk.newBuilder()
+                                .setId(risk.getLongKey())
+                                .setFlowCount(risk.getValue().stream()
+                                        .map(link -> flowCounts[link])
+                                        .sum())
+                                .build())
+                        .filter(risk -> risk.getFlowCount() > 0)
+                        .sorted(Comparator.comparingInt(risk -> -risk.getFlowCount()))
+                        .limit(MAX_REPORTED_COUNT)
+                        .toList())
+                .build();
+        isReported &= ranking.equals(previous);
+    }
+
+    void addRisks(Report.Builder report, boolean includesUnchanged) {
+        if (includesUnchanged || !isReported) {
+            isReported = true;
+            report.setInteriorRisks(ranking);
+        }
+    }
+}

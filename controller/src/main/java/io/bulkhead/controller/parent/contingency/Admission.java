@@ -1,0 +1,169 @@
+package io.bulkhead.controller.parent.contingency;
+
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.protocol.Activate;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Decides which entries of a plan fire for the failures reported so far, and fit the real boundary links. It changes nothing. */
+final class Admission {
+    /** The entries of which every broken path was reported by a domain on it. */
+    final BitSet triggeredSlots;
+
+    final BitSet admittedSlots = new BitSet();
+
+    /** The number of triggered entries that have new paths. */
+    final int candidateCount;
+
+    // By route index.
+    final BitSet shutRoutes = new BitSet();
+    final BitSet changedRoutes = new BitSet();
+    private final long[] changesKbps;
+
+    private final BoundaryTopology topology;
+    private final EntryTable entries;
+
+    // By directed link.
+    private final long[] residualsKbps;
+    private final long[] freedKbps;
+
+    /** The routes of {@code offeredLabels} keep their entries and their capacity. */
+    Admission(ParentContext parent, Plan plan, long failedWitnesses, IntSet offeredLabels) {
+        topology = parent.topology();
+        entries = plan.entries;
+        triggeredSlots = entries.findTriggeredSlots(failedWitnesses);
+        changesKbps = new long[entries.routes.size()];
+        residualsKbps = parent.ledger().copyResidualsKbps();
+        freedKbps = new long[residualsKbps.length];
+        freeBrokenPaths(failedWitnesses, offeredLabels);
+        BitSet candidates = (BitSet) triggeredSlots.clone();
+        candidates.and(entries.committableSlots);
+        candidateCount = candidates.cardinality();
+        BitSet unusableRoutes = findUnusableRoutes(parent, plan.overlay);
+        for (int slot = candidates.nextSetBit(0); slot >= 0; slot = candidates.nextSetBit(slot + 1)) {
+            if (!entries.hasNewRouteIn(slot, unusableRoutes)
+                    && plan.overlay.hasAnswered(entries.sourceDomains.getInt(slot))) {
+                admitEntry(slot);
+            }
+        }
+    }
+
+    private void freeBrokenPaths(long failedWitnesses, IntSet offeredLabels) {
+        for (int slot = triggeredSlots.nextSetBit(0); slot >= 0; slot = triggeredSlots.nextSetBit(slot + 1)) {
+            for (int index = 0; index < EntryTable.PATH_COUNT; index++) {
+                int route = entries.brokenRoutes.getInt(EntryTable.PATH_COUNT * slot + index);
+                if (route != EntryTable.NO_ROUTE) {
+                    changesKbps[route] -= entries.bandwidthsKbps.getInt(slot);
+                    changedRoutes.set(route);
+                }
+            }
+        }
+        for (int route = changedRoutes.nextSetBit(0); route >= 0; route = changedRoutes.nextSetBit(route + 1)) {
+            if (offeredLabels.contains(entries.labels.getInt(route))) {
+                changesKbps[route] = 0;
+            } else {
+                shutRoutes.set(route, (entries.routeWitnesses.getLong(route) & failedWitnesses) != 0);
+                addToLinks(residualsKbps, route, -changesKbps[route]);
+                addToLinks(freedKbps, route, -changesKbps[route]);
+            }
+        }
+    }
+
+    private BitSet findUnusableRoutes(ParentContext parent, Overlay overlay) {
+        BitSet unusableLinks = new BitSet();
+        for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
+            int forward = 2 * link.getNumber();
+            boolean isUsable = parent.network().isUsable(link.getNumber())
+                    && overlay.hasAnswered(topology.getFromDomain(forward))
+                    && overlay.hasAnswered(topology.getToDomain(forward));
+            unusableLinks.set(forward, forward + 2, !isUsable);
+        }
+        BitSet routes = entries.findRoutes(unusableLinks::get);
+        BitSet excludedDomains =
+                parent.network().addDrainedDomains(parent.trust().getBarred());
+        for (int route = 0; !excludedDomains.isEmpty() && route < changesKbps.length; route++) {
+            for (int index = entries.firstLinks.getInt(route) + 1;
+                    index < entries.firstLinks.getInt(route + 1);
+                    index++) {
+                if (excludedDomains.get(topology.getFromDomain(entries.links.getInt(index)))) {
+                    routes.set(route);
+                }
+            }
+        }
+        return routes;
+    }
+
+    /** An entry's two paths share no link, so each is tested alone. */
+    private void admitEntry(int slot) {
+        int bandwidthKbps = entries.bandwidthsKbps.getInt(slot);
+        int first = entries.newRoutes.getInt(EntryTable.PATH_COUNT * slot);
+        int second = entries.newRoutes.getInt(EntryTable.PATH_COUNT * slot + 1);
+        if (hasCapacity(first, bandwidthKbps) && hasCapacity(second, bandwidthKbps)) {
+            admittedSlots.set(slot);
+            reserveRoute(first, bandwidthKbps);
+            reserveRoute(second, bandwidthKbps);
+        }
+    }
+
+    private boolean hasCapacity(int route, int bandwidthKbps) {
+        if (route == EntryTable.NO_ROUTE) {
+            return true;
+        }
+        for (int index = entries.firstLinks.getInt(route); index < entries.firstLinks.getInt(route + 1); index++) {
+            if (residualsKbps[entries.links.getInt(index)] < bandwidthKbps) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void reserveRoute(int route, int bandwidthKbps) {
+        if (route != EntryTable.NO_ROUTE) {
+            changesKbps[route] += bandwidthKbps;
+            changedRoutes.set(route);
+            addToLinks(residualsKbps, route, -bandwidthKbps);
+        }
+    }
+
+    private void addToLinks(long[] valuesKbps, int route, long changeKbps) {
+        for (int index = entries.firstLinks.getInt(route); index < entries.firstLinks.getInt(route + 1); index++) {
+            valuesKbps[entries.links.getInt(index)] += changeKbps;
+        }
+    }
+
+    /** Returns the message for each domain that has a change. */
+    Map<Integer, Activate> createActivates() {
+        Activate.Builder[] builders = new Activate.Builder[topology.getDomainCount()];
+        Arrays.setAll(builders, domain -> Activate.newBuilder());
+        for (int route = changedRoutes.nextSetBit(0); route >= 0; route = changedRoutes.nextSetBit(route + 1)) {
+            boolean isShut = shutRoutes.get(route);
+            for (int index = entries.firstLinks.getInt(route); index < entries.firstLinks.getInt(route + 1); index++) {
+                int link = entries.links.getInt(index);
+                builders[topology.getToDomain(link)]
+                        .addRouteLabels(isShut ? -entries.labels.getInt(route) : entries.labels.getInt(route))
+                        .addEntryPorts(link >> 1)
+                        .addChangesKbps(changesKbps[route]);
+            }
+        }
+        for (int slot = admittedSlots.nextSetBit(0); slot >= 0; slot = admittedSlots.nextSetBit(slot + 1)) {
+            builders[entries.sourceDomains.getInt(slot)].addSlots(slot);
+        }
+        for (int link = 0; link < freedKbps.length; link++) {
+            if (freedKbps[link] > 0 && residualsKbps[link] < freedKbps[link]) {
+                builders[topology.getFromDomain(link)].addFullPorts(link >> 1);
+            }
+        }
+        Map<Integer, Activate> activates = new TreeMap<>();
+        for (int domain = 0; domain < builders.length; domain++) {
+            if (builders[domain].getRouteLabelsCount() + builders[domain].getSlotsCount() > 0) {
+                activates.put(domain, builders[domain].build());
+            }
+        }
+        return activates;
+    }
+}

@@ -1,0 +1,130 @@
+package io.bulkhead.controller.parent.contingency;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.PlanEntryRecord;
+import io.bulkhead.protocol.PlannedIngress;
+import io.bulkhead.protocol.PlannedPath;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What one plan does for one flow that its risk would damage. */
+final class Entry {
+    enum State {
+        /** Waits for its negotiation, or has one. */
+        NEGOTIATING,
+        /** Its dormant routes await their probes. */
+        VERIFYING,
+        /** An activation can use it. */
+        READY,
+        /** Its flow or one of its routes has changed. It still has its part of the overlay. */
+        STALE,
+        REMOVED
+    }
+
+    final Plan plan;
+    final int slot;
+    final Flow flow;
+
+    // The state of the flow that the entry applies to.
+    final long epoch;
+    final long revision;
+    final int bandwidthKbps;
+    final List<Path> oldPaths;
+
+    /** Those of {@link #oldPaths} that the risk breaks. */
+    final List<Path> brokenPaths;
+
+    State state = State.NEGOTIATING;
+    long plannedNs;
+    boolean keepsSurvivor;
+
+    /** With their versions and route labels. Empty if the flow can get no new path. */
+    List<PathRecord> newPaths = List.of();
+
+    List<Route> newRoutes = List.of();
+
+    /** Set unless the new paths make the flow compliant. */
+    @Nullable
+    Refusal refusal;
+
+    /** The same flow's entry in another plan. */
+    @Nullable
+    Entry next;
+
+    Entry(Plan plan, int slot, Flow flow, List<Path> brokenPaths) {
+        this.plan = plan;
+        this.slot = slot;
+        this.flow = flow;
+        this.brokenPaths = brokenPaths;
+        epoch = flow.getEpoch();
+        revision = flow.getRevision();
+        bandwidthKbps = flow.getSpec().getBandwidthKbps();
+        oldPaths = flow.getPaths();
+    }
+
+    /** Returns whether the flow is at rest, and its logged record says so. A flow that depends on others is negotiated after the cut. */
+    static boolean isPlannable(Flow flow) {
+        return !flow.getPaths().isEmpty()
+                && flow.wasPlaced()
+                && flow.isLogged()
+                && !flow.isAwaitingIngress()
+                && !flow.isDeleteRequested()
+                && flow.getGroup() == null
+                && !flow.getSpec().getBidirectional()
+                && !flow.getSpec().getPinned();
+    }
+
+    boolean isCurrent() {
+        return flow.getEpoch() == epoch
+                && flow.getRevision() == revision
+                && !flow.isDeleteRequested()
+                && flow.getPaths().equals(oldPaths);
+    }
+
+    boolean isLive() {
+        return state != State.STALE && state != State.REMOVED;
+    }
+
+    @Nullable
+    Path findSurvivor() {
+        return oldPaths.size() == brokenPaths.size() ? null : oldPaths.get(1 - oldPaths.indexOf(brokenPaths.get(0)));
+    }
+
+    List<Path> getKeptPaths() {
+        return keepsSurvivor ? List.of(Objects.requireNonNull(findSurvivor())) : List.of();
+    }
+
+    PlannedIngress createIngress() {
+        Path survivor = findSurvivor();
+        PlannedIngress.Builder ingress = PlannedIngress.newBuilder()
+                .setSlot(slot)
+                .setFlowKey(flow.key)
+                .setEpoch(epoch + 1)
+                .setRevision(revision)
+                .setSurvivingVersion(survivor == null ? 0 : survivor.version)
+                .setKeepsSurvivor(keepsSurvivor);
+        for (PathRecord path : newPaths) {
+            ingress.addPaths(PlannedPath.newBuilder()
+                    .setVersion(path.getVersion())
+                    .setFirstLegId(path.getFirstLegId())
+                    .setRouteLabel(path.getRoute().getLabel()));
+        }
+        return ingress.build();
+    }
+
+    PlanEntryRecord createRecord() {
+        return PlanEntryRecord.newBuilder()
+                .setPlan(plan.id)
+                .setSlot(slot)
+                .setFlowKey(flow.key)
+                .setEpoch(epoch + 1)
+                .setRevision(revision)
+                .addAllPaths(newPaths)
+                .build();
+    }
+}

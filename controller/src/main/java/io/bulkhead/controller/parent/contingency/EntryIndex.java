@@ -1,0 +1,67 @@
+package io.bulkhead.controller.parent.contingency;
+
+import io.bulkhead.controller.parent.state.Flow;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The entries of each flow, over all plans, and the flows whose entries may be wrong or missing. */
+final class EntryIndex {
+    private final Long2ObjectMap<Entry> firstEntries = new Long2ObjectOpenHashMap<>();
+    private final List<Flow> changedFlows = new ArrayList<>();
+    private final Long2ObjectLinkedOpenHashMap<Flow> unplannedFlows = new Long2ObjectLinkedOpenHashMap<>();
+
+    void addEntry(Entry entry) {
+        entry.next = firstEntries.put(entry.flow.key, entry);
+    }
+
+    void removeEntry(Entry entry) {
+        Entry previous = Objects.requireNonNull(firstEntries.get(entry.flow.key));
+        if (previous != entry) {
+            while (previous.next != entry) {
+                previous = Objects.requireNonNull(previous.next);
+            }
+            previous.next = entry.next;
+        } else if (entry.next == null) {
+            firstEntries.remove(entry.flow.key);
+        } else {
+            firstEntries.put(entry.flow.key, entry.next);
+        }
+        unplannedFlows.put(entry.flow.key, entry.flow);
+    }
+
+    boolean hasEntry(Flow flow, Plan plan) {
+        Entry entry = firstEntries.get(flow.key);
+        while (entry != null && entry.plan != plan) {
+            entry = entry.next;
+        }
+        return entry != null;
+    }
+
+    void onFlowChanged(Flow flow) {
+        changedFlows.add(flow);
+    }
+
+    /** Must run between any change of a flow and an activation. */
+    void invalidateChangedFlows() {
+        for (Flow flow : changedFlows) {
+            for (Entry entry = firstEntries.get(flow.key); entry != null; entry = entry.next) {
+                if (entry.isLive() && !entry.isCurrent()) {
+                    entry.plan.invalidateEntry(entry);
+                }
+            }
+            unplannedFlows.put(flow.key, flow);
+        }
+        changedFlows.clear();
+    }
+
+    /** Returns a flow that may lack an entry in some plan, or null. */
+    @Nullable
+    Flow pollUnplannedFlow() {
+        return unplannedFlows.isEmpty() ? null : unplannedFlows.removeFirst();
+    }
+}

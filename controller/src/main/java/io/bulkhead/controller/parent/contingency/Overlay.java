@@ -1,0 +1,231 @@
+package io.bulkhead.controller.parent.contingency;
+
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.BoundaryLedger;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.PlanCommand;
+import io.bulkhead.protocol.PlanReport;
+import io.bulkhead.protocol.Risk;
+import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.DomainCosts;
+import io.bulkhead.routing.TopologyView;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The network as it would be after one risk has failed: its view and its ledger here, and their counterparts in the domains.
+ *
+ * <p>A domain that has a part of the risk is a <em>witness</em>, with one bit in a mask. Its word counts only for the paths that
+ * its own part breaks.
+ */
+final class Overlay {
+    /** Stands for the witnesses beyond the 63rd, whose reports trigger nothing. */
+    private static final long UNCOUNTED_WITNESS = Long.MIN_VALUE;
+
+    /** Bounds what a lying domain can make the parent remember. */
+    private static final int MAX_BROKEN_LEG_COUNT = 1 << 17;
+
+    /** One domain's side of the overlay. */
+    private static final class Part {
+        final LongSet brokenLegIds = new LongOpenHashSet(0);
+
+        /** The session in which the domain was given the overlay. */
+        @Nullable
+        Session session;
+
+        PlanCommand.@Nullable Builder outbox;
+
+        @Nullable
+        DomainCosts costs;
+
+        boolean hasAnswered;
+        long witness;
+    }
+
+    final Risk risk;
+    final BoundaryLedger ledger;
+    final BitSet failedLinks = new BitSet();
+
+    private final long planId;
+    private final ParentContext parent;
+    private final BoundaryTopology topology;
+    private final Part[] parts;
+    private long allWitnesses;
+    private long damagedWitnesses;
+    private long failedWitnesses;
+    private @Nullable TopologyView view;
+    private @Nullable TopologyView baseView;
+
+    Overlay(ParentContext parent, long planId, Risk risk) {
+        this.parent = parent;
+        this.planId = planId;
+        this.risk = risk;
+        topology = parent.topology();
+        ledger = parent.ledger().createOverlay();
+        parts = new Part[topology.getDomainCount()];
+        Arrays.setAll(parts, domain -> new Part());
+        for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
+            failedLinks.set(
+                    link.getNumber(),
+                    risk.hasSharedSrlg()
+                            ? link.getSharedSrlgsList().contains(risk.getSharedSrlg())
+                            : risk.hasBoundaryLink() && risk.getBoundaryLink() == link.getNumber());
+        }
+    }
+
+    /** Returns whether the domain's present session has the overlay. */
+    boolean isAttached(int domain) {
+        return parts[domain].session != null
+                && parts[domain].session == parent.children().findSession(domain);
+    }
+
+    boolean hasAnswered(int domain) {
+        return parts[domain].hasAnswered && isAttached(domain);
+    }
+
+    void attachDomain(int domain, Session session) {
+        Part part = parts[domain];
+        part.session = session;
+        part.hasAnswered = false;
+        part.outbox = null;
+        PlanCommand.Builder command = getOutbox(domain)
+                .setRisk(risk.hasInteriorId() && risk.getDomain() != domain ? Risk.getDefaultInstance() : risk);
+        failedLinks.stream()
+                .filter(link -> topology.findExit(domain, link) >= 0)
+                .forEach(command::addFailedPorts);
+    }
+
+    /** Returns the command that {@link #sendCommands} sends next, if the domain is attached then. */
+    PlanCommand.Builder getOutbox(int domain) {
+        Part part = parts[domain];
+        if (part.outbox == null) {
+            part.outbox = PlanCommand.newBuilder().setPlan(planId);
+        }
+        return part.outbox;
+    }
+
+    void sendCommands() {
+        for (int domain = 0; domain < parts.length; domain++) {
+            Part part = parts[domain];
+            if (part.outbox != null && isAttached(domain)) {
+                Objects.requireNonNull(part.session).getOutbox().addPlans(part.outbox);
+            }
+            part.outbox = null;
+        }
+    }
+
+    /** Reserves a path of {@code flow} in the overlay, or frees it for a negative {@code changeKbps}. */
+    void chargePath(Flow flow, PathRecord path, long changeKbps) {
+        getOutbox(flow.source.getDomain()).addLegIds(path.getFirstLegId()).addLegChangesKbps(changeKbps);
+        RouteRecord route = path.getRoute();
+        for (int index = 0; index < route.getLinksCount(); index++) {
+            ledger.reserve(route.getLinks(index), changeKbps);
+            getOutbox(topology.getToDomain(route.getLinks(index)))
+                    .addLegIds(route.getLegIds(index))
+                    .addLegChangesKbps(changeKbps);
+        }
+    }
+
+    void applyReport(int domain, PlanReport report) {
+        Part part = parts[domain];
+        if (report.getState() != PlanReport.State.UNCHANGED) {
+            part.hasAnswered = true;
+            setState(part, report.getState());
+        }
+        for (int index = 0;
+                index < report.getBrokenLegIdsCount() && part.brokenLegIds.size() < MAX_BROKEN_LEG_COUNT;
+                index++) {
+            part.brokenLegIds.add(report.getBrokenLegIds(index));
+        }
+    }
+
+    private void setState(Part part, PlanReport.State state) {
+        if (state != PlanReport.State.NO_PART && part.witness == 0) {
+            part.witness = allWitnesses == -1L ? UNCOUNTED_WITNESS : allWitnesses + 1;
+            allWitnesses |= part.witness;
+        }
+        boolean isFailed = state == PlanReport.State.FAILED && part.witness != UNCOUNTED_WITNESS;
+        failedWitnesses = isFailed ? failedWitnesses | part.witness : failedWitnesses & ~part.witness;
+        damagedWitnesses = isFailed || state == PlanReport.State.DAMAGED
+                ? damagedWitnesses | part.witness
+                : damagedWitnesses & ~part.witness;
+    }
+
+    void setCosts(int domain, DomainCosts costs) {
+        parts[domain].costs = costs;
+        view = null;
+    }
+
+    TopologyView getView() {
+        if (view == null || baseView != parent.network().getView()) {
+            baseView = parent.network().getView();
+            Map<Integer, DomainCosts> costsByDomain = new TreeMap<>();
+            for (int domain = 0; domain < parts.length; domain++) {
+                DomainCosts costs = parts[domain].costs;
+                if (costs != null && parent.network().isAvailable(domain)) {
+                    costsByDomain.put(domain, costs);
+                }
+            }
+            view = parent.network().createView(failedLinks, costsByDomain);
+        }
+        return view;
+    }
+
+    /** Returns the witnesses whose parts break {@code path}; none if the risk spares it. */
+    long findWitnesses(Path path) {
+        return findWitness(path.flow.source.getDomain(), path.getRecord().getFirstLegId())
+                | (path.route == null ? 0 : findWitnesses(path.route));
+    }
+
+    long findWitnesses(Route route) {
+        long witnesses = 0;
+        for (int index = 0; index < route.links.length; index++) {
+            witnesses |= findWitness(route.domains[index + 1], route.getLegId(index));
+            if (failedLinks.get(route.getPort(index))) {
+                witnesses |= parts[route.domains[index]].witness | parts[route.domains[index + 1]].witness;
+            }
+        }
+        return witnesses;
+    }
+
+    private long findWitness(int domain, long legId) {
+        Part part = parts[domain];
+        return part.witness != 0 && part.brokenLegIds.contains(legId) ? part.witness : 0;
+    }
+
+    boolean isWitness(int domain) {
+        return parts[domain].witness != 0;
+    }
+
+    /** Forgets what the domain has reported down, and tells it that no activation follows. */
+    void dismissFailure(int domain) {
+        if ((parts[domain].witness & damagedWitnesses) != 0) {
+            setState(parts[domain], PlanReport.State.INTACT);
+            getOutbox(domain).setIsDismissed(true);
+        }
+    }
+
+    long getFailedWitnesses() {
+        return failedWitnesses;
+    }
+
+    boolean isDamaged() {
+        return damagedWitnesses != 0;
+    }
+
+    boolean isWhollyFailed() {
+        return failedWitnesses != 0 && failedWitnesses == allWitnesses;
+    }
+}

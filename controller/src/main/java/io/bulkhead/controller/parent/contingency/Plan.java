@@ -1,0 +1,203 @@
+package io.bulkhead.controller.parent.contingency;
+
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.update.PlannedCommits;
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.PlanCommand;
+import io.bulkhead.protocol.Risk;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The entries for one risk, and their share of the overlay, the routes and the log. */
+final class Plan {
+    final long id;
+    final Overlay overlay;
+    final EntryTable entries = new EntryTable();
+
+    private final ParentContext parent;
+    private final PlannedCommits commits;
+    private final EntryIndex index;
+    private final ArrayDeque<Entry> staleEntries = new ArrayDeque<>();
+    private final BitSet lostRoutes = new BitSet();
+    private int refusalCursor;
+    private boolean isClosed;
+
+    Plan(ParentContext parent, PlannedCommits commits, EntryIndex index, Risk risk) {
+        this.parent = parent;
+        this.commits = commits;
+        this.index = index;
+        id = parent.counters().issueKey();
+        overlay = new Overlay(parent, id, risk);
+    }
+
+    /** Returns a new entry that needs a negotiation, or null if the plannable {@code flow} needs none. */
+    @Nullable
+    Entry addEntry(Flow flow) {
+        List<Path> paths = flow.getPaths();
+        boolean isFirstBroken = overlay.findWitnesses(paths.get(0)) != 0;
+        boolean isLastBroken = paths.size() == 1 ? isFirstBroken : overlay.findWitnesses(paths.get(1)) != 0;
+        if (!(isFirstBroken || isLastBroken) || index.hasEntry(flow, this)) {
+            return null;
+        }
+        Entry entry = entries.addEntry(
+                this, flow, isFirstBroken == isLastBroken ? paths : List.of(paths.get(isFirstBroken ? 0 : 1)));
+        index.addEntry(entry);
+        entry.brokenPaths.forEach(path -> overlay.chargePath(flow, path.getRecord(), -entry.bandwidthKbps));
+        return entry;
+    }
+
+    /** Installs the agreed paths as dormant routes, and logs them. */
+    void setPaths(Entry entry, List<PathRecord> agreedPaths, long nowNs) {
+        List<PathRecord> paths = new ArrayList<>(agreedPaths.size());
+        List<Route> routes = new ArrayList<>(agreedPaths.size());
+        for (PathRecord agreed : agreedPaths) {
+            PathRecord.Builder path =
+                    agreed.toBuilder().setVersion(parent.counters().issueVersion());
+            if (agreed.hasRoute()) {
+                Route route = commits.acquireRoute(
+                        agreed.getRoute(), QueueClasses.fromPriority(entry.flow.getPriority()), nowNs);
+                routes.add(route);
+                path.setRoute(route.record);
+            }
+            paths.add(path.build());
+            overlay.chargePath(entry.flow, agreed, entry.bandwidthKbps);
+        }
+        entry.newPaths = List.copyOf(paths);
+        entry.newRoutes = List.copyOf(routes);
+        entry.state = Entry.State.VERIFYING;
+        entry.plannedNs = nowNs;
+        entries.setNewRoutes(entry);
+        if (!paths.isEmpty()) {
+            parent.batch().put(LogBatch.PLAN_ENTRY_TABLE, paths.get(0).getVersion(), entry.createRecord());
+            overlay.getOutbox(entry.flow.source.getDomain()).addIngresses(entry.createIngress());
+        }
+    }
+
+    /** Gives a domain's new session the overlay, and its share of every entry. */
+    void attachDomain(int domain, Session session) {
+        removeStaleEntries(Integer.MAX_VALUE);
+        overlay.attachDomain(domain, session);
+        PlanCommand.Builder command = overlay.getOutbox(domain);
+        entries.liveSlots.stream().mapToObj(entries::getEntry).forEach(entry -> {
+            int source = entry.flow.source.getDomain();
+            entry.brokenPaths.forEach(path -> visitLegs(
+                    source,
+                    path.getRecord(),
+                    domain,
+                    legId -> command.addLegIds(legId).addLegChangesKbps(-entry.bandwidthKbps)));
+            entry.newPaths.forEach(path -> visitLegs(
+                    source, path, domain, legId -> command.addLegIds(legId).addLegChangesKbps(entry.bandwidthKbps)));
+            if (source == domain && !entry.newPaths.isEmpty()) {
+                command.addIngresses(entry.createIngress());
+            }
+        });
+    }
+
+    private void visitLegs(int source, PathRecord path, int domain, LongConsumer visitor) {
+        parent.topology().visitLegs(source, path, domain, visitor);
+    }
+
+    /** Keeps the entry from firing. Its flow gets another once {@link #removeStaleEntries} has removed it. */
+    void invalidateEntry(Entry entry) {
+        if (entry.isLive()) {
+            entries.markStale(entry);
+            staleEntries.add(entry);
+        }
+    }
+
+    void invalidateSlots(IntPredicate isInvalid) {
+        for (int slot = entries.liveSlots.nextSetBit(0); slot >= 0; slot = entries.liveSlots.nextSetBit(slot + 1)) {
+            if (isInvalid.test(slot)) {
+                invalidateEntry(entries.getEntry(slot));
+            }
+        }
+    }
+
+    /** Invalidates matching entries until they have freed {@code excessKbps}. The last slots have the lowest priorities. */
+    void freeCapacity(long excessKbps, IntPredicate usesCapacity) {
+        long remainingKbps = excessKbps;
+        for (int slot = entries.committableSlots.length() - 1;
+                slot >= 0 && remainingKbps > 0;
+                slot = entries.committableSlots.previousSetBit(slot - 1)) {
+            if (usesCapacity.test(slot)) {
+                remainingKbps -= entries.bandwidthsKbps.getInt(slot);
+                invalidateEntry(entries.getEntry(slot));
+            }
+        }
+    }
+
+    /** Invalidates the entries that would use a route which has failed or was removed. */
+    void invalidateRoutes(IntList labels) {
+        lostRoutes.clear();
+        labels.forEach((int label) -> {
+            int routeIndex = entries.findRouteIndex(label);
+            if (routeIndex != EntryTable.NO_ROUTE) {
+                lostRoutes.set(routeIndex);
+            }
+        });
+        if (!lostRoutes.isEmpty()) {
+            invalidateSlots(slot -> entries.hasNewRouteIn(slot, lostRoutes));
+        }
+    }
+
+    /** Examines the next {@code count} refusals in turn, and invalidates those that were planned before {@code minPlannedNs}. */
+    void invalidateOldRefusals(int count, long minPlannedNs) {
+        for (int examined = 0; examined < count; examined++) {
+            int slot = entries.refusedSlots.nextSetBit(refusalCursor);
+            refusalCursor = slot + 1;
+            if (slot >= 0 && entries.getEntry(slot).plannedNs < minPlannedNs) {
+                invalidateEntry(entries.getEntry(slot));
+            }
+        }
+    }
+
+    boolean hasStaleEntries() {
+        return !staleEntries.isEmpty();
+    }
+
+    /** Returns the number that it has removed. */
+    int removeStaleEntries(int maxCount) {
+        int count = Math.min(maxCount, staleEntries.size());
+        for (int removed = 0; removed < count; removed++) {
+            removeEntry(staleEntries.remove());
+        }
+        return count;
+    }
+
+    private void removeEntry(Entry entry) {
+        if (!isClosed) {
+            entry.brokenPaths.forEach(path -> overlay.chargePath(entry.flow, path.getRecord(), entry.bandwidthKbps));
+            entry.newPaths.forEach(path -> overlay.chargePath(entry.flow, path, -entry.bandwidthKbps));
+            overlay.getOutbox(entry.flow.source.getDomain()).addRemovedSlots(entry.slot);
+        }
+        entry.newRoutes.forEach(commits::releaseRoute);
+        if (!entry.newPaths.isEmpty()) {
+            parent.batch()
+                    .delete(LogBatch.PLAN_ENTRY_TABLE, entry.newPaths.get(0).getVersion());
+        }
+        entries.removeEntry(entry);
+        index.removeEntry(entry);
+    }
+
+    /** Ends the plan in the domains. It is gone once its stale entries are. */
+    void close() {
+        isClosed = true;
+        invalidateSlots(slot -> true);
+        parent.children()
+                .getAll()
+                .forEach(child -> overlay.getOutbox(child.number).setCloses(true));
+        overlay.sendCommands();
+    }
+}

@@ -1,0 +1,311 @@
+package io.bulkhead.controller.parent.contingency;
+
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.state.DelayQueue;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.Attempt;
+import io.bulkhead.controller.parent.update.Negotiator;
+import io.bulkhead.controller.parent.update.PlannedCommits;
+import io.bulkhead.controller.parent.update.RouteVerifier;
+import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.routing.Negotiation;
+import io.bulkhead.routing.Step;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Negotiates and probes the entries of one plan, by the ordinary negotiation inside its overlay. */
+final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>, RouteVerifier.Listener<Entry> {
+    /** Above every flow's key, so that a domain releases and credits nothing of a real flow. */
+    private static final long HOLD_KEY_BIT = 1L << 61;
+
+    /** No update awaits a dormant hop, so a domain installs it with its next background batch. */
+    private static final long INSTALL_DELAY_NS = 120 * Timing.MS;
+
+    /** Flows with no survivor first, and then by priority, as after a real cut. */
+    private static final Comparator<Entry> BY_URGENCY = Comparator.comparingInt(
+                    (Entry entry) -> entry.oldPaths.size() - entry.brokenPaths.size())
+            .thenComparingInt(entry -> -entry.flow.getPriority());
+
+    static final class EntryAttempt extends Attempt {
+        final Entry entry;
+
+        /** A flow inside one domain leaves it only if it must. */
+        boolean staysInterior;
+
+        boolean isSinglePath;
+        boolean hasEnded;
+
+        EntryAttempt(Entry entry, long holdKey) {
+            super(holdKey, 0, entry.bandwidthKbps);
+            this.entry = entry;
+            planId = entry.plan.id;
+            staysInterior = entry.flow.isLocal();
+        }
+
+        @Override
+        protected boolean isNegotiating() {
+            return !hasEnded;
+        }
+    }
+
+    final Plan plan;
+    final RouteVerifier<Entry> verifier;
+
+    private final ParentContext parent;
+    private final PlannedCommits commits;
+    private final Negotiator<EntryAttempt> negotiator;
+    private final long createdNs;
+    private final ArrayDeque<Entry> queue = new ArrayDeque<>();
+    private final Set<EntryAttempt> attempts = new ObjectLinkedOpenHashSet<>();
+    private final DelayQueue<Entry> installingEntries = new DelayQueue<>(INSTALL_DELAY_NS);
+
+    /** Entries that a domain has held up, and that are planned again later. */
+    private final DelayQueue<Entry> postponedEntries;
+
+    /** By domain: until when this plan does without it. */
+    private final long[] avoidedUntilNs;
+
+    private boolean isPopulated;
+
+    PlanBuilder(ParentContext parent, PlannedCommits commits, Plan plan) {
+        this.parent = parent;
+        this.commits = commits;
+        this.plan = plan;
+        createdNs = parent.getTimeNs();
+        negotiator = new Negotiator<>(parent, plan.overlay.ledger, this);
+        verifier = new RouteVerifier<>(parent, this);
+        postponedEntries = new DelayQueue<>(getPostponementNs());
+        avoidedUntilNs = new long[parent.topology().getDomainCount()];
+        Arrays.fill(avoidedUntilNs, createdNs);
+    }
+
+    private long getPostponementNs() {
+        return 5 * parent.getSettings().deadlineNs();
+    }
+
+    int getAttemptCount() {
+        return attempts.size();
+    }
+
+    /** Returns whether the plan has an entry for every affected flow, and none waits for its first negotiation. */
+    boolean hasStartedAll() {
+        return isPopulated && queue.isEmpty();
+    }
+
+    /** Finds the affected flows, once the domains have named the broken legs or missed their deadline. */
+    void populateIfDue(long nowNs) {
+        if (isPopulated
+                || (nowNs - createdNs < parent.getSettings().deadlineNs()
+                        && !parent.children().getAll().stream()
+                                .allMatch(child -> plan.overlay.hasAnswered(child.number)))) {
+            return;
+        }
+        isPopulated = true;
+        for (Route route : parent.routes().getRoutes()) {
+            if (plan.overlay.findWitnesses(route) != 0) {
+                route.paths.forEach(path -> addFlow(path.flow));
+            }
+        }
+        for (Child child : parent.children().getAll()) {
+            if (plan.overlay.isWitness(child.number)) {
+                child.ingressFlows.forEach(this::addFlow);
+            }
+        }
+        List<Entry> sorted = queue.stream().sorted(BY_URGENCY).toList();
+        queue.clear();
+        queue.addAll(sorted);
+    }
+
+    void addFlow(Flow flow) {
+        Entry entry = isPopulated && Entry.isPlannable(flow) ? plan.addEntry(flow) : null;
+        if (entry != null) {
+            queue.add(entry);
+        }
+    }
+
+    /** Returns the number of negotiations that it has started. */
+    int startAttempts(int maxCount, long nowNs) {
+        int count = 0;
+        while (count < maxCount && !queue.isEmpty()) {
+            Entry entry = queue.remove();
+            if (isAvoided(entry.flow.source.getDomain(), nowNs)
+                    || isAvoided(entry.flow.destination.getDomain(), nowNs)) {
+                postponedEntries.add(entry, nowNs);
+            } else if (entry.isLive()) {
+                EntryAttempt attempt =
+                        new EntryAttempt(entry, HOLD_KEY_BIT | parent.counters().issueKey());
+                attempts.add(attempt);
+                beginNegotiation(attempt, nowNs);
+                count++;
+            }
+        }
+        return count;
+    }
+
+    private boolean isAvoided(int domain, long nowNs) {
+        return nowNs < avoidedUntilNs[domain] || !plan.overlay.hasAnswered(domain);
+    }
+
+    private void beginNegotiation(EntryAttempt attempt, long nowNs) {
+        BitSet avoidedDomains = (BitSet)
+                parent.network().addDrainedDomains(parent.trust().getBarred()).clone();
+        avoidedDomains.or(parent.trust().getLastResorts());
+        for (Child child : parent.children().getAll()) {
+            if (isAvoided(child.number, nowNs)) {
+                avoidedDomains.set(child.number);
+            }
+        }
+        BitSet avoidedLinks = new BitSet(0);
+        avoidedLinks.set(0, parent.topology().getLinkCount(), attempt.staysInterior);
+        Path survivor = attempt.entry.findSurvivor();
+        // A survivor that moves still forwards at the commit, so its capacity is no credit.
+        Negotiation.Options options = new Negotiation.Options(
+                List.of(),
+                survivor == null ? null : survivor.getRecord(),
+                attempt.isSinglePath,
+                avoidedDomains,
+                avoidedLinks);
+        negotiator.beginNegotiation(attempt, new Negotiation(attempt.entry.flow.getSpec(), options));
+    }
+
+    /** No hold may be released later in this step. */
+    void advanceAttempts(long nowNs) {
+        installingEntries.drainDue(nowNs, entry -> verifyEntry(entry, nowNs));
+        if (!attempts.isEmpty()) {
+            plan.overlay.ledger.followBase();
+        }
+        negotiator.advanceAttempts(plan.overlay::getView, nowNs);
+    }
+
+    @Override
+    public void onFinished(EntryAttempt attempt, Step step, long nowNs) {
+        Entry entry = attempt.entry;
+        if (!entry.isLive()) {
+            endAttempt(attempt);
+        } else if (step instanceof Step.Agreed agreed) {
+            entry.keepsSurvivor = agreed.keepsSurvivor();
+            completeEntry(attempt, agreed.newPaths(), nowNs);
+        } else if (step instanceof Step.Invalid invalid) {
+            parent.trust().quarantine(invalid.domain(), invalid.kind(), invalid.detail());
+            onDomainAbsent(attempt, invalid.domain(), nowNs);
+        } else if (step instanceof Step.Refused refused) {
+            widenOrRefuse(attempt, refused, nowNs);
+        }
+    }
+
+    private void widenOrRefuse(EntryAttempt attempt, Step.Refused refused, long nowNs) {
+        Entry entry = attempt.entry;
+        if (attempt.staysInterior) {
+            attempt.staysInterior = false;
+            beginNegotiation(attempt, nowNs);
+        } else if (refused.refusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE) {
+            postponeAttempt(attempt, nowNs);
+        } else if (refused.hasReachedLimit() && negotiator.extendLimits(attempt)) {
+            return;
+        } else if (refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT) {
+            // It proves nothing, so the flow is negotiated after the failure.
+            endAttempt(attempt);
+        } else if (attempt.isSinglePath) {
+            completeEntry(attempt, List.of(), nowNs);
+        } else if (entry.flow.isDiverse() && entry.findSurvivor() == null) {
+            entry.refusal = refused.refusal();
+            attempt.isSinglePath = true;
+            beginNegotiation(attempt, nowNs);
+        } else {
+            entry.refusal =
+                    entry.findSurvivor() == null ? refused.refusal() : FlowRules.toDiversityRefusal(refused.refusal());
+            completeEntry(attempt, List.of(), nowNs);
+        }
+    }
+
+    /** The overlay's changes travel in the same Commands as the release of the holds. */
+    private void completeEntry(EntryAttempt attempt, List<PathRecord> paths, long nowNs) {
+        endAttempt(attempt);
+        plan.setPaths(attempt.entry, paths, nowNs);
+        installingEntries.add(attempt.entry, nowNs);
+    }
+
+    @Override
+    public void onDomainAbsent(EntryAttempt attempt, int domain, long nowNs) {
+        avoidedUntilNs[domain] = nowNs + getPostponementNs();
+        endAttempt(attempt);
+        plan.invalidateEntry(attempt.entry);
+    }
+
+    private void postponeAttempt(EntryAttempt attempt, long nowNs) {
+        endAttempt(attempt);
+        postponedEntries.add(attempt.entry, nowNs);
+    }
+
+    private void endAttempt(EntryAttempt attempt) {
+        attempt.hasEnded = true;
+        attempts.remove(attempt);
+        negotiator.releaseHolds(attempt);
+    }
+
+    /** Ends the matching negotiations, and has their entries planned again. */
+    void abandonAttempts(Predicate<EntryAttempt> predicate) {
+        for (EntryAttempt attempt : attempts.stream().filter(predicate).toList()) {
+            endAttempt(attempt);
+            plan.invalidateEntry(attempt.entry);
+        }
+    }
+
+    void checkTimeouts(long nowNs) {
+        long timeoutNs =
+                parent.getSettings().endpointTimeoutNs() + parent.deadlines().getCongestionNs();
+        for (EntryAttempt attempt : attempts.stream()
+                .filter(candidate -> nowNs - candidate.getRoundStartNs() > timeoutNs)
+                .toList()) {
+            int domain = attempt.findOutstandingDomain(candidate -> true);
+            if (domain >= 0) {
+                onDomainAbsent(attempt, domain, nowNs);
+            }
+        }
+        verifier.repeatProbes(nowNs);
+        postponedEntries.drainDue(nowNs, plan::invalidateEntry);
+    }
+
+    private void verifyEntry(Entry entry, long nowNs) {
+        for (Route route : isWaiting(entry) ? entry.newRoutes : List.<Route>of()) {
+            if (!route.isVerified()) {
+                verifier.verifyRoute(route, entry, nowNs);
+            }
+        }
+        markReadyIfVerified(entry);
+    }
+
+    private void markReadyIfVerified(Entry entry) {
+        if (isWaiting(entry) && entry.newRoutes.stream().allMatch(Route::isVerified)) {
+            plan.entries.markReady(entry);
+        }
+    }
+
+    @Override
+    public boolean isWaiting(Entry entry) {
+        return entry.state == Entry.State.VERIFYING;
+    }
+
+    @Override
+    public void onProbeArrived(Route route, List<Entry> waiters) {
+        commits.markVerified(route, parent.getTimeNs());
+        waiters.forEach(this::markReadyIfVerified);
+    }
+
+    @Override
+    public void onTimeout(Route route, List<Entry> waiters, long nowNs) {
+        waiters.forEach(entry -> postponedEntries.add(entry, nowNs));
+    }
+}

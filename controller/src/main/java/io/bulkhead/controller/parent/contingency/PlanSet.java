@@ -1,0 +1,235 @@
+package io.bulkhead.controller.parent.contingency;
+
+import com.google.common.collect.Iterables;
+import io.bulkhead.controller.Settings;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.UpdateEngine;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.Risk;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the risks to plan for, and keeps their plans current in the time that real updates leave. */
+final class PlanSet implements RouteTable.Listener {
+    private static final int MAX_PLAN_COUNT = 64;
+
+    /** A risk is worth a plan if it carries one in this many flows. */
+    private static final int FLOWS_PER_AFFECTED_FLOW = 25;
+
+    private static final long SELECTION_INTERVAL_NS = 100 * Timing.MS;
+    /** Planning yields while flows change more often than this. An update that a domain stalls causes no change, and takes no CPU time. */
+    private static final long BUSY_CHANGE_INTERVAL_NS = 200_000;
+
+    private static final long MIN_BACKLOG_NS = 50 * Timing.MS;
+    private static final long MAX_BACKLOG_NS = 200 * Timing.MS;
+    private static final int MAX_CHANGES_PER_STEP = 1_024;
+
+    /** The first plan is for the largest risk, and is worth a short delay of operators' requests. */
+    private static final int FIRST_PLAN_ATTEMPT_COUNT = 16_384;
+
+    private static final int ATTEMPT_COUNT = 2_048;
+
+    final RiskRanking ranking;
+
+    private final ParentContext parent;
+    private final UpdateEngine engine;
+    private final EntryIndex index = new EntryIndex();
+
+    /** By plan ID, in the order of their creation. */
+    private final Long2ObjectLinkedOpenHashMap<PlanBuilder> builders = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final List<Plan> closedPlans = new ArrayList<>();
+    private final IntArrayList lostLabels = new IntArrayList();
+
+    /** By domain: the earliest time at which it may again cause work in proportion to the size of a plan. */
+    private final long[] nextAttachmentsNs;
+
+    private long selectedNs;
+
+    /** Each change of a flow adds to a backlog that drains in real time. */
+    private long busyUntilNs;
+
+    PlanSet(ParentContext parent, UpdateEngine engine) {
+        this.parent = parent;
+        this.engine = engine;
+        ranking = new RiskRanking(parent);
+        selectedNs = parent.getTimeNs();
+        busyUntilNs = selectedNs;
+        nextAttachmentsNs = new long[parent.topology().getDomainCount()];
+        Arrays.fill(nextAttachmentsNs, selectedNs);
+        parent.routes().addListener(this);
+        parent.flows().addChangeListener(flow -> {
+            long nowNs = parent.getTimeNs();
+            busyUntilNs = Math.min(Math.max(busyUntilNs, nowNs) + BUSY_CHANGE_INTERVAL_NS, nowNs + MAX_BACKLOG_NS);
+            if (!builders.isEmpty()) {
+                index.onFlowChanged(flow);
+            }
+        });
+    }
+
+    Collection<PlanBuilder> getBuilders() {
+        return builders.values();
+    }
+
+    @Nullable
+    PlanBuilder findBuilder(long planId) {
+        return builders.get(planId);
+    }
+
+    List<Plan> listDamagedPlans() {
+        return builders.values().stream()
+                .map(builder -> builder.plan)
+                .filter(plan -> plan.overlay.isDamaged())
+                .toList();
+    }
+
+    @Override
+    public void onPlannedRouteLost(Route route) {
+        lostLabels.add(route.label);
+    }
+
+    /** Keeps the entries from firing whose flows or routes have changed. */
+    void invalidateEntries() {
+        index.invalidateChangedFlows();
+        if (!lostLabels.isEmpty()) {
+            builders.values().forEach(builder -> builder.plan.invalidateRoutes(lostLabels));
+            lostLabels.clear();
+        }
+    }
+
+    void closePlan(Plan plan) {
+        Objects.requireNonNull(builders.remove(plan.id)).abandonAttempts(attempt -> true);
+        plan.close();
+        closedPlans.add(plan);
+    }
+
+    /** {@link #invalidateEntries} must have run at the start of the step, when the changed flows were logged. */
+    void advancePlans(long nowNs) {
+        if (busyUntilNs < nowNs + MIN_BACKLOG_NS) {
+            attachDomains(nowNs);
+            if (removeStaleEntries()) {
+                selectRisks(nowNs);
+                startAttempts(nowNs);
+            }
+        }
+        for (PlanBuilder builder : builders.values()) {
+            builder.advanceAttempts(nowNs);
+            builder.plan.overlay.sendCommands();
+        }
+    }
+
+    private void attachDomains(long nowNs) {
+        for (Child child : parent.children().getAll()) {
+            Session session = child.getSession();
+            if (session != null
+                    && !builders.isEmpty()
+                    && nowNs >= nextAttachmentsNs[child.number]
+                    && !builders.get(builders.firstLongKey()).plan.overlay.isAttached(child.number)) {
+                nextAttachmentsNs[child.number] =
+                        nowNs + 10 * parent.getSettings().deadlineNs();
+                builders.values().stream()
+                        .filter(builder -> !builder.plan.overlay.isAttached(child.number))
+                        .forEach(builder -> builder.plan.attachDomain(child.number, session));
+            }
+        }
+    }
+
+    /** Returns whether none is left. Until then the overlays are wrong. */
+    private boolean removeStaleEntries() {
+        int budget = MAX_CHANGES_PER_STEP;
+        for (PlanBuilder builder : builders.values()) {
+            budget -= builder.plan.removeStaleEntries(budget);
+        }
+        for (Plan plan : closedPlans) {
+            budget -= plan.removeStaleEntries(budget);
+        }
+        closedPlans.removeIf(plan -> plan.entries.getEntryCount() == 0);
+        return budget > 0;
+    }
+
+    /** Opens one plan at a time, and closes those whose risks have become small. */
+    private void selectRisks(long nowNs) {
+        if (nowNs - selectedNs < SELECTION_INTERVAL_NS
+                || !builders.values().stream().allMatch(PlanBuilder::hasStartedAll)) {
+            return;
+        }
+        selectedNs = nowNs;
+        Settings settings = parent.getSettings();
+        int flowCount =
+                parent.flows().countFlows(FlowState.INSTALLED) + parent.flows().countFlows(FlowState.REFUSED);
+        int minFlowCount = Math.max(settings.minPlannedFlowCount(), flowCount / FLOWS_PER_AFFECTED_FLOW);
+        Map<Risk, Plan> unselectedPlans = new LinkedHashMap<>();
+        builders.values().forEach(builder -> unselectedPlans.put(builder.plan.overlay.risk, builder.plan));
+        long budget = (long) settings.planEntriesPerFlow() * flowCount;
+        Risk missing = null;
+        // The lower threshold keeps a plan from coming and going with a few flows.
+        for (RiskRanking.RankedRisk ranked :
+                Iterables.limit(ranking.listRisks(minFlowCount - minFlowCount / 4), MAX_PLAN_COUNT)) {
+            Plan plan = unselectedPlans.get(ranked.risk());
+            if (ranked.flowCount() > budget || (plan == null && ranked.flowCount() < minFlowCount)) {
+                continue;
+            }
+            budget -= ranked.flowCount();
+            if (plan != null && !plan.entries.isMostlyObsolete()) {
+                unselectedPlans.remove(ranked.risk());
+            } else if (missing == null && mayOpen(ranked.risk(), nowNs)) {
+                missing = ranked.risk();
+            }
+        }
+        unselectedPlans.values().forEach(this::closePlan);
+        if (missing != null) {
+            openPlan(missing);
+        }
+    }
+
+    /** A domain that keeps naming new risks gets few plans. */
+    private boolean mayOpen(Risk risk, long nowNs) {
+        return !risk.hasInteriorId()
+                || parent.children().getChild(risk.getDomain()).planLimit.tryAcquire(nowNs);
+    }
+
+    private void openPlan(Risk risk) {
+        Plan plan = new Plan(parent, engine.plannedCommits, index, risk);
+        builders.put(plan.id, new PlanBuilder(parent, engine.plannedCommits, plan));
+        for (Child child : parent.children().getAll()) {
+            if (child.getSession() != null) {
+                plan.attachDomain(child.number, child.getSession());
+            }
+        }
+    }
+
+    private void startAttempts(long nowNs) {
+        for (int count = 0; count < MAX_CHANGES_PER_STEP; count++) {
+            Flow flow = index.pollUnplannedFlow();
+            if (flow == null) {
+                break;
+            }
+            builders.values().forEach(builder -> builder.addFlow(flow));
+        }
+        int budget = builders.size() == 1 ? FIRST_PLAN_ATTEMPT_COUNT : ATTEMPT_COUNT;
+        for (PlanBuilder builder : builders.values()) {
+            builder.populateIfDue(nowNs);
+            budget -= builder.getAttemptCount();
+        }
+        budget = parent.routes().hasRoomForPlans()
+                ? Math.min(budget, parent.getSettings().maxStartsPerStep())
+                : 0;
+        for (PlanBuilder builder : builders.values()) {
+            budget -= builder.startAttempts(budget, nowNs);
+        }
+    }
+}

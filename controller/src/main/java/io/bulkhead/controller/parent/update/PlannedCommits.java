@@ -1,0 +1,99 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathEditor;
+import io.bulkhead.controller.parent.state.PathState;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The events by which a contingency plan installs dormant routes, and turns its entries into ordinary commits. */
+public final class PlannedCommits {
+    private final EngineContext context;
+    private final PathEditor paths;
+    private final FailureHandler failures;
+
+    PlannedCommits(EngineContext context, FailureHandler failures) {
+        this.context = context;
+        this.failures = failures;
+        paths = context.paths;
+    }
+
+    /** Returns a route that is equal to {@code agreed}. A new one is dormant: its hops pass only probes. */
+    public Route acquireRoute(RouteRecord agreed, int queueClass, long nowNs) {
+        return paths.acquirePlannedRoute(agreed, queueClass, nowNs);
+    }
+
+    public void releaseRoute(Route route) {
+        paths.releasePlannedRoute(route);
+    }
+
+    /** Ignores a label that is not that of a dormant route through {@code domain}. */
+    public void removeDormantRoute(int label, int domain) {
+        Route route = context.parent.routes().findDormantRoute(label);
+        if (route != null && route.findDomainIndex(domain) >= 0) {
+            paths.removeDormantRoute(route);
+        }
+    }
+
+    public void markVerified(Route route, long nowNs) {
+        paths.markVerified(route, nowNs);
+    }
+
+    /** Returns the labels of the routes that an unanswered commit names, which must not be shut. */
+    public IntSet collectOfferedLabels() {
+        return paths.collectOfferedLabels();
+    }
+
+    /** Has the route's hops sent again, with the rate that its paths need. */
+    public void resendHops(Route route) {
+        paths.markChanged(route);
+    }
+
+    /** Domains on {@code brokenPaths} must have reported them failed, here and in {@link #recordCommit}. */
+    public void refuseFlow(Flow flow, List<Path> brokenPaths, Refusal refusal, long nowNs) {
+        markBroken(flow, brokenPaths, nowNs);
+        context.timeline.recordPhase(flow, RerouteTimeline.Phase.REFUSED, nowNs);
+        context.log.publishState(flow, FlowState.REFUSED, refusal);
+    }
+
+    /** Records the commit of the flow's next epoch, which its ingress may have had since {@code sentNs}. */
+    public void recordCommit(
+            Flow flow,
+            long revision,
+            List<Path> brokenPaths,
+            @Nullable List<Path> keptPaths,
+            List<PathRecord> newPaths,
+            long sentNs) {
+        markBroken(flow, brokenPaths, sentNs);
+        List<Path> created = new ArrayList<>(newPaths.size());
+        for (PathRecord record : newPaths) {
+            created.add(paths.addKnownPath(flow, record, PathState.PREPARING, sentNs));
+        }
+        FlowTask.of(flow).keptPaths = keptPaths;
+        paths.beginCommit(flow, revision, created);
+        context.log.markDirty(flow);
+    }
+
+    /** Restores a commit that only a plan's records have. */
+    public void restoreCommit(Flow flow, long revision, List<PathRecord> newPaths, long nowNs) {
+        paths.endCommit(flow);
+        recordCommit(flow, revision, List.of(), null, newPaths, nowNs);
+    }
+
+    public void markBroken(Flow flow, List<Path> brokenPaths, long nowNs) {
+        for (Path path : brokenPaths) {
+            if (path.getState() == PathState.LIVE) {
+                paths.markBroken(path);
+                failures.onPathLost(flow, nowNs);
+            }
+        }
+    }
+}
