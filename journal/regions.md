@@ -94,3 +94,45 @@ between those builds, so the cause is likely but not proven. The next experiment
 Three more changes were not measured alone: a region starts new requests only while fewer than 512 searches wait, so its answers
 leave in order; deadlines grow with the backlog, because the top group restarted updates that were merely queued; and regions warm up
 their own search. [Scaling](../docs/scaling.md) has the resulting times.
+
+## Installing as many flows as two tiers
+
+The experiment proposed above was a wrong guess: 5% gains a fifth of the gap. It ran in the routing module alone, one flow at a time,
+on two workloads of `lab generate`: *A* has 40 domains in 2 regions and 120,000 flows, and *B* 20 domains with 1,200 switches in 3 regions and
+24,000 flows. Capacities are sized for shortest paths, so pairs that are 2% longer double the refusals. The figures are flows installed after the cut.
+
+Comparing single flows in an empty network showed three causes. The top group's one further round had no targets, and its result was accepted
+even if it was worse than the first. A region accepted the first pair within its targets. And a flow inside a region stayed there, however long the detour.
+
+| Change, on B with the top group routing all flows and a tolerance of 5% | Installed |
+| --- | ---: |
+| None | 23,308 |
+| Targets in the top group's second round too | 23,397 |
+| and for transit regions | 23,405 |
+| and 2 rounds; 4 rounds | 23,509; 23,562 |
+| One round for better ports in each region, alone | 23,487 |
+| Branch and bound in the region's pair search, alone; also in the top group's (dropped) | 23,308; 23,196 |
+| Two tiers | 23,586 |
+
+| Design | A | B | Requests to domains on A: load, cut |
+| --- | ---: | ---: | ---: |
+| Two tiers | 117,136 | 23,586 | 580,000, 269,000 |
+| Three tiers at v0.2.0 | 114,628 | 22,821 | 602,000, 345,000 |
+| with a tolerance of 5% | 115,183 | 22,873 | 672,000, 347,000 |
+| and three rounds in the top group, one in a region | 116,125 | | 724,000, 348,000 |
+| and escalation from 10% | 116,299 | 23,553 | 726,000, 346,000 |
+| and three rounds for a region's own flows | 116,406 | 23,562 | 728,000, 348,000 |
+| **and escalation from 5%** | 116,809 | 23,581 | 738,000, 350,000 |
+| Instead, the top group routes all flows, and 5% for partners (dropped: regions would repair nothing alone) | 117,583 | 23,615 | 891,000, 381,000 |
+
+Escalation hands up 2% of A's flows in the load, and 3,558 in the cut. A tolerance of 5% for partners gained 200 flows on A for 8% more requests to regions
+in the storm, and was dropped. Outside costs from before the cut cost 3 flows on B, so they are sent at most every 2 s. All rows with escalation use such costs.
+
+## Wrong answers after v0.2.0
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| The directions of a bidirectional flow differ for good | The top group asked once to drop a path, and a region rejects an offer while the ingress domain is absent. | It asks again, with a backoff. |
+| `no_diverse_path` for a flow that fits | A region excluded a leg without proof, to get past a candidate with a loop, and sent that up as a bound. Discarding the survivor kept the bound, and cleared the flag that it was unproven. | No exclusion leaves a region, and none is made if another correction changes the search. Four tiers now abandon none of 96,000 flows. |
+| A flow is pending for as long as a domain flaps its port or session | The top group can charge only the region, which has the flow's endpoint. | `InterruptionTracker` |
+| The same, although the domain was a last resort | The top group chose that domain's ports, and the region fell back to it at once. | `admits_last_resorts` |
