@@ -26,7 +26,9 @@ public record Certificates(Deployment deployment) {
         return PemFiles.readCertificate(getDirectory(process).resolve(PemFiles.CERTIFICATE));
     }
 
-    /**
+    public Identity readIdentity(String process) throws IOException { return getIdentity(readCertificate(process)); }
+
+/**
      * Gives {@code process} a new key and certificate or, in an external domain, a new key and a signing request. The
      * previous certificate stays valid until it is revoked.
      *
@@ -41,14 +43,23 @@ public record Certificates(Deployment deployment) {
             return requestFile;
         }
         deployment.openAuthority().issueCredentials(getIdentity(previous), getHosts(previous), directory);
+certifyForSwitches(process);
         return directory;
     }
 
-    /** Revokes every certificate of the process or group called {@code name}, and returns their identities. */
+    /**
+ * Revokes every certificate of the process or group called {@code name}, and returns their identities. It replaces the
+ * authorities that {@link #listAffectedAuthorities} returns for them.
+ */
     public List<Identity> revoke(String name) throws IOException {
-        return revokeMatching(issued -> getIdentity(issued).name().equals(name)
-                || getIdentity(issued).group().equals(name));
-    }
+        List<Identity> revoked = revokeMatching(issued -> getIdentity(issued).name().equals(name) || getIdentity(issued).group().equals(name));
+for (OpenFlowAuthority authority : listAffectedAuthorities(revoked)) { authority.replaceAuthority(); }
+return revoked; }
+
+/** Returns the OpenFlow authorities that have certified any of {@code identities}. */
+public List<OpenFlowAuthority> listAffectedAuthorities(List<Identity> identities) {
+return identities.stream().filter(identity -> identity.role() == Role.CONTROLLER).map(identity -> new OpenFlowAuthority(deployment, identity.group())).distinct().filter(OpenFlowAuthority::exists).toList();
+}
 
     /** Revokes each certificate whose holder has been issued a later one, and returns their identities. */
     public List<Identity> revokeSuperseded() throws IOException {
@@ -109,13 +120,16 @@ public record Certificates(Deployment deployment) {
         for (String process : processes) {
             Path source = signed.getProcess(process).getCredentialsDirectory();
             Path directory = getDirectory(process);
-            for (String name : List.of(PemFiles.AUTHORITY, PemFiles.REVOCATIONS, PemFiles.CERTIFICATE)) {
-                PrivateFiles.write(directory.resolve(name), Files.readAllBytes(source.resolve(name)));
+            Role role = SigningRequests.read(deployment.getRequestFile(process)).identity().role();
+for (String name : List.of(PemFiles.AUTHORITY, PemFiles.REVOCATIONS, PemFiles.CERTIFICATE)) {
+                // The switches trust the domain's OpenFlow authority instead.
+if (!name.equals(PemFiles.AUTHORITY) || role != Role.SWITCH || !Files.exists(directory.resolve(name))) { PrivateFiles.write(directory.resolve(name), Files.readAllBytes(source.resolve(name))); }
             }
             Files.move(
                     directory.resolve(PemFiles.NEXT_KEY),
                     directory.resolve(PemFiles.KEY),
                     StandardCopyOption.ATOMIC_MOVE);
+certifyForSwitches(process);
         }
         return processes;
     }
@@ -129,7 +143,9 @@ public record Certificates(Deployment deployment) {
         return revoked.stream().map(Certificates::getIdentity).toList();
     }
 
-    private Path getDirectory(String process) {
+    private void certifyForSwitches(String process) throws IOException { new OpenFlowAuthority(deployment, readIdentity(process).group()).certifyReplica(process); }
+
+private Path getDirectory(String process) {
         return deployment.getProcess(process).getCredentialsDirectory();
     }
 

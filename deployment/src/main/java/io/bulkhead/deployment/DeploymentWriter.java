@@ -123,7 +123,8 @@ final class DeploymentWriter {
                 SystemdUnit.write(directory, name, "gateway", JvmOptions.GATEWAY);
             }
         }
-        if (clientConfig != null) {
+        for (String domain : domainIds) { new OpenFlowAuthority(deployment, domain).replaceAuthority(); }
+if (clientConfig != null) {
             JsonFiles.write(deployment.getClientFile(), clientConfig);
         }
     }

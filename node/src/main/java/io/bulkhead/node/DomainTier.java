@@ -1,5 +1,7 @@
 package io.bulkhead.node;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
@@ -27,7 +29,9 @@ import java.util.function.ObjDoubleConsumer;
 
 /** Serves the domain's switches, and stays connected to every replica of the parent. */
 final class DomainTier implements Tier {
-    private final DomainFactory factory;
+    private static final Logger LOG = LoggerFactory.getLogger(DomainTier.class);
+
+private final DomainFactory factory;
     private final SwitchDriver switches;
     private final Uplink parents;
     private final PeerRouter<InteriorRequest, InteriorReply> gateways = new PeerRouter<>(message -> false, name -> {});
@@ -43,7 +47,10 @@ final class DomainTier implements Tier {
             throws IOException {
         this.factory = factory;
         switches = new SwitchDriver(inventory, loop);
-        SslContext context = credentials.createServerContext(peer -> peer.isSwitchOf(config.group()));
+        if (!credentials.hasOpenFlowCertificate()) {
+LOG.warn("Domain {} has no OpenFlow authority, so Open vSwitch accepts any certificate of the network as its controller. Run 'bulkhead certificate rotate-openflow-authority'.", config.group());
+}
+SslContext context = credentials.createOpenFlowContext();
         OpenFlowServer.start(
                 transport.createServerBootstrap(),
                 config.getListenAddress(Service.OPENFLOW).toSocketAddress(),

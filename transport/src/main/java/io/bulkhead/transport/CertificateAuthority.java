@@ -37,11 +37,11 @@ import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 
 /**
- * The one authority of a network. Its directory holds its key, its revocation list and a copy of every certificate
- * that it has issued.
+ * The authority of a network, or that of one domain's OpenFlow connections. Its directory holds its key, its revocation
+ * list and a copy of every certificate that it has issued.
  */
 public final class CertificateAuthority {
-    private static final X500Principal SUBJECT = new X500Principal("CN=Bulkhead authority");
+    private static final X500Principal NETWORK_SUBJECT = new X500Principal("CN=Bulkhead authority");
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
     private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(2 * 365);
     private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
@@ -62,9 +62,12 @@ public final class CertificateAuthority {
         return new CertificateAuthority(directory);
     }
 
-    public static CertificateAuthority create(Path directory) throws IOException {
+    public static CertificateAuthority create(Path directory) throws IOException { return create(directory, NETWORK_SUBJECT); }
+
+/** Replaces any authority in {@code directory}. */
+public static CertificateAuthority create(Path directory, X500Principal subject) throws IOException {
         KeyPair keyPair = SigningRequests.generateKeyPair();
-        byte[] encoded = startCertificate(SUBJECT, keyPair.getPublic(), keyPair.getPublic(), AUTHORITY_VALIDITY)
+        byte[] encoded = startCertificate(subject, createSerialNumber(), subject, keyPair.getPublic(), keyPair.getPublic(), AUTHORITY_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
                 .build(SigningRequests.createSigner(keyPair.getPrivate()))
@@ -76,7 +79,7 @@ public final class CertificateAuthority {
         PemFiles.write(directory.resolve(PemFiles.AUTHORITY), "CERTIFICATE", encoded);
         PrivateFiles.createDirectories(directory.resolve(ISSUED_DIRECTORY));
         CertificateAuthority authority = new CertificateAuthority(directory);
-        authority.writeRevocations(new JcaX509v2CRLBuilder(SUBJECT, Date.from(Instant.now())));
+        authority.writeRevocations(new JcaX509v2CRLBuilder(subject, Date.from(Instant.now())));
         return authority;
     }
 
@@ -97,12 +100,7 @@ public final class CertificateAuthority {
     /** As {@link #issueCredentials}, for a key that stays with its owner. */
     public void issueCertificate(Identity identity, PublicKey publicKey, List<String> hosts, Path outputDirectory)
             throws IOException {
-        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        X509v3CertificateBuilder builder = startCertificate(
-                        identity.toSubject(), publicKey, certificate.getPublicKey(), CERTIFICATE_VALIDITY)
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+        X509v3CertificateBuilder builder = startLeaf(createSerialNumber(), identity.toSubject(), publicKey);
         if (!hosts.isEmpty()) {
             GeneralName[] names =
                     hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
@@ -111,16 +109,24 @@ public final class CertificateAuthority {
         var issued = builder.build(SigningRequests.createSigner(key));
         String copyName = identity.name() + "." + issued.getSerialNumber().toString(16) + ".pem";
         PemFiles.write(directory.resolve(ISSUED_DIRECTORY).resolve(copyName), "CERTIFICATE", issued.getEncoded());
-        copyFile(PemFiles.AUTHORITY, outputDirectory);
+        // A switch keeps trusting its domain's OpenFlow authority.
+if (identity.role() != Role.SWITCH || !Files.exists(outputDirectory.resolve(PemFiles.AUTHORITY))) {
+copyCertificate(outputDirectory); }
         copyRevocations(outputDirectory);
         PemFiles.write(outputDirectory.resolve(PemFiles.CERTIFICATE), "CERTIFICATE", issued.getEncoded());
     }
 
-    /** Adds the issued certificates that match {@code selector} to the revocation list, and returns the new ones. */
+    /** Certifies the key of {@code original} again. The serial number stays, so that one revocation covers both. */
+public void reissueCertificate(X509Certificate original, Path outputFile) throws IOException {
+var issued = startLeaf(original.getSerialNumber(), original.getSubjectX500Principal(), original.getPublicKey()).build(SigningRequests.createSigner(key));
+PemFiles.write(outputFile, "CERTIFICATE", issued.getEncoded());
+}
+
+/** Adds the issued certificates that match {@code selector} to the revocation list, and returns the new ones. */
     public List<X509Certificate> revokeCertificates(Predicate<X509Certificate> selector) throws IOException {
         X509CRL previous = PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS));
         Date now = Date.from(Instant.now());
-        X509v2CRLBuilder builder = new JcaX509v2CRLBuilder(SUBJECT, now);
+        X509v2CRLBuilder builder = new JcaX509v2CRLBuilder(certificate.getSubjectX500Principal(), now);
         try {
             builder.addCRL(new JcaX509CRLHolder(previous));
         } catch (CRLException e) {
@@ -149,7 +155,17 @@ public final class CertificateAuthority {
         copyFile(PemFiles.REVOCATIONS, outputDirectory);
     }
 
-    private void copyFile(String name, Path outputDirectory) throws IOException {
+    public void copyCertificate(Path outputDirectory) throws IOException { copyFile(PemFiles.AUTHORITY, outputDirectory); }
+
+private X509v3CertificateBuilder startLeaf(BigInteger serialNumber, X500Principal subject, PublicKey publicKey) throws IOException {
+KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+return startCertificate(certificate.getSubjectX500Principal(), serialNumber, subject, publicKey, certificate.getPublicKey(), CERTIFICATE_VALIDITY)
+.addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+}
+
+private void copyFile(String name, Path outputDirectory) throws IOException {
         PrivateFiles.write(outputDirectory.resolve(name), Files.readAllBytes(directory.resolve(name)));
     }
 
@@ -158,13 +174,14 @@ public final class CertificateAuthority {
         PemFiles.write(directory.resolve(PemFiles.REVOCATIONS), "X509 CRL", encoded);
     }
 
-    private static X509v3CertificateBuilder startCertificate(
+    private static BigInteger createSerialNumber() { return BigInteger.valueOf(Instant.now().toEpochMilli()).shiftLeft(64).or(new BigInteger(64, RANDOM)); }
+
+private static X509v3CertificateBuilder startCertificate(X500Principal issuer, BigInteger serialNumber, 
             X500Principal subject, PublicKey subjectKey, PublicKey issuerKey, Duration validity) throws IOException {
         Instant now = Instant.now();
         BcX509ExtensionUtils extensions = new BcX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
-                        SUBJECT,
-                        BigInteger.valueOf(now.toEpochMilli()).shiftLeft(64).or(new BigInteger(64, RANDOM)),
+                        issuer, serialNumber,
                         Date.from(now.minus(MAX_CLOCK_SKEW)),
                         Date.from(now.plus(validity)),
                         subject,

@@ -47,6 +47,7 @@ public final class Credentials implements AutoCloseable {
     private final Future<?> reloadTask;
     private volatile KeyMaterial material;
     private List<FileTime> modificationTimes;
+private String lastFailure = "";
 
     private Credentials(Path directory) throws IOException {
         this.directory = directory;
@@ -84,7 +85,20 @@ public final class Credentials implements AutoCloseable {
         return buildContext(SslContextBuilder.forServer(keyManager).clientAuth(ClientAuth.REQUIRE), isAllowed);
     }
 
-    /** Returns a BoringSSL context for mutual TLS with the servers that pass {@code isAllowed}. */
+    /** Returns whether the domain's own authority has certified this replica for its switches. */
+public boolean hasOpenFlowCertificate() {
+KeyMaterial current = material;
+return !current.openFlowCertificate().equals(current.certificate());
+}
+
+public X509ExtendedKeyManager createOpenFlowKeyManager() { return new CurrentKeyManager(() -> material.withOpenFlowCertificate()); }
+
+/** Returns a BoringSSL context for mutual TLS with the switches of this replica's domain. */
+public SslContext createOpenFlowContext() throws SSLException {
+return buildContext(SslContextBuilder.forServer(createOpenFlowKeyManager()).clientAuth(ClientAuth.REQUIRE), peer -> peer.isSwitchOf(getIdentity().group()));
+}
+
+/** Returns a BoringSSL context for mutual TLS with the servers that pass {@code isAllowed}. */
     public SslContext createClientContext(Predicate<Identity> isAllowed) throws SSLException {
         return buildContext(
                 SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null), isAllowed);
@@ -134,16 +148,20 @@ public final class Credentials implements AutoCloseable {
             if (times.equals(modificationTimes)) {
                 return;
             }
-            modificationTimes = times;
             KeyMaterial reloaded = KeyMaterial.read(directory);
             if (!reloaded.getIdentity().equals(getIdentity())) {
                 throw new IOException("the certificate names " + reloaded.getIdentity() + ", not " + getIdentity());
             }
             material = reloaded;
+modificationTimes = times;
+lastFailure = "";
             LOG.info("Reloaded the credentials in {}", directory);
-            sessions.closeRevoked(reloaded.revocations());
-        } catch (IOException | IllegalArgumentException e) {
-            LOG.warn("Keeping the previous credentials: {}", e.toString());
+            sessions.closeRevoked(reloaded);
+        } catch (IOException | RuntimeException e) {
+if (!e.toString().equals(lastFailure)) {
+lastFailure = e.toString();
+LOG.warn("Keeping the previous credentials, and retrying every {} ms: {}", RELOAD_INTERVAL_MS, lastFailure);
+}
         }
     }
 
@@ -152,6 +170,8 @@ public final class Credentials implements AutoCloseable {
         for (String name : List.of(PemFiles.AUTHORITY, PemFiles.REVOCATIONS, PemFiles.CERTIFICATE, PemFiles.KEY)) {
             times.add(Files.getLastModifiedTime(directory.resolve(name)));
         }
-        return times;
+        Path openFlowFile = directory.resolve(PemFiles.OPENFLOW_CERTIFICATE);
+if (Files.exists(openFlowFile)) { times.add(Files.getLastModifiedTime(openFlowFile)); }
+return times;
     }
 }

@@ -1,5 +1,6 @@
 package io.bulkhead.transport;
 
+import java.util.HexFormat;
 import java.net.Socket;
 import java.security.Principal;
 import java.security.PrivateKey;
@@ -11,7 +12,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
 
-/** Presents the latest certificate. Its alias is its serial number, so no handshake mixes two generations. */
+/** Presents the latest certificate. Its alias is its signature, so no handshake mixes two generations. */
 final class CurrentKeyManager extends X509ExtendedKeyManager {
     private final Supplier<KeyMaterial> currentMaterial;
     private final Map<String, KeyMaterial> materialByAlias = new ConcurrentHashMap<>();
@@ -26,7 +27,7 @@ final class CurrentKeyManager extends X509ExtendedKeyManager {
 
     private String chooseAlias() {
         KeyMaterial material = currentMaterial.get();
-        String alias = material.certificate().getSerialNumber().toString(16);
+        String alias = HexFormat.of().formatHex(material.certificate().getSignature());
         materialByAlias.putIfAbsent(alias, material);
         return alias;
     }

@@ -1,5 +1,6 @@
 package io.bulkhead.transport;
 
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -15,17 +16,29 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Set;
 
-/** One consistent reading of a credentials directory. */
-record KeyMaterial(X509Certificate authority, X509CRL revocations, X509Certificate certificate, PrivateKey key) {
+/**
+ * One consistent reading of a credentials directory.
+ *
+ * @param openFlowCertificate what switches are shown; {@code certificate} if the directory has no other
+ */
+record KeyMaterial(X509Certificate authority, X509CRL revocations, X509Certificate certificate, X509Certificate openFlowCertificate, PrivateKey key) {
     static KeyMaterial read(Path directory) throws IOException {
-        KeyMaterial material = new KeyMaterial(
+        X509Certificate certificate = PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE));
+Path openFlowFile = directory.resolve(PemFiles.OPENFLOW_CERTIFICATE);
+KeyMaterial material = new KeyMaterial(
                 PemFiles.readCertificate(directory.resolve(PemFiles.AUTHORITY)),
                 PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS)),
-                PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE)),
+                certificate, Files.exists(openFlowFile) ? PemFiles.readCertificate(openFlowFile) : certificate,
                 PemFiles.readKey(directory.resolve(PemFiles.KEY)));
         try {
-            material.revocations.verify(material.authority.getPublicKey());
-            material.certificate.verify(material.authority.getPublicKey());
+            // The authority that a switch trusts is not the one that issued its certificate and the revocation list.
+if (material.getIdentity().role() != Role.SWITCH) {
+material.revocations.verify(material.authority.getPublicKey());
+certificate.verify(material.authority.getPublicKey());
+}
+if (!material.openFlowCertificate.getPublicKey().equals(certificate.getPublicKey())) {
+throw new CertificateException(PemFiles.OPENFLOW_CERTIFICATE + " is not for the key of " + PemFiles.CERTIFICATE);
+}
             material.checkKey();
         } catch (GeneralSecurityException e) {
             throw new IOException("the files in " + directory + " do not belong together: " + e.getMessage(), e);
@@ -37,9 +50,14 @@ record KeyMaterial(X509Certificate authority, X509CRL revocations, X509Certifica
         return Identity.fromSubject(certificate.getSubjectX500Principal());
     }
 
-    /** Returns the identity of {@code peer} if the authority issued it, and it is neither expired nor revoked. */
+    /** Ignores the issuer, since an OpenFlow certificate has the serial number of its original. */
+boolean isRevoked(X509Certificate peer) { return revocations.getRevokedCertificate(peer.getSerialNumber()) != null; }
+
+KeyMaterial withOpenFlowCertificate() { return new KeyMaterial(authority, revocations, openFlowCertificate, openFlowCertificate, key); }
+
+/** Returns the identity of {@code peer} if the authority issued it, and it is neither expired nor revoked. */
     Identity authenticate(X509Certificate peer) throws CertificateException {
-        if (revocations.isRevoked(peer)) {
+        if (isRevoked(peer)) {
             throw new CertificateException("certificate " + peer.getSubjectX500Principal() + " is revoked");
         }
         try {

@@ -30,15 +30,15 @@ final class OpenSessions {
         sockets.put(socket, peer);
     }
 
-    void closeRevoked(X509CRL revocations) {
+    void closeRevoked(KeyMaterial material) {
         // Without this object's lock, which a handshake takes while it holds the engine's.
-        selectRevoked(engines, revocations).forEach(OpenSessions::closeEngine);
-        selectRevoked(sockets, revocations).forEach(OpenSessions::closeSocket);
+        selectRevoked(engines, material).forEach(OpenSessions::closeEngine);
+        selectRevoked(sockets, material).forEach(OpenSessions::closeSocket);
     }
 
-    private synchronized <T> List<T> selectRevoked(Map<T, X509Certificate> sessions, X509CRL revocations) {
+    private synchronized <T> List<T> selectRevoked(Map<T, X509Certificate> sessions, KeyMaterial material) {
         return sessions.entrySet().stream()
-                .filter(session -> revocations.isRevoked(session.getValue()))
+                .filter(session -> material.isRevoked(session.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

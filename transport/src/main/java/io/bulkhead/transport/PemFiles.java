@@ -22,7 +22,10 @@ public final class PemFiles {
     /** A key whose signing request is outstanding. */
     public static final String NEXT_KEY = "next-key.pem";
 
-    public static final String REVOCATIONS = "crl.pem";
+    /** In a domain's replica: the certificate of its key from the domain's OpenFlow authority. */
+public static final String OPENFLOW_CERTIFICATE = "openflow-cert.pem";
+
+public static final String REVOCATIONS = "crl.pem";
 
     private PemFiles() {}
 

@@ -1,5 +1,6 @@
 package io.bulkhead.transport;
 
+import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,11 +12,15 @@ public final class PrivateFiles {
     private PrivateFiles() {}
 
     public static void createDirectories(Path directory) throws IOException {
-        Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path parent = directory.toAbsolutePath().getParent();
+if (parent != null && !Files.isDirectory(directory)) {
+createDirectories(parent);
+Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+syncPath(parent);
+}
     }
 
-    /** Replaces {@code file} atomically, since a running process may read it. */
+    /** Replaces {@code file} durably, and atomically since a running process may read it. */
     public static void write(Path file, byte[] content) throws IOException {
         Path directory = file.toAbsolutePath().getParent();
         if (directory == null) {
@@ -25,6 +30,10 @@ public final class PrivateFiles {
         // A temporary file has mode 0600 from the start.
         Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
         Files.write(temporaryFile, content);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(temporaryFile);
+Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+syncPath(directory);
     }
+
+private static void syncPath(Path path) throws IOException { try (FileChannel channel = FileChannel.open(path)) { channel.force(true); } }
 }

@@ -1,5 +1,7 @@
 package io.bulkhead.transport;
 
+import java.nio.file.attribute.FileTime;
+import java.nio.file.StandardCopyOption;
 import static io.bulkhead.transport.TestNetwork.CHILD;
 import static io.bulkhead.transport.TestNetwork.PARENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,7 +84,22 @@ final class CredentialsTest {
     }
 
     @Test
-    void rotationKeepsOpenSessions() throws IOException {
+void retriesAFailedReloadOfTheRevocationList() throws Exception {
+Credentials credentials = network.issueCredentials(CHILD);
+Path file = network.getDirectory(CHILD).resolve(PemFiles.REVOCATIONS);
+FileTime modificationTime = FileTime.fromMillis(1_000);
+Files.setLastModifiedTime(Files.writeString(file, "unreadable"), modificationTime);
+Thread.sleep(3_000);
+
+network.authority.revokeCertificates(issued -> true);
+Path staging = root.resolve("staging");
+network.authority.copyRevocations(staging);
+Files.move(Files.setLastModifiedTime(staging.resolve(PemFiles.REVOCATIONS), modificationTime), file, StandardCopyOption.ATOMIC_MOVE);
+
+await().until(() -> credentials.getMaterial().revocations().isRevoked(credentials.getMaterial().certificate()));
+}
+
+@Test void rotationKeepsOpenSessions() throws IOException {
         Credentials credentials = network.issueCredentials(CHILD);
         KeyMaterial previous = credentials.getMaterial();
         Connection<StringValue> connection =

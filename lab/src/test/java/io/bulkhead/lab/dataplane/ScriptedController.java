@@ -38,7 +38,7 @@ final class ScriptedController implements AutoCloseable {
                 deployment.getProcess(ProcessNames.getReplicaName(domain, 1)).loadCredentials();
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(
-                new KeyManager[] {credentials.getKeyManager()},
+                new KeyManager[] {credentials.createOpenFlowKeyManager()},
                 new TrustManager[] {credentials.createTrustManager(peer -> peer.isSwitchOf(domain))},
                 null);
         server = (SSLServerSocket)

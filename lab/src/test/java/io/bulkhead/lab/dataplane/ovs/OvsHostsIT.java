@@ -1,5 +1,6 @@
 package io.bulkhead.lab.dataplane.ovs;
 
+import io.bulkhead.deployment.OpenFlowAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -123,16 +124,29 @@ class OvsHostsIT {
         cluster.waitUntilReady(progress);
         moveFlowsBackAndForth();
 
-        int udpCount = udp.getSentCount();
-        waitUntilReceived(udp, udpCount + 100);
-        assertThat(udp.readReceivedNumbers().stream().sorted().limit(udpCount)).isEqualTo(listNumbers(udpCount));
-        assertTransferIsIntact();
+        assertNothingWasLost();
         assertThat(unrequested.getSentCount()).isPositive();
         assertThat(unrequested.readReceivedNumbers()).isEmpty();
     }
 
     @Test
-    void programsRecoverFromCutsAndFromRestartOfSwitches() throws Exception {
+void programsLoseNothingWhileDomainsMigrateToOpenFlowAuthorities() throws Exception {
+for (Domain domain : NETWORK.domains()) { OvsAuthorityIT.removeOpenFlowAuthority(cluster.getDirectory().getDeployment(), domain.id()); }
+restartDomain("d2");
+moveFlowsBackAndForth();
+
+for (OpenFlowAuthority authority : OpenFlowAuthority.listAll(cluster.getDirectory().getDeployment())) { authority.replaceAuthority(); }
+moveFlowsBackAndForth();
+restartDomain("d2");
+moveFlowsBackAndForth();
+
+assertNothingWasLost();
+// These replicas have reloaded their certificates without a restart.
+switches.restartSwitchDaemon("d1");
+assertProgramsRecover();
+}
+
+@Test void programsRecoverFromCutsAndFromRestartOfSwitches() throws Exception {
         Target fastBoundary = new Target.Links(List.of(getLinkId(FAST, 1, "out")));
         applyAction(new Action.Cut(fastBoundary, false));
         waitUntilFlowsUse(SLOW);
@@ -149,7 +163,20 @@ class OvsHostsIT {
         assertProgramsRecover();
     }
 
-    private void moveFlowsBackAndForth() throws Exception {
+    private void restartDomain(String domain) throws Exception {
+applyAction(new Action.Fail(domain, Failure.KILL, ReplicaSelector.ALL));
+applyAction(new Action.Restore(domain, Failure.KILL, Disk.KEPT));
+cluster.waitUntilReady(progress);
+}
+
+private void assertNothingWasLost() throws Exception {
+int udpCount = udp.getSentCount();
+waitUntilReceived(udp, udpCount + 100);
+assertThat(udp.readReceivedNumbers().stream().sorted().limit(udpCount)).isEqualTo(listNumbers(udpCount));
+assertTransferIsIntact();
+}
+
+private void moveFlowsBackAndForth() throws Exception {
         requestFlows(20_000, 100_000, SLOW);
         waitUntilReceived(udp, udp.getSentCount() + 20);
         requestFlows(1000, 2000, FAST);

@@ -1,0 +1,145 @@
+package io.bulkhead.lab.dataplane.ovs;
+
+import org.junit.jupiter.api.Timeout;
+import java.security.GeneralSecurityException;
+import java.util.Set;
+import java.io.InputStream;
+import io.bulkhead.lab.process.Directories;
+import io.bulkhead.lab.cluster.LabDirectory;
+import javax.net.ssl.SSLException;
+import java.nio.file.Files;
+import io.bulkhead.lab.cluster.Slowdown;
+import io.bulkhead.deployment.ProcessNames;
+import javax.net.ssl.KeyManager;
+import java.util.List;
+import java.io.IOException;
+import org.junit.jupiter.api.AfterEach;
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.PortAllocator;
+import io.bulkhead.deployment.Deployment;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import java.net.ServerSocket;
+import javax.net.ssl.SSLContext;
+import java.net.InetAddress;
+import io.bulkhead.deployment.SwitchesConfig;
+import java.util.ArrayList;
+import io.bulkhead.transport.PemFiles;
+import io.bulkhead.transport.Credentials;
+import org.junit.jupiter.api.BeforeEach;
+import java.net.Socket;
+import java.util.Optional;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Domain;
+import io.bulkhead.openflow.wire.Wire;
+import java.net.SocketException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.bulkhead.deployment.Certificates;
+import io.bulkhead.deployment.OpenFlowAuthority;
+import java.nio.file.Path;
+
+/** Whose credentials a real Open vSwitch of domain west accepts from the controller that it dials. */
+@Timeout(300)
+class OvsAuthorityIT {
+    private static final int TIMEOUT_MS = 60_000;
+
+    @TempDir
+    private Path directory;
+
+    private final List<AutoCloseable> resources = new ArrayList<>();
+    private Deployment deployment;
+    private ServerSocket controllerPort;
+
+    @BeforeEach
+    void startSwitch() throws IOException {
+        Optional<String> missingPrerequisite = OvsNetwork.findMissingPrerequisite();
+        assumeTrue(missingPrerequisite.isEmpty(), () -> "Skipped: " + missingPrerequisite.orElseThrow());
+        Network network = new Network(
+                List.of(new Domain("west", null, null), new Domain("carrier", null, null)),
+                List.of(new Switch("w", "west"), new Switch("c", "carrier")),
+                List.of(new Link("lease", "w", "c", 100, 10_000, List.of())),
+                List.of());
+        LabDirectory lab = new LabDirectory(directory.resolve("lab"));
+        lab.createLocal(network, addResource(new PortAllocator()), Set.of(), Slowdown.NONE);
+        deployment = lab.getDeployment();
+        controllerPort = addResource(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
+        controllerPort.setSoTimeout(TIMEOUT_MS);
+        deployment.getProcess("switches-west").writeConfig(new SwitchesConfig("west", List.of(new Address(Address.LOOPBACK, controllerPort.getLocalPort()))));
+        addResource(OvsNetwork.start(lab.root(), network, directory.resolve("ovs")));
+    }
+
+    @AfterEach
+    void stopSwitch() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void acceptsOnlyTheReplicasOfItsDomainThatAreNotRevoked() throws Exception {
+        assertThat(isAccepted("controller-west-1")).isTrue();
+        assertThat(isAccepted("controller-carrier-1")).isFalse();
+        assertThat(isAccepted("switches-carrier")).isFalse();
+        assertThat(isAccepted("controller-parent-1")).isFalse();
+
+        new Certificates(deployment).revoke("controller-west-1");
+        skipPendingConnection();
+
+        assertThat(isAccepted("controller-west-1")).isFalse();
+        assertThat(isAccepted("controller-west-2")).isTrue();
+    }
+
+    @Test
+    void migrationEndsTheTrustInOtherDomainsWithoutARestart() throws Exception {
+        removeOpenFlowAuthority(deployment, "west");
+        removeOpenFlowAuthority(deployment, "carrier");
+        skipPendingConnection();
+        assertThat(isAccepted("controller-west-1")).isTrue();
+        assertThat(isAccepted("controller-carrier-1")).isTrue();
+
+        new OpenFlowAuthority(deployment, "west").replaceAuthority();
+        skipPendingConnection();
+
+        assertThat(isAccepted("controller-carrier-1")).isFalse();
+        assertThat(isAccepted("controller-west-1")).isTrue();
+    }
+
+    /** Leaves the domain's credentials as version 0.2.0 wrote them. */
+    static void removeOpenFlowAuthority(Deployment deployment, String domain) throws IOException {
+        Directories.deleteTree(deployment.root().resolve("openflow-authorities").resolve(domain));
+        for (String replica : ProcessNames.getReplicaNames(domain)) {
+            Files.delete(deployment.getProcess(replica).getCredentialsDirectory().resolve(PemFiles.OPENFLOW_CERTIFICATE));
+        }
+        deployment.openAuthority().copyCertificate(deployment.getProcess(ProcessNames.getSwitchesName(domain)).getCredentialsDirectory());
+    }
+
+    /** The switch may have opened it before it read its files again. */
+    private void skipPendingConnection() throws IOException {
+        controllerPort.accept().close();
+    }
+
+    /** Returns whether the switch sends its OpenFlow hello to a controller with the credentials of {@code process}. */
+    private boolean isAccepted(String process) throws IOException, GeneralSecurityException {
+        try (Credentials credentials = deployment.getProcess(process).loadCredentials()) {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(new KeyManager[] {credentials.createOpenFlowKeyManager()}, null, null);
+            // The switch may have abandoned a connection that has waited.
+            while (true) {
+                try (Socket socket = context.getSocketFactory().createSocket(controllerPort.accept(), InputStream.nullInputStream(), true)) {
+                    socket.setSoTimeout(TIMEOUT_MS);
+                    if (socket.getInputStream().read() == Wire.VERSION) {
+                        return true;
+                    }
+                } catch (SSLException | SocketException e) { if (String.valueOf(e.getMessage()).contains("unknown_ca")) { return false; } } }
+        }
+    }
+
+    private <T extends AutoCloseable> T addResource(T resource) {
+        resources.add(0, resource);
+        return resource;
+    }
+}
