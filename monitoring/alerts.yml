@@ -29,11 +29,17 @@ groups:
           summary: "The parent commits nothing. Its replicas' logs give the reason and the remedy."
       # Two replicas must agree, since one may lie or be the faulty one.
       - alert: BulkheadParentRedundancyLost
-        expr: count by (fault) (bulkhead_replica_faulty_peers > 0) >= 2
+        expr: count by (fault) (bulkhead_replica_faulty_peers{group="parent"} > 0) >= 2
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "A parent replica has the fault {{ $labels.fault }}. 'bulkhead alarm list' names it."
+      - alert: BulkheadGroupRedundancyLost
+        expr: max by (group) (bulkhead_replica_faulty_peers{group!="parent"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader of group {{ $labels.group }} cannot replicate to a follower. Its log names it."
       - alert: BulkheadReplicaNotReady
         expr: bulkhead_replica_ready == 0
         for: 2m

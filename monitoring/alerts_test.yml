@@ -69,3 +69,17 @@ tests:
           - {labels: '{alertname="BulkheadParentWithoutQuorum"}', value: 1}
           - {labels: '{alertname="BulkheadParentRedundancyLost", fault="unreachable"}', value: 1}
           - {labels: '{alertname="BulkheadReplicaNotReady"}', value: 1}
+
+  - name: A domain has lost a follower
+    interval: 15s
+    input_series:
+      - {series: 'bulkhead_replica_faulty_peers{group="north", fault="unreachable"}', values: 1+0x20}
+      - {series: 'bulkhead_replica_faulty_peers{group="parent", fault="unreachable"}', values: 1+0x20}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: BulkheadParentRedundancyLost}
+      - eval_time: 2m
+        alertname: BulkheadGroupRedundancyLost
+        exp_alerts:
+          - exp_labels: {severity: warning, group: north}
+            exp_annotations:
+              summary: The leader of group north cannot replicate to a follower. Its log names it.

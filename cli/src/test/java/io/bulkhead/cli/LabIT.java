@@ -1,5 +1,7 @@
 package io.bulkhead.cli;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.bulkhead.cli.TestDeployment.TIMEOUT;
 import static io.bulkhead.cli.TestDeployment.runCommand;
 import static io.bulkhead.cli.TestDeployment.tryCommand;
@@ -88,8 +90,17 @@ final class LabIT {
         assertThat(runCommand(command.toArray())).contains("timeline", "reroute p99", "1 of 1 runs passed");
     }
 
-    @Test
-    void runKeepsEveryPromiseThroughControllerFaults() throws IOException {
+    @ParameterizedTest
+@EnumSource(names = {"SWITCHES", "PARENT"})
+void runReroutesWhileALeaderStaysCutOffFromSomePeers(Action.Peers peers) throws IOException {
+writeScenario(20_000, generated.getScenario("steady").changes(),
+new Event(1_000, new Action.Fail(domain, Failure.ISOLATE, ReplicaSelector.LEADER, peers)),
+new Event(4_000, new Action.Cut(new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG), false)));
+
+assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--output", output)).contains("PASS");
+}
+
+@Test void runKeepsEveryPromiseThroughControllerFaults() throws IOException {
         Target fiber = new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG);
         writeScenario(
                 26_000,

@@ -1,5 +1,6 @@
 package io.bulkhead.controller;
 
+import io.bulkhead.replication.Survey;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
@@ -105,7 +106,7 @@ class ArchitectureTest {
                                         RuleId.class,
                                         SwitchCapacity.class,
                                         LeaderLog.class,
-                                        StoreContents.class,
+                                        StoreContents.class, Survey.class,
                                         Write.class)))))
                 .check(CLASSES);
     }

@@ -2,7 +2,7 @@ package io.bulkhead.controller.leadership;
 
 import io.bulkhead.protocol.ControlLink;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 
 /** Finds the leader's links that have fallen silent. While all work, it sends one ping a tick to the tier below. */
 final class LinkMonitor {
@@ -20,7 +20,7 @@ final class LinkMonitor {
         long listedTick;
     }
 
-    private final IdentityHashMap<ControlLink, State> states = new IdentityHashMap<>();
+    private final LinkedHashMap<ControlLink, State> states = new LinkedHashMap<>();
     private long tick;
 
     /** Advances by one tick, and returns what the links without an overdue ping reach. */

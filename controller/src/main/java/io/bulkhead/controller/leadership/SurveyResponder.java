@@ -2,7 +2,7 @@ package io.bulkhead.controller.leadership;
 
 import io.bulkhead.protocol.ControlLink;
 import io.bulkhead.replication.Survey;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells the leader what this follower reaches. A follower sends pings only when the leader asks. */
 public final class SurveyResponder {
     private final Supplier<PeerLinks> linkSource;
-    private final IdentityHashMap<ControlLink, Long> receiveCountsAtPing = new IdentityHashMap<>();
+    private final LinkedHashMap<ControlLink, Long> receiveCountsAtPing = new LinkedHashMap<>();
     private @Nullable Survey currentSurvey;
 
     public SurveyResponder(Supplier<PeerLinks> linkSource) {

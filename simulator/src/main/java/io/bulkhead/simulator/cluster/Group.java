@@ -1,5 +1,12 @@
 package io.bulkhead.simulator.cluster;
 
+import java.util.List;
+import io.bulkhead.replication.Survey;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
+import io.bulkhead.controller.leadership.SurveyResponder;
+import io.bulkhead.controller.leadership.HandoverPolicy.Downstream;
+import io.bulkhead.controller.leadership.HandoverPolicy;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.controller.Controller;
@@ -25,7 +32,10 @@ public final class Group {
         DEPOSE
     }
 
-    /** Starts a follower on a host, and returns how it creates its controller once it is elected. */
+    /** The hosts that a leader can lose while it keeps its own group. */
+public enum Peers { SWITCHES, CHILDREN, PARENT }
+
+/** Starts a follower on a host, and returns how it creates its controller once it is elected. */
     interface ReplicaFactory extends Function<Host, BiFunction<Leader, StoreContents, Controller>> {}
 
     private static final long MIN_ELECTION_NS = 100 * MILLISECOND_NS;
@@ -34,14 +44,18 @@ public final class Group {
     private final Scheduler scheduler;
     private final String id;
     private final ReplicaFactory replicaFactory;
-    private ReplicatedStore store;
+    private final Function<Peers, List<Host>> peerSource;
+private ReplicatedStore store;
     private ReplicatedStore backup;
     private @Nullable Leader leader;
     private int replicaCount;
     private int activeFaultCount;
     private boolean isElecting;
+private @Nullable Leader partitionedLeader;
+private @Nullable Host standbyHost;
 
-    Group(Scheduler scheduler, String id, ReplicaFactory replicaFactory) {
+    Group(Scheduler scheduler, String id, Function<Peers, List<Host>> peerSource, ReplicaFactory replicaFactory) {
+this.peerSource = peerSource;
         this.scheduler = scheduler;
         this.id = id;
         this.replicaFactory = replicaFactory;
@@ -89,7 +103,29 @@ public final class Group {
         });
     }
 
-    public void saveBackup() {
+    /** Cuts the leader off from {@code peers} for {@code durationNs}. The real policy decides whether a follower takes over. */
+public void isolateLeaderFrom(Peers peers, long durationNs) {
+Leader target = leader;
+if (target == null || !isHealthy() || peerSource.apply(peers).isEmpty()) { return; }
+scheduler.trace(() -> "isolate %s from its %s for %d ms".formatted(target.host, peers, durationNs / MILLISECOND_NS));
+activeFaultCount++;
+partitionedLeader = target;
+target.host.setIsolatedFrom(host -> peerSource.apply(peers).contains(host));
+Host follower = createHost();
+standbyHost = follower;
+startHandoverPolicy(target, follower, replicaFactory.apply(follower));
+scheduler.schedule(durationNs, () -> {
+activeFaultCount--;
+partitionedLeader = null;
+target.host.setIsolatedFrom(host -> false);
+if (standbyHost != null) { standbyHost.kill(); standbyHost = null; }
+});
+}
+
+/** Returns the host of the latest leader, if there has been one. */
+Stream<Host> streamLeaderHost() { return leader == null ? Stream.empty() : Stream.of(leader.host); }
+
+public void saveBackup() {
         backup = store.copyDisk();
     }
 
@@ -119,7 +155,7 @@ public final class Group {
     }
 
     public boolean hasReachableLeader() {
-        return leader != null && leader.host.isReachable();
+        return leader != null && leader.host.isReachable() && !leader.equals(partitionedLeader);
     }
 
     /** Resets every connection of the leader. */
@@ -134,17 +170,49 @@ public final class Group {
     private void startElection(long delayNs) {
         isElecting = true;
         scheduler.schedule(delayNs, () -> {
-            Host host = new Host(scheduler, id + "#" + ++replicaCount);
+            Host host = createHost();
             BiFunction<Leader, StoreContents, Controller> controllerFactory = replicaFactory.apply(host);
-            scheduler.schedule(scheduler.drawDuration(MIN_ELECTION_NS, MAX_ELECTION_NS), () -> {
-                scheduler.trace(() -> host + " is elected");
-                Leader elected = new Leader(scheduler, host, store.startTerm(host));
-                leader = elected;
-                isElecting = false;
-                elected.startController(controllerFactory.apply(elected, store.copyContents()));
-            });
-        });
-    }
+            scheduler.schedule(scheduler.drawDuration(MIN_ELECTION_NS, MAX_ELECTION_NS), () -> electLeader(host, controllerFactory));
+});
+}
+
+private Host createHost() { return new Host(scheduler, id + "#" + ++replicaCount); }
+
+private void electLeader(Host host, BiFunction<Leader, StoreContents, Controller> controllerFactory) {
+scheduler.trace(() -> host + " is elected");
+Leader elected = new Leader(scheduler, host, store.startTerm(host));
+leader = elected;
+isElecting = false;
+elected.startController(controllerFactory.apply(elected, store.copyContents()));
+}
+
+private void startHandoverPolicy(Leader target, Host follower, BiFunction<Leader, StoreContents, Controller> controllerFactory) {
+SurveyResponder responder = new SurveyResponder(new PingLinks(scheduler, follower, peerSource));
+HandoverPolicy.Followers followers = new HandoverPolicy.Followers() {
+@Override
+public void sendSurvey(Survey survey, ObjIntConsumer<String> onScore) {
+follower.schedule(MILLISECOND_NS, () -> {
+int score = responder.answerSurvey(survey);
+target.host.schedule(MILLISECOND_NS, () -> onScore.accept(follower.toString(), score));
+});
+}
+
+@Override
+public void transferLeadership(String replicaId, String reason) {
+if (target.equals(leader) && follower.equals(standbyHost) && !isElecting && target.host.isReachable()) {
+scheduler.trace(() -> target.host + " hands over: " + reason);
+standbyHost = null;
+target.host.kill();
+electLeader(follower, controllerFactory);
+}
+}
+};
+Downstream downstream = peerSource.apply(Peers.SWITCHES).isEmpty() ? Downstream.CHILDREN : Downstream.SWITCHES;
+HandoverPolicy policy = new HandoverPolicy(new PingLinks(scheduler, target.host, peerSource), downstream, followers);
+target.host.repeat(HandoverPolicy.TICK_INTERVAL_MS * MILLISECOND_NS, () -> {
+if (follower.isAlive()) { policy.tick(target.getLog().getTerm()); }
+});
+}
 
     /** Returns whether the group has a leader, and no fault or deposed leader is left. */
     public boolean isHealthy() {

@@ -233,4 +233,6 @@ public final class ReplicatedParent {
             peer.handler().onDisconnected(Objects.requireNonNull(observedSessions.remove(session)));
         }
     }
+
+List<Host> listHosts() { return group.getProcesses().stream().map(ReplicaProcess::getHost).toList(); }
 }

@@ -112,7 +112,7 @@ public final class Endpoint<M> implements Connection<M> {
             inFlight.clear();
             return;
         }
-        if (host.isIsolated() || peerHost.isIsolated()) {
+        if (!host.canExchangeWith(peerHost)) {
             scheduler.schedule(RETRANSMISSION_INTERVAL_NS, this::deliverFirst);
             return;
         }

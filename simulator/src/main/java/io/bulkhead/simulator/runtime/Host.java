@@ -1,5 +1,6 @@
 package io.bulkhead.simulator.runtime;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ public final class Host {
     private boolean isPaused;
     private boolean isBusy;
     private boolean isIsolated;
+private Predicate<Host> isBlockedPeer = peer -> false;
 
     public Host(Scheduler scheduler, String name) {
         this.scheduler = scheduler;
@@ -82,7 +84,12 @@ public final class Host {
         isIsolated = isolated;
     }
 
-    /** Ends the process. Its peers learn of that as soon as the control network reaches them. */
+    /** Stalls only the traffic with the hosts that match {@code isBlocked}. */
+public void setIsolatedFrom(Predicate<Host> isBlocked) { isBlockedPeer = isBlocked; }
+
+public boolean canExchangeWith(Host peer) { return !isIsolated && !peer.isIsolated && !isBlockedPeer.test(peer) && !peer.isBlockedPeer.test(this); }
+
+/** Ends the process. Its peers learn of that as soon as the control network reaches them. */
     public void kill() {
         isAlive = false;
         closeConnections();

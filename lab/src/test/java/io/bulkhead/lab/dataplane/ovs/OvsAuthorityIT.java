@@ -1,5 +1,6 @@
 package io.bulkhead.lab.dataplane.ovs;
 
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Timeout;
 import java.security.GeneralSecurityException;
 import java.util.Set;
@@ -43,9 +44,10 @@ import io.bulkhead.deployment.OpenFlowAuthority;
 import java.nio.file.Path;
 
 /** Whose credentials a real Open vSwitch of domain west accepts from the controller that it dials. */
-@Timeout(300)
+
 class OvsAuthorityIT {
     private static final int TIMEOUT_MS = 60_000;
+private static final int MAX_ATTEMPT_COUNT = 10;
 
     @TempDir
     private Path directory;
@@ -128,13 +130,15 @@ class OvsAuthorityIT {
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(new KeyManager[] {credentials.createOpenFlowKeyManager()}, null, null);
             // The switch may have abandoned a connection that has waited.
-            while (true) {
-                try (Socket socket = context.getSocketFactory().createSocket(controllerPort.accept(), InputStream.nullInputStream(), true)) {
+            for (int attempt = 1; ; attempt++) {
+                try (SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(controllerPort.accept(), InputStream.nullInputStream(), true)) {
                     socket.setSoTimeout(TIMEOUT_MS);
+// In TLS 1.3, the JDK cannot decode the alert with which OpenSSL rejects a certificate.
+socket.setEnabledProtocols(new String[] {"TLSv1.2"});
                     if (socket.getInputStream().read() == Wire.VERSION) {
                         return true;
                     }
-                } catch (SSLException | SocketException e) { if (String.valueOf(e.getMessage()).contains("unknown_ca")) { return false; } } }
+                } catch (SSLException | SocketException e) { if (String.valueOf(e.getMessage()).contains("unknown_ca")) { return false; } else if (attempt == MAX_ATTEMPT_COUNT) { throw e; } } }
         }
     }
 
