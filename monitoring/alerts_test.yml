@@ -59,9 +59,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'bulkhead_replica_ready{group="parent", instance="a"}', values: 0+0x20}
-      - {series: 'bulkhead_replica_faulty_peers{fault="unreachable", instance="a"}', values: 2+0x20}
-      - {series: 'bulkhead_replica_faulty_peers{fault="unreachable", instance="b"}', values: 2+0x20}
-      - {series: 'bulkhead_replica_faulty_peers{fault="diverged", instance="a"}', values: 1+0x20}
+      - {series: 'bulkhead_replica_faulty_peers{group="parent", fault="unreachable", instance="a"}', values: 2+0x20}
+      - {series: 'bulkhead_replica_faulty_peers{group="parent", fault="unreachable", instance="b"}', values: 2+0x20}
+      - {series: 'bulkhead_replica_faulty_peers{group="parent", fault="diverged", instance="a"}', values: 1+0x20}
     promql_expr_test:
       - expr: count by (alertname, fault) (ALERTS{alertstate="firing", alertname!="BulkheadParentDown"})
         eval_time: 10m
