@@ -118,13 +118,19 @@ final class DeploymentIT {
                 .contains("east: add switch east-3", "parent: add endpoint rtu", "Nothing was changed");
         runCommand("network", "apply", extendedNetwork, "--directory", directory, "--yes");
         waitUntil("the new link is up", () -> client.getStatus().boundaryLinks().up() == 5);
-for (String replica : ProcessNames.getReplicaNames("east")) {
-waitUntil(replica + " has accepted the new switch", () -> servers.readMonitoring(replica, "/metrics").contains("bulkhead_connections{peer=\"switch\"} 3.0"));
-servers.stop(List.of(replica));
-servers.start(List.of(replica));
-servers.waitUntilReady(List.of(replica));
-waitUntil(replica + " has accepted it after a restart", () -> servers.readMonitoring(replica, "/metrics").contains("bulkhead_connections{peer=\"switch\"} 3.0"));
-}
+        for (String replica : ProcessNames.getReplicaNames("east")) {
+            waitUntil(
+                    replica + " has accepted the new switch",
+                    () -> servers.readMonitoring(replica, "/metrics")
+                            .contains("bulkhead_connections{peer=\"switch\"} 3.0"));
+            servers.stop(List.of(replica));
+            servers.start(List.of(replica));
+            servers.waitUntilReady(List.of(replica));
+            waitUntil(
+                    replica + " has accepted it after a restart",
+                    () -> servers.readMonitoring(replica, "/metrics")
+                            .contains("bulkhead_connections{peer=\"switch\"} 3.0"));
+        }
         assertThat(installFlow(createFlow("control", "rtu", 20_000))
                         .paths()
                         .get(0)

@@ -1,7 +1,5 @@
 package io.bulkhead.cli;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.bulkhead.cli.TestDeployment.TIMEOUT;
 import static io.bulkhead.cli.TestDeployment.runCommand;
 import static io.bulkhead.cli.TestDeployment.tryCommand;
@@ -41,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the lab's commands on clusters of real processes. */
 final class LabIT {
@@ -91,16 +91,20 @@ final class LabIT {
     }
 
     @ParameterizedTest
-@EnumSource(names = {"SWITCHES", "PARENT"})
-void runReroutesWhileALeaderStaysCutOffFromSomePeers(Action.Peers peers) throws IOException {
-writeScenario(20_000, generated.getScenario("steady").changes(),
-new Event(1_000, new Action.Fail(domain, Failure.ISOLATE, ReplicaSelector.LEADER, peers)),
-new Event(4_000, new Action.Cut(new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG), false)));
+    @EnumSource(names = {"SWITCHES", "PARENT"})
+    void runReroutesWhileALeaderStaysCutOffFromSomePeers(Action.Peers peers) throws IOException {
+        writeScenario(
+                20_000,
+                generated.getScenario("steady").changes(),
+                new Event(1_000, new Action.Fail(domain, Failure.ISOLATE, ReplicaSelector.LEADER, peers)),
+                new Event(4_000, new Action.Cut(new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG), false)));
 
-assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--output", output)).contains("PASS");
-}
+        assertThat(runCommand("lab", "run", workload, "--scenario", "test", "--output", output))
+                .contains("PASS");
+    }
 
-@Test void runKeepsEveryPromiseThroughControllerFaults() throws IOException {
+    @Test
+    void runKeepsEveryPromiseThroughControllerFaults() throws IOException {
         Target fiber = new Target.Srlg(WorkloadGenerator.LONG_HAUL_SRLG);
         writeScenario(
                 26_000,

@@ -1,6 +1,5 @@
 package io.bulkhead.controller;
 
-import io.bulkhead.replication.Survey;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
@@ -27,6 +26,7 @@ import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Survey;
 import io.bulkhead.replication.Write;
 import java.security.SecureRandom;
 import java.util.IdentityHashMap;
@@ -106,7 +106,8 @@ class ArchitectureTest {
                                         RuleId.class,
                                         SwitchCapacity.class,
                                         LeaderLog.class,
-                                        StoreContents.class, Survey.class,
+                                        StoreContents.class,
+                                        Survey.class,
                                         Write.class)))))
                 .check(CLASSES);
     }

@@ -26,9 +26,11 @@ public record Certificates(Deployment deployment) {
         return PemFiles.readCertificate(getDirectory(process).resolve(PemFiles.CERTIFICATE));
     }
 
-    public Identity readIdentity(String process) throws IOException { return getIdentity(readCertificate(process)); }
+    public Identity readIdentity(String process) throws IOException {
+        return getIdentity(readCertificate(process));
+    }
 
-/**
+    /**
      * Gives {@code process} a new key and certificate or, in an external domain, a new key and a signing request. The
      * previous certificate stays valid until it is revoked.
      *
@@ -43,23 +45,33 @@ public record Certificates(Deployment deployment) {
             return requestFile;
         }
         deployment.openAuthority().issueCredentials(getIdentity(previous), getHosts(previous), directory);
-certifyForSwitches(process);
+        certifyForSwitches(process);
         return directory;
     }
 
     /**
- * Revokes every certificate of the process or group called {@code name}, and returns their identities. It replaces the
- * authorities that {@link #listAffectedAuthorities} returns for them.
- */
+     * Revokes every certificate of the process or group called {@code name}, and returns their identities. It replaces the
+     * authorities that {@link #listAffectedAuthorities} returns for them.
+     */
     public List<Identity> revoke(String name) throws IOException {
-        List<Identity> revoked = revokeMatching(issued -> getIdentity(issued).name().equals(name) || getIdentity(issued).group().equals(name));
-for (OpenFlowAuthority authority : listAffectedAuthorities(revoked)) { authority.replaceAuthority(); }
-return revoked; }
+        List<Identity> revoked =
+                revokeMatching(issued -> getIdentity(issued).name().equals(name)
+                        || getIdentity(issued).group().equals(name));
+        for (OpenFlowAuthority authority : listAffectedAuthorities(revoked)) {
+            authority.replaceAuthority();
+        }
+        return revoked;
+    }
 
-/** Returns the OpenFlow authorities that have certified any of {@code identities}. */
-public List<OpenFlowAuthority> listAffectedAuthorities(List<Identity> identities) {
-return identities.stream().filter(identity -> identity.role() == Role.CONTROLLER).map(identity -> new OpenFlowAuthority(deployment, identity.group())).distinct().filter(OpenFlowAuthority::exists).toList();
-}
+    /** Returns the OpenFlow authorities that have certified any of {@code identities}. */
+    public List<OpenFlowAuthority> listAffectedAuthorities(List<Identity> identities) {
+        return identities.stream()
+                .filter(identity -> identity.role() == Role.CONTROLLER)
+                .map(identity -> new OpenFlowAuthority(deployment, identity.group()))
+                .distinct()
+                .filter(OpenFlowAuthority::exists)
+                .toList();
+    }
 
     /** Revokes each certificate whose holder has been issued a later one, and returns their identities. */
     public List<Identity> revokeSuperseded() throws IOException {
@@ -120,16 +132,20 @@ return identities.stream().filter(identity -> identity.role() == Role.CONTROLLER
         for (String process : processes) {
             Path source = signed.getProcess(process).getCredentialsDirectory();
             Path directory = getDirectory(process);
-            Role role = SigningRequests.read(deployment.getRequestFile(process)).identity().role();
-for (String name : List.of(PemFiles.AUTHORITY, PemFiles.REVOCATIONS, PemFiles.CERTIFICATE)) {
+            Role role = SigningRequests.read(deployment.getRequestFile(process))
+                    .identity()
+                    .role();
+            for (String name : List.of(PemFiles.AUTHORITY, PemFiles.REVOCATIONS, PemFiles.CERTIFICATE)) {
                 // The switches trust the domain's OpenFlow authority instead.
-if (!name.equals(PemFiles.AUTHORITY) || role != Role.SWITCH || !Files.exists(directory.resolve(name))) { PrivateFiles.write(directory.resolve(name), Files.readAllBytes(source.resolve(name))); }
+                if (!name.equals(PemFiles.AUTHORITY) || role != Role.SWITCH || !Files.exists(directory.resolve(name))) {
+                    PrivateFiles.write(directory.resolve(name), Files.readAllBytes(source.resolve(name)));
+                }
             }
             Files.move(
                     directory.resolve(PemFiles.NEXT_KEY),
                     directory.resolve(PemFiles.KEY),
                     StandardCopyOption.ATOMIC_MOVE);
-certifyForSwitches(process);
+            certifyForSwitches(process);
         }
         return processes;
     }
@@ -143,9 +159,11 @@ certifyForSwitches(process);
         return revoked.stream().map(Certificates::getIdentity).toList();
     }
 
-    private void certifyForSwitches(String process) throws IOException { new OpenFlowAuthority(deployment, readIdentity(process).group()).certifyReplica(process); }
+    private void certifyForSwitches(String process) throws IOException {
+        new OpenFlowAuthority(deployment, readIdentity(process).group()).certifyReplica(process);
+    }
 
-private Path getDirectory(String process) {
+    private Path getDirectory(String process) {
         return deployment.getProcess(process).getCredentialsDirectory();
     }
 

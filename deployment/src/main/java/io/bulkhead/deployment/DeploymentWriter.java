@@ -123,8 +123,10 @@ final class DeploymentWriter {
                 SystemdUnit.write(directory, name, "gateway", JvmOptions.GATEWAY);
             }
         }
-        for (String domain : domainIds) { new OpenFlowAuthority(deployment, domain).replaceAuthority(); }
-if (clientConfig != null) {
+        for (String domain : domainIds) {
+            new OpenFlowAuthority(deployment, domain).replaceAuthority();
+        }
+        if (clientConfig != null) {
             JsonFiles.write(deployment.getClientFile(), clientConfig);
         }
     }

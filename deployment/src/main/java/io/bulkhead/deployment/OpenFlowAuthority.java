@@ -1,13 +1,13 @@
 package io.bulkhead.deployment;
 
-import java.util.List;
-import io.bulkhead.transport.PemFiles;
-import javax.security.auth.x500.X500Principal;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.security.cert.X509Certificate;
 import io.bulkhead.transport.CertificateAuthority;
+import io.bulkhead.transport.PemFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * The only authority that a domain's switches trust. A stock switch checks neither a controller's name nor a revocation
@@ -17,17 +17,21 @@ public record OpenFlowAuthority(Deployment deployment, String domain) {
     /** Returns one for each domain whose switches' directory is in {@code deployment}, whether or not it exists yet. */
     public static List<OpenFlowAuthority> listAll(Deployment deployment) throws IOException {
         String prefix = ProcessNames.getSwitchesName("");
-        return deployment.listProcessNames().stream().filter(name -> name.startsWith(prefix))
-                .map(name -> new OpenFlowAuthority(deployment, name.substring(prefix.length()))).toList();
+        return deployment.listProcessNames().stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> new OpenFlowAuthority(deployment, name.substring(prefix.length())))
+                .toList();
     }
 
     /** Creates a new authority, certifies the replicas that are not revoked, and makes the switches trust it alone. */
     public void replaceAuthority() throws IOException {
-        CertificateAuthority authority = CertificateAuthority.create(getDirectory(), new X500Principal("CN=Bulkhead OpenFlow authority,OU=" + domain));
+        CertificateAuthority authority = CertificateAuthority.create(
+                getDirectory(), new X500Principal("CN=Bulkhead OpenFlow authority,OU=" + domain));
         for (String replica : ProcessNames.getReplicaNames(domain)) {
             certifyReplica(replica);
         }
-        authority.copyCertificate(deployment.getProcess(ProcessNames.getSwitchesName(domain)).getCredentialsDirectory());
+        authority.copyCertificate(
+                deployment.getProcess(ProcessNames.getSwitchesName(domain)).getCredentialsDirectory());
     }
 
     /** Is false for a group that is no domain, and in a deployment of version 0.2.0 that has not been migrated. */
@@ -38,7 +42,11 @@ public record OpenFlowAuthority(Deployment deployment, String domain) {
     /** Returns what an operator must do after {@link #replaceAuthority}. */
     public String describeInstallation() {
         return "Domain %s has a new OpenFlow authority. Copy tls/%s to each of its replicas, and %s/tls/%s to each of its switches."
-                .formatted(domain, PemFiles.OPENFLOW_CERTIFICATE, ProcessNames.getSwitchesName(domain), PemFiles.AUTHORITY);
+                .formatted(
+                        domain,
+                        PemFiles.OPENFLOW_CERTIFICATE,
+                        ProcessNames.getSwitchesName(domain),
+                        PemFiles.AUTHORITY);
     }
 
     /** Certifies the present key of {@code replica}, if the network's authority has certified and not revoked it. */
@@ -49,7 +57,8 @@ public record OpenFlowAuthority(Deployment deployment, String domain) {
         }
         X509Certificate certificate = PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE));
         if (!PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS)).isRevoked(certificate)) {
-            CertificateAuthority.open(getDirectory()).reissueCertificate(certificate, directory.resolve(PemFiles.OPENFLOW_CERTIFICATE));
+            CertificateAuthority.open(getDirectory())
+                    .reissueCertificate(certificate, directory.resolve(PemFiles.OPENFLOW_CERTIFICATE));
         }
     }
 

@@ -1,8 +1,5 @@
 package io.bulkhead.deployment;
 
-import java.security.Principal;
-import io.bulkhead.transport.PemFiles;
-import java.security.GeneralSecurityException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,12 +8,15 @@ import io.bulkhead.model.network.Inventories;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.PemFiles;
 import io.bulkhead.transport.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -170,8 +170,10 @@ final class DeploymentTest {
         ProcessDirectory replica = carrier.getProcess("controller-carrier-2");
         try (Credentials credentials = replica.loadCredentials()) {
             assertThat(credentials.getIdentity())
-                    .isEqualTo(new Identity(Role.CONTROLLER, "carrier", "controller-carrier-2")); }
-assertThat(isAcceptedBySwitches(carrier, "carrier", "controller-carrier-2")).isTrue();
+                    .isEqualTo(new Identity(Role.CONTROLLER, "carrier", "controller-carrier-2"));
+        }
+        assertThat(isAcceptedBySwitches(carrier, "carrier", "controller-carrier-2"))
+                .isTrue();
         assertThat(replica.readDomainInventory().getSwitchesCount()).isEqualTo(2);
         assertThat(replica.readDomainInventory().getEndpoints(0).getNumber()).isEqualTo(1);
         assertThat(utility.listProcessNames()).noneMatch(name -> name.contains("carrier"));
@@ -222,23 +224,29 @@ assertThat(isAcceptedBySwitches(carrier, "carrier", "controller-carrier-2")).isT
     }
 
     @Test
-void switchesAcceptOnlyTheValidReplicasOfTheirDomain() throws IOException {
-Deployment deployment = createDeployment(HostList.createLoopback(17_000));
-Certificates certificates = new Certificates(deployment);
+    void switchesAcceptOnlyTheValidReplicasOfTheirDomain() throws IOException {
+        Deployment deployment = createDeployment(HostList.createLoopback(17_000));
+        Certificates certificates = new Certificates(deployment);
 
-certificates.revoke("controller-north-1");
-certificates.rotate("controller-north-2");
-certificates.rotate("switches-north");
+        certificates.revoke("controller-north-1");
+        certificates.rotate("controller-north-2");
+        certificates.rotate("switches-north");
 
-assertThat(isAcceptedBySwitches(deployment, "north", "controller-north-1")).isFalse();
-assertThat(isAcceptedBySwitches(deployment, "north", "controller-north-2")).isTrue();
-assertThat(isAcceptedBySwitches(deployment, "north", "controller-north-3")).isTrue();
-assertThat(isAcceptedBySwitches(deployment, "north", "controller-carrier-1")).isFalse();
-assertThat(isAcceptedBySwitches(deployment, "north", "controller-parent-1")).isFalse();
-assertThat(isAcceptedBySwitches(deployment, "north", "switches-north")).isFalse();
-}
+        assertThat(isAcceptedBySwitches(deployment, "north", "controller-north-1"))
+                .isFalse();
+        assertThat(isAcceptedBySwitches(deployment, "north", "controller-north-2"))
+                .isTrue();
+        assertThat(isAcceptedBySwitches(deployment, "north", "controller-north-3"))
+                .isTrue();
+        assertThat(isAcceptedBySwitches(deployment, "north", "controller-carrier-1"))
+                .isFalse();
+        assertThat(isAcceptedBySwitches(deployment, "north", "controller-parent-1"))
+                .isFalse();
+        assertThat(isAcceptedBySwitches(deployment, "north", "switches-north")).isFalse();
+    }
 
-@Test void movesAReplacedReplicaInEveryConfiguration() throws IOException {
+    @Test
+    void movesAReplacedReplicaInEveryConfiguration() throws IOException {
         Deployment deployment = createDeployment(HostList.createLoopback(17_000));
 
         List<String> changed = new ReplicaReplacement(deployment, "controller-north-2").replace("spare");
@@ -271,16 +279,22 @@ assertThat(isAcceptedBySwitches(deployment, "north", "switches-north")).isFalse(
     }
 
     /** Checks only the chain, as a stock switch does. */
-private static boolean isAcceptedBySwitches(Deployment deployment, String domain, String process) throws IOException {
-Path switchDirectory = deployment.getProcess(ProcessNames.getSwitchesName(domain)).getCredentialsDirectory();
-try (Credentials credentials = deployment.getProcess(process).loadCredentials()) {
-var keys = credentials.createOpenFlowKeyManager();
-keys.getCertificateChain(keys.getServerAliases("EC", new Principal[0])[0])[0].verify(PemFiles.readCertificate(switchDirectory.resolve(PemFiles.AUTHORITY)).getPublicKey());
-return true;
-} catch (GeneralSecurityException e) { return false; }
-}
+    private static boolean isAcceptedBySwitches(Deployment deployment, String domain, String process)
+            throws IOException {
+        Path switchDirectory =
+                deployment.getProcess(ProcessNames.getSwitchesName(domain)).getCredentialsDirectory();
+        try (Credentials credentials = deployment.getProcess(process).loadCredentials()) {
+            var keys = credentials.createOpenFlowKeyManager();
+            keys.getCertificateChain(keys.getServerAliases("EC", new Principal[0])[0])[0].verify(
+                    PemFiles.readCertificate(switchDirectory.resolve(PemFiles.AUTHORITY))
+                            .getPublicKey());
+            return true;
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
+    }
 
-private HostList readHosts(String content) throws IOException {
+    private HostList readHosts(String content) throws IOException {
         return HostList.read(Files.writeString(root.resolve("hosts.txt"), content), 17_000);
     }
 

@@ -46,7 +46,9 @@ record ControllerMonitor(
         samples.accept("bulkhead_replica_leader" + group, leadership.getTermNumber() != 0 ? 1 : 0);
         samples.accept("bulkhead_replica_ready" + group, isReady() ? 1 : 0);
         if (status.role() == ReplicaStatus.Role.LEADER) {
-            samples.accept("bulkhead_replica_faulty_peers{group=\"" + config.group() + "\",fault=\"unreachable\"}", status.replicaCount() - status.liveReplicaCount());
+            samples.accept(
+                    "bulkhead_replica_faulty_peers{group=\"" + config.group() + "\",fault=\"unreachable\"}",
+                    status.replicaCount() - status.liveReplicaCount());
         }
         samples.accept("bulkhead_replica_term" + group, (double) status.term());
         samples.accept("bulkhead_replica_applied_index" + group, (double) status.appliedIndex());

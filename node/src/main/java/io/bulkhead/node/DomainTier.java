@@ -1,7 +1,5 @@
 package io.bulkhead.node;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
@@ -26,12 +24,14 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.ObjDoubleConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves the domain's switches, and stays connected to every replica of the parent. */
 final class DomainTier implements Tier {
     private static final Logger LOG = LoggerFactory.getLogger(DomainTier.class);
 
-private final DomainFactory factory;
+    private final DomainFactory factory;
     private final SwitchDriver switches;
     private final Uplink parents;
     private final PeerRouter<InteriorRequest, InteriorReply> gateways = new PeerRouter<>(message -> false, name -> {});
@@ -48,9 +48,11 @@ private final DomainFactory factory;
         this.factory = factory;
         switches = new SwitchDriver(inventory, loop);
         if (!credentials.hasOpenFlowCertificate()) {
-LOG.warn("Domain {} has no OpenFlow authority, so Open vSwitch accepts any certificate of the network as its controller. Run 'bulkhead certificate rotate-openflow-authority'.", config.group());
-}
-SslContext context = credentials.createOpenFlowContext();
+            LOG.warn(
+                    "Domain {} has no OpenFlow authority, so Open vSwitch accepts any certificate of the network as its controller. Run 'bulkhead certificate rotate-openflow-authority'.",
+                    config.group());
+        }
+        SslContext context = credentials.createOpenFlowContext();
         OpenFlowServer.start(
                 transport.createServerBootstrap(),
                 config.getListenAddress(Service.OPENFLOW).toSocketAddress(),

@@ -46,7 +46,13 @@ final class RandomFaults {
             enableFault(0.4, () -> scheduler.drawElement(cluster.getGroups()).slowDown(drawFaultDuration()));
             enableFault(0.2, () -> drawDomain().loseDisks(scheduler.drawChance(0.5), drawFaultDuration()));
             enableFault(0.06, this::startLongOutage);
-enableFault(0.25, () -> scheduler.drawElement(cluster.getGroups()).isolateLeaderFrom(scheduler.drawElement(List.of(Group.Peers.values())), drawFaultDuration(MAX_DURATION_NS / 10, 2 * MAX_DURATION_NS)));
+            enableFault(
+                    0.25,
+                    () -> scheduler
+                            .drawElement(cluster.getGroups())
+                            .isolateLeaderFrom(
+                                    scheduler.drawElement(List.of(Group.Peers.values())),
+                                    drawFaultDuration(MAX_DURATION_NS / 10, 2 * MAX_DURATION_NS)));
         }
     }
 

@@ -131,22 +131,23 @@ class RegionTest {
     }
 
     @ParameterizedTest
-@CsvSource({"a, SWITCHES", "a, PARENT", "west, CHILDREN", "west, PARENT"})
-void reroutesWhileALeaderIsCutOffFromSomePeers(String groupId, Group.Peers peers) {
-FlowSpec flow = createFlow(1, "a", "e");
-fixture.installFlow(flow);
-simulation.cluster().getGroup(groupId).isolateLeaderFrom(peers, 60 * SECOND_NS);
-fixture.runForMs(1_500);
-assertThat(simulation.cluster().getGroup(groupId).hasReachableLeader()).isTrue();
+    @CsvSource({"a, SWITCHES", "a, PARENT", "west, CHILDREN", "west, PARENT"})
+    void reroutesWhileALeaderIsCutOffFromSomePeers(String groupId, Group.Peers peers) {
+        FlowSpec flow = createFlow(1, "a", "e");
+        fixture.installFlow(flow);
+        simulation.cluster().getGroup(groupId).isolateLeaderFrom(peers, 60 * SECOND_NS);
+        fixture.runForMs(1_500);
+        assertThat(simulation.cluster().getGroup(groupId).hasReachableLeader()).isTrue();
 
-cutLink("a1c0");
-assertThat(fixture.deliversPacket(flow)).isFalse();
-fixture.runForMs(1_000);
+        cutLink("a1c0");
+        assertThat(fixture.deliversPacket(flow)).isFalse();
+        fixture.runForMs(1_000);
 
-assertThat(fixture.deliversPacket(flow)).isTrue();
-}
+        assertThat(fixture.deliversPacket(flow)).isTrue();
+    }
 
-@Test void handsFlowUpAndTakesItBack() {
+    @Test
+    void handsFlowUpAndTakesItBack() {
         FlowSpec flow = createFlow(1, "a", "b");
         fixture.installFlow(flow);
         cutLink("a1b0");

@@ -62,12 +62,20 @@ public final class CertificateAuthority {
         return new CertificateAuthority(directory);
     }
 
-    public static CertificateAuthority create(Path directory) throws IOException { return create(directory, NETWORK_SUBJECT); }
+    public static CertificateAuthority create(Path directory) throws IOException {
+        return create(directory, NETWORK_SUBJECT);
+    }
 
-/** Replaces any authority in {@code directory}. */
-public static CertificateAuthority create(Path directory, X500Principal subject) throws IOException {
+    /** Replaces any authority in {@code directory}. */
+    public static CertificateAuthority create(Path directory, X500Principal subject) throws IOException {
         KeyPair keyPair = SigningRequests.generateKeyPair();
-        byte[] encoded = startCertificate(subject, createSerialNumber(), subject, keyPair.getPublic(), keyPair.getPublic(), AUTHORITY_VALIDITY)
+        byte[] encoded = startCertificate(
+                        subject,
+                        createSerialNumber(),
+                        subject,
+                        keyPair.getPublic(),
+                        keyPair.getPublic(),
+                        AUTHORITY_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
                 .build(SigningRequests.createSigner(keyPair.getPrivate()))
@@ -110,19 +118,21 @@ public static CertificateAuthority create(Path directory, X500Principal subject)
         String copyName = identity.name() + "." + issued.getSerialNumber().toString(16) + ".pem";
         PemFiles.write(directory.resolve(ISSUED_DIRECTORY).resolve(copyName), "CERTIFICATE", issued.getEncoded());
         // A switch keeps trusting its domain's OpenFlow authority.
-if (identity.role() != Role.SWITCH || !Files.exists(outputDirectory.resolve(PemFiles.AUTHORITY))) {
-copyCertificate(outputDirectory); }
+        if (identity.role() != Role.SWITCH || !Files.exists(outputDirectory.resolve(PemFiles.AUTHORITY))) {
+            copyCertificate(outputDirectory);
+        }
         copyRevocations(outputDirectory);
         PemFiles.write(outputDirectory.resolve(PemFiles.CERTIFICATE), "CERTIFICATE", issued.getEncoded());
     }
 
     /** Certifies the key of {@code original} again. The serial number stays, so that one revocation covers both. */
-public void reissueCertificate(X509Certificate original, Path outputFile) throws IOException {
-var issued = startLeaf(original.getSerialNumber(), original.getSubjectX500Principal(), original.getPublicKey()).build(SigningRequests.createSigner(key));
-PemFiles.write(outputFile, "CERTIFICATE", issued.getEncoded());
-}
+    public void reissueCertificate(X509Certificate original, Path outputFile) throws IOException {
+        var issued = startLeaf(original.getSerialNumber(), original.getSubjectX500Principal(), original.getPublicKey())
+                .build(SigningRequests.createSigner(key));
+        PemFiles.write(outputFile, "CERTIFICATE", issued.getEncoded());
+    }
 
-/** Adds the issued certificates that match {@code selector} to the revocation list, and returns the new ones. */
+    /** Adds the issued certificates that match {@code selector} to the revocation list, and returns the new ones. */
     public List<X509Certificate> revokeCertificates(Predicate<X509Certificate> selector) throws IOException {
         X509CRL previous = PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS));
         Date now = Date.from(Instant.now());
@@ -155,17 +165,26 @@ PemFiles.write(outputFile, "CERTIFICATE", issued.getEncoded());
         copyFile(PemFiles.REVOCATIONS, outputDirectory);
     }
 
-    public void copyCertificate(Path outputDirectory) throws IOException { copyFile(PemFiles.AUTHORITY, outputDirectory); }
+    public void copyCertificate(Path outputDirectory) throws IOException {
+        copyFile(PemFiles.AUTHORITY, outputDirectory);
+    }
 
-private X509v3CertificateBuilder startLeaf(BigInteger serialNumber, X500Principal subject, PublicKey publicKey) throws IOException {
-KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-return startCertificate(certificate.getSubjectX500Principal(), serialNumber, subject, publicKey, certificate.getPublicKey(), CERTIFICATE_VALIDITY)
-.addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
-}
+    private X509v3CertificateBuilder startLeaf(BigInteger serialNumber, X500Principal subject, PublicKey publicKey)
+            throws IOException {
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        return startCertificate(
+                        certificate.getSubjectX500Principal(),
+                        serialNumber,
+                        subject,
+                        publicKey,
+                        certificate.getPublicKey(),
+                        CERTIFICATE_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+    }
 
-private void copyFile(String name, Path outputDirectory) throws IOException {
+    private void copyFile(String name, Path outputDirectory) throws IOException {
         PrivateFiles.write(outputDirectory.resolve(name), Files.readAllBytes(directory.resolve(name)));
     }
 
@@ -174,14 +193,23 @@ private void copyFile(String name, Path outputDirectory) throws IOException {
         PemFiles.write(directory.resolve(PemFiles.REVOCATIONS), "X509 CRL", encoded);
     }
 
-    private static BigInteger createSerialNumber() { return BigInteger.valueOf(Instant.now().toEpochMilli()).shiftLeft(64).or(new BigInteger(64, RANDOM)); }
+    private static BigInteger createSerialNumber() {
+        return BigInteger.valueOf(Instant.now().toEpochMilli()).shiftLeft(64).or(new BigInteger(64, RANDOM));
+    }
 
-private static X509v3CertificateBuilder startCertificate(X500Principal issuer, BigInteger serialNumber, 
-            X500Principal subject, PublicKey subjectKey, PublicKey issuerKey, Duration validity) throws IOException {
+    private static X509v3CertificateBuilder startCertificate(
+            X500Principal issuer,
+            BigInteger serialNumber,
+            X500Principal subject,
+            PublicKey subjectKey,
+            PublicKey issuerKey,
+            Duration validity)
+            throws IOException {
         Instant now = Instant.now();
         BcX509ExtensionUtils extensions = new BcX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
-                        issuer, serialNumber,
+                        issuer,
+                        serialNumber,
                         Date.from(now.minus(MAX_CLOCK_SKEW)),
                         Date.from(now.plus(validity)),
                         subject,

@@ -47,7 +47,7 @@ public final class Credentials implements AutoCloseable {
     private final Future<?> reloadTask;
     private volatile KeyMaterial material;
     private List<FileTime> modificationTimes;
-private String lastFailure = "";
+    private String lastFailure = "";
 
     private Credentials(Path directory) throws IOException {
         this.directory = directory;
@@ -86,19 +86,23 @@ private String lastFailure = "";
     }
 
     /** Returns whether the domain's own authority has certified this replica for its switches. */
-public boolean hasOpenFlowCertificate() {
-KeyMaterial current = material;
-return !current.openFlowCertificate().equals(current.certificate());
-}
+    public boolean hasOpenFlowCertificate() {
+        KeyMaterial current = material;
+        return !current.openFlowCertificate().equals(current.certificate());
+    }
 
-public X509ExtendedKeyManager createOpenFlowKeyManager() { return new CurrentKeyManager(() -> material.withOpenFlowCertificate()); }
+    public X509ExtendedKeyManager createOpenFlowKeyManager() {
+        return new CurrentKeyManager(() -> material.withOpenFlowCertificate());
+    }
 
-/** Returns a BoringSSL context for mutual TLS with the switches of this replica's domain. */
-public SslContext createOpenFlowContext() throws SSLException {
-return buildContext(SslContextBuilder.forServer(createOpenFlowKeyManager()).clientAuth(ClientAuth.REQUIRE), peer -> peer.isSwitchOf(getIdentity().group()));
-}
+    /** Returns a BoringSSL context for mutual TLS with the switches of this replica's domain. */
+    public SslContext createOpenFlowContext() throws SSLException {
+        return buildContext(
+                SslContextBuilder.forServer(createOpenFlowKeyManager()).clientAuth(ClientAuth.REQUIRE),
+                peer -> peer.isSwitchOf(getIdentity().group()));
+    }
 
-/** Returns a BoringSSL context for mutual TLS with the servers that pass {@code isAllowed}. */
+    /** Returns a BoringSSL context for mutual TLS with the servers that pass {@code isAllowed}. */
     public SslContext createClientContext(Predicate<Identity> isAllowed) throws SSLException {
         return buildContext(
                 SslContextBuilder.forClient().keyManager(keyManager).endpointIdentificationAlgorithm(null), isAllowed);
@@ -153,15 +157,18 @@ return buildContext(SslContextBuilder.forServer(createOpenFlowKeyManager()).clie
                 throw new IOException("the certificate names " + reloaded.getIdentity() + ", not " + getIdentity());
             }
             material = reloaded;
-modificationTimes = times;
-lastFailure = "";
+            modificationTimes = times;
+            lastFailure = "";
             LOG.info("Reloaded the credentials in {}", directory);
             sessions.closeRevoked(reloaded);
         } catch (IOException | RuntimeException e) {
-if (!e.toString().equals(lastFailure)) {
-lastFailure = e.toString();
-LOG.warn("Keeping the previous credentials, and retrying every {} ms: {}", RELOAD_INTERVAL_MS, lastFailure);
-}
+            if (!e.toString().equals(lastFailure)) {
+                lastFailure = e.toString();
+                LOG.warn(
+                        "Keeping the previous credentials, and retrying every {} ms: {}",
+                        RELOAD_INTERVAL_MS,
+                        lastFailure);
+            }
         }
     }
 
@@ -171,7 +178,9 @@ LOG.warn("Keeping the previous credentials, and retrying every {} ms: {}", RELOA
             times.add(Files.getLastModifiedTime(directory.resolve(name)));
         }
         Path openFlowFile = directory.resolve(PemFiles.OPENFLOW_CERTIFICATE);
-if (Files.exists(openFlowFile)) { times.add(Files.getLastModifiedTime(openFlowFile)); }
-return times;
+        if (Files.exists(openFlowFile)) {
+            times.add(Files.getLastModifiedTime(openFlowFile));
+        }
+        return times;
     }
 }

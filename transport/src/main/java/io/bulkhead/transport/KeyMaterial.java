@@ -1,7 +1,7 @@
 package io.bulkhead.transport;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -21,24 +21,31 @@ import java.util.Set;
  *
  * @param openFlowCertificate what switches are shown; {@code certificate} if the directory has no other
  */
-record KeyMaterial(X509Certificate authority, X509CRL revocations, X509Certificate certificate, X509Certificate openFlowCertificate, PrivateKey key) {
+record KeyMaterial(
+        X509Certificate authority,
+        X509CRL revocations,
+        X509Certificate certificate,
+        X509Certificate openFlowCertificate,
+        PrivateKey key) {
     static KeyMaterial read(Path directory) throws IOException {
         X509Certificate certificate = PemFiles.readCertificate(directory.resolve(PemFiles.CERTIFICATE));
-Path openFlowFile = directory.resolve(PemFiles.OPENFLOW_CERTIFICATE);
-KeyMaterial material = new KeyMaterial(
+        Path openFlowFile = directory.resolve(PemFiles.OPENFLOW_CERTIFICATE);
+        KeyMaterial material = new KeyMaterial(
                 PemFiles.readCertificate(directory.resolve(PemFiles.AUTHORITY)),
                 PemFiles.readRevocations(directory.resolve(PemFiles.REVOCATIONS)),
-                certificate, Files.exists(openFlowFile) ? PemFiles.readCertificate(openFlowFile) : certificate,
+                certificate,
+                Files.exists(openFlowFile) ? PemFiles.readCertificate(openFlowFile) : certificate,
                 PemFiles.readKey(directory.resolve(PemFiles.KEY)));
         try {
             // The authority that a switch trusts is not the one that issued its certificate and the revocation list.
-if (material.getIdentity().role() != Role.SWITCH) {
-material.revocations.verify(material.authority.getPublicKey());
-certificate.verify(material.authority.getPublicKey());
-}
-if (!material.openFlowCertificate.getPublicKey().equals(certificate.getPublicKey())) {
-throw new CertificateException(PemFiles.OPENFLOW_CERTIFICATE + " is not for the key of " + PemFiles.CERTIFICATE);
-}
+            if (material.getIdentity().role() != Role.SWITCH) {
+                material.revocations.verify(material.authority.getPublicKey());
+                certificate.verify(material.authority.getPublicKey());
+            }
+            if (!material.openFlowCertificate.getPublicKey().equals(certificate.getPublicKey())) {
+                throw new CertificateException(
+                        PemFiles.OPENFLOW_CERTIFICATE + " is not for the key of " + PemFiles.CERTIFICATE);
+            }
             material.checkKey();
         } catch (GeneralSecurityException e) {
             throw new IOException("the files in " + directory + " do not belong together: " + e.getMessage(), e);
@@ -51,11 +58,15 @@ throw new CertificateException(PemFiles.OPENFLOW_CERTIFICATE + " is not for the 
     }
 
     /** Ignores the issuer, since an OpenFlow certificate has the serial number of its original. */
-boolean isRevoked(X509Certificate peer) { return revocations.getRevokedCertificate(peer.getSerialNumber()) != null; }
+    boolean isRevoked(X509Certificate peer) {
+        return revocations.getRevokedCertificate(peer.getSerialNumber()) != null;
+    }
 
-KeyMaterial withOpenFlowCertificate() { return new KeyMaterial(authority, revocations, openFlowCertificate, openFlowCertificate, key); }
+    KeyMaterial withOpenFlowCertificate() {
+        return new KeyMaterial(authority, revocations, openFlowCertificate, openFlowCertificate, key);
+    }
 
-/** Returns the identity of {@code peer} if the authority issued it, and it is neither expired nor revoked. */
+    /** Returns the identity of {@code peer} if the authority issued it, and it is neither expired nor revoked. */
     Identity authenticate(X509Certificate peer) throws CertificateException {
         if (isRevoked(peer)) {
             throw new CertificateException("certificate " + peer.getSubjectX500Principal() + " is revoked");

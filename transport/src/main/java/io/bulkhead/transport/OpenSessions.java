@@ -2,7 +2,6 @@ package io.bulkhead.transport;
 
 import java.io.IOException;
 import java.net.Socket;
-import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Map;

@@ -23,9 +23,9 @@ public final class PemFiles {
     public static final String NEXT_KEY = "next-key.pem";
 
     /** In a domain's replica: the certificate of its key from the domain's OpenFlow authority. */
-public static final String OPENFLOW_CERTIFICATE = "openflow-cert.pem";
+    public static final String OPENFLOW_CERTIFICATE = "openflow-cert.pem";
 
-public static final String REVOCATIONS = "crl.pem";
+    public static final String REVOCATIONS = "crl.pem";
 
     private PemFiles() {}
 

@@ -1,7 +1,7 @@
 package io.bulkhead.transport;
 
-import java.nio.channels.FileChannel;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,11 +13,12 @@ public final class PrivateFiles {
 
     public static void createDirectories(Path directory) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();
-if (parent != null && !Files.isDirectory(directory)) {
-createDirectories(parent);
-Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-syncPath(parent);
-}
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent);
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            syncPath(parent);
+        }
     }
 
     /** Replaces {@code file} durably, and atomically since a running process may read it. */
@@ -31,9 +32,13 @@ syncPath(parent);
         Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
         Files.write(temporaryFile, content);
         syncPath(temporaryFile);
-Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-syncPath(directory);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(directory);
     }
 
-private static void syncPath(Path path) throws IOException { try (FileChannel channel = FileChannel.open(path)) { channel.force(true); } }
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
 }

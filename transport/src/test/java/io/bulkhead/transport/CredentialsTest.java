@@ -1,7 +1,5 @@
 package io.bulkhead.transport;
 
-import java.nio.file.attribute.FileTime;
-import java.nio.file.StandardCopyOption;
 import static io.bulkhead.transport.TestNetwork.CHILD;
 import static io.bulkhead.transport.TestNetwork.PARENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import io.bulkhead.protocol.Connection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -84,22 +84,29 @@ final class CredentialsTest {
     }
 
     @Test
-void retriesAFailedReloadOfTheRevocationList() throws Exception {
-Credentials credentials = network.issueCredentials(CHILD);
-Path file = network.getDirectory(CHILD).resolve(PemFiles.REVOCATIONS);
-FileTime modificationTime = FileTime.fromMillis(1_000);
-Files.setLastModifiedTime(Files.writeString(file, "unreadable"), modificationTime);
-Thread.sleep(3_000);
+    void retriesAFailedReloadOfTheRevocationList() throws Exception {
+        Credentials credentials = network.issueCredentials(CHILD);
+        Path file = network.getDirectory(CHILD).resolve(PemFiles.REVOCATIONS);
+        FileTime modificationTime = FileTime.fromMillis(1_000);
+        Files.setLastModifiedTime(Files.writeString(file, "unreadable"), modificationTime);
+        Thread.sleep(3_000);
 
-network.authority.revokeCertificates(issued -> true);
-Path staging = root.resolve("staging");
-network.authority.copyRevocations(staging);
-Files.move(Files.setLastModifiedTime(staging.resolve(PemFiles.REVOCATIONS), modificationTime), file, StandardCopyOption.ATOMIC_MOVE);
+        network.authority.revokeCertificates(issued -> true);
+        Path staging = root.resolve("staging");
+        network.authority.copyRevocations(staging);
+        Files.move(
+                Files.setLastModifiedTime(staging.resolve(PemFiles.REVOCATIONS), modificationTime),
+                file,
+                StandardCopyOption.ATOMIC_MOVE);
 
-await().until(() -> credentials.getMaterial().revocations().isRevoked(credentials.getMaterial().certificate()));
-}
+        await().until(() -> credentials
+                .getMaterial()
+                .revocations()
+                .isRevoked(credentials.getMaterial().certificate()));
+    }
 
-@Test void rotationKeepsOpenSessions() throws IOException {
+    @Test
+    void rotationKeepsOpenSessions() throws IOException {
         Credentials credentials = network.issueCredentials(CHILD);
         KeyMaterial previous = credentials.getMaterial();
         Connection<StringValue> connection =

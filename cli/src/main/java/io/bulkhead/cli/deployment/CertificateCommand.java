@@ -1,8 +1,8 @@
 package io.bulkhead.cli.deployment;
 
-import io.bulkhead.deployment.OpenFlowAuthority;
 import io.bulkhead.deployment.Certificates;
 import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.OpenFlowAuthority;
 import io.bulkhead.transport.Identity;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -75,25 +75,42 @@ public final class CertificateCommand {
             @Parameters(paramLabel = "NAME", description = "A process name or a group ID.") String name)
             throws IOException {
         Certificates certificates = deployment.openCertificates();
-List<Identity> revoked = certificates.revoke(name);
+        List<Identity> revoked = certificates.revoke(name);
         if (revoked.isEmpty()) {
             throw new IllegalArgumentException("no valid certificate belongs to a process or group '" + name + "'");
         }
         printRevoked(revoked);
-certificates.listAffectedAuthorities(revoked).forEach(authority -> getOutput().println(authority.describeInstallation())); }
+        certificates
+                .listAffectedAuthorities(revoked)
+                .forEach(authority -> getOutput().println(authority.describeInstallation()));
+    }
 
-@Command(name = "rotate-openflow-authority", description = "Gives domains new authorities, so that their switches accept only their replicas' present keys.")
-void rotateOpenFlowAuthorities(@Mixin DeploymentOption deployment, @Parameters(paramLabel = "DOMAIN", arity = "0..*", description = "Default: all.") @Nullable List<String> names) throws IOException {
-List<OpenFlowAuthority> authorities = OpenFlowAuthority.listAll(deployment.openCertificates().deployment());
-List<String> allDomains = authorities.stream().map(OpenFlowAuthority::domain).toList();
-List<String> domains = names == null ? allDomains : names;
-for (String domain : domains) {
-if (!allDomains.contains(domain)) { throw new IllegalArgumentException("the deployment has no domain '" + domain + "'"); }
-}
-for (OpenFlowAuthority authority : authorities) {
-if (domains.contains(authority.domain())) { authority.replaceAuthority(); getOutput().println(authority.describeInstallation()); }
-}
-}
+    @Command(
+            name = "rotate-openflow-authority",
+            description =
+                    "Gives domains new authorities, so that their switches accept only their replicas' present keys.")
+    void rotateOpenFlowAuthorities(
+            @Mixin DeploymentOption deployment,
+            @Parameters(paramLabel = "DOMAIN", arity = "0..*", description = "Default: all.") @Nullable
+                    List<String> names)
+            throws IOException {
+        List<OpenFlowAuthority> authorities =
+                OpenFlowAuthority.listAll(deployment.openCertificates().deployment());
+        List<String> allDomains =
+                authorities.stream().map(OpenFlowAuthority::domain).toList();
+        List<String> domains = names == null ? allDomains : names;
+        for (String domain : domains) {
+            if (!allDomains.contains(domain)) {
+                throw new IllegalArgumentException("the deployment has no domain '" + domain + "'");
+            }
+        }
+        for (OpenFlowAuthority authority : authorities) {
+            if (domains.contains(authority.domain())) {
+                authority.replaceAuthority();
+                getOutput().println(authority.describeInstallation());
+            }
+        }
+    }
 
     @Command(name = "revoke-superseded", description = "Revokes each certificate whose process has a newer one.")
     void revokeSuperseded(@Mixin DeploymentOption deployment) throws IOException {

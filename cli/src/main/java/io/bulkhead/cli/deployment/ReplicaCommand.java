@@ -1,7 +1,7 @@
 package io.bulkhead.cli.deployment;
 
-import io.bulkhead.deployment.Certificates;
 import io.bulkhead.agreement.DiskStore;
+import io.bulkhead.deployment.Certificates;
 import io.bulkhead.deployment.ControllerConfig;
 import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.ProcessDirectory;
@@ -45,8 +45,10 @@ public final class ReplicaCommand {
         output.println("Start " + name + " from its directory, without data. It copies the state from its group.");
         output.println("Copy authority/crl.pem into the tls directory of each process that runs elsewhere.");
         Certificates certificates = new Certificates(Deployment.open(directory));
-certificates.listAffectedAuthorities(List.of(certificates.readIdentity(name))).forEach(authority -> output.println(authority.describeInstallation()));
-changed.forEach(process -> output.println("Changed config.json of " + process));
+        certificates
+                .listAffectedAuthorities(List.of(certificates.readIdentity(name)))
+                .forEach(authority -> output.println(authority.describeInstallation()));
+        changed.forEach(process -> output.println("Changed config.json of " + process));
     }
 
     @Command(

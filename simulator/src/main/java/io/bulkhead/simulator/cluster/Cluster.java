@@ -81,11 +81,18 @@ public final class Cluster {
         parentInventories.forEach((id, inventory) -> {
             if (inventory.hasOutsideDomain() || mode == ParentMode.MODEL) {
                 groups.add(new Group(
-                        scheduler, id, peers -> listPeerHosts(id, peers), host -> (leader, store) -> createParent(id, inventory, leader, store)));
+                        scheduler,
+                        id,
+                        peers -> listPeerHosts(id, peers),
+                        host -> (leader, store) -> createParent(id, inventory, leader, store)));
             }
         });
         for (DomainInventory inventory : inventories.domains()) {
-            groups.add(new Group(scheduler, inventory.getId(), peers -> listPeerHosts(inventory.getId(), peers), host -> startDomainReplica(inventory, host)));
+            groups.add(new Group(
+                    scheduler,
+                    inventory.getId(),
+                    peers -> listPeerHosts(inventory.getId(), peers),
+                    host -> startDomainReplica(inventory, host)));
         }
     }
 
@@ -182,16 +189,30 @@ public final class Cluster {
     }
 
     private List<Host> listPeerHosts(String groupId, Group.Peers peers) {
-String parentId = regionIds.getOrDefault(groupId, Network.PARENT_GROUP);
-if (groupId.equals(Network.PARENT_GROUP)) { return List.of(); }
-return switch (peers) {
-case SWITCHES -> parentInventories.containsKey(groupId) ? List.of() : fabric.getDomainSwitches(groupId).stream().map(SwitchNode::getHost).toList();
-case CHILDREN -> groups.stream().filter(group -> groupId.equals(regionIds.get(group.getId()))).flatMap(Group::streamLeaderHost).toList();
-case PARENT -> replicatedParent != null && parentId.equals(Network.PARENT_GROUP) ? replicatedParent.listHosts() : getGroup(parentId).streamLeaderHost().toList();
-};
-}
+        String parentId = regionIds.getOrDefault(groupId, Network.PARENT_GROUP);
+        if (groupId.equals(Network.PARENT_GROUP)) {
+            return List.of();
+        }
+        return switch (peers) {
+            case SWITCHES ->
+                parentInventories.containsKey(groupId)
+                        ? List.of()
+                        : fabric.getDomainSwitches(groupId).stream()
+                                .map(SwitchNode::getHost)
+                                .toList();
+            case CHILDREN ->
+                groups.stream()
+                        .filter(group -> groupId.equals(regionIds.get(group.getId())))
+                        .flatMap(Group::streamLeaderHost)
+                        .toList();
+            case PARENT ->
+                replicatedParent != null && parentId.equals(Network.PARENT_GROUP)
+                        ? replicatedParent.listHosts()
+                        : getGroup(parentId).streamLeaderHost().toList();
+        };
+    }
 
-private Controller createParent(String id, ParentInventory inventory, Leader leader, StoreContents store) {
+    private Controller createParent(String id, ParentInventory inventory, Leader leader, StoreContents store) {
         ParentController controller = new ParentController(inventory, store, leader);
         if (inventory.hasOutsideDomain()) {
             LyingRegion region = new LyingRegion(inventory, controller, leader, () -> findLie(id));

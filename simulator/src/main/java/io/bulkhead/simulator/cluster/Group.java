@@ -1,24 +1,24 @@
 package io.bulkhead.simulator.cluster;
 
-import java.util.List;
-import io.bulkhead.replication.Survey;
-import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
-import io.bulkhead.controller.leadership.SurveyResponder;
-import io.bulkhead.controller.leadership.HandoverPolicy.Downstream;
-import io.bulkhead.controller.leadership.HandoverPolicy;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.leadership.HandoverPolicy;
+import io.bulkhead.controller.leadership.HandoverPolicy.Downstream;
+import io.bulkhead.controller.leadership.SurveyResponder;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Survey;
 import io.bulkhead.simulator.runtime.Host;
 import io.bulkhead.simulator.runtime.ReplicatedStore;
 import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A controller group: one replicated store, and a succession of leaders that suffer faults. */
@@ -33,9 +33,13 @@ public final class Group {
     }
 
     /** The hosts that a leader can lose while it keeps its own group. */
-public enum Peers { SWITCHES, CHILDREN, PARENT }
+    public enum Peers {
+        SWITCHES,
+        CHILDREN,
+        PARENT
+    }
 
-/** Starts a follower on a host, and returns how it creates its controller once it is elected. */
+    /** Starts a follower on a host, and returns how it creates its controller once it is elected. */
     interface ReplicaFactory extends Function<Host, BiFunction<Leader, StoreContents, Controller>> {}
 
     private static final long MIN_ELECTION_NS = 100 * MILLISECOND_NS;
@@ -45,17 +49,17 @@ public enum Peers { SWITCHES, CHILDREN, PARENT }
     private final String id;
     private final ReplicaFactory replicaFactory;
     private final Function<Peers, List<Host>> peerSource;
-private ReplicatedStore store;
+    private ReplicatedStore store;
     private ReplicatedStore backup;
     private @Nullable Leader leader;
     private int replicaCount;
     private int activeFaultCount;
     private boolean isElecting;
-private @Nullable Leader partitionedLeader;
-private @Nullable Host standbyHost;
+    private @Nullable Leader partitionedLeader;
+    private @Nullable Host standbyHost;
 
     Group(Scheduler scheduler, String id, Function<Peers, List<Host>> peerSource, ReplicaFactory replicaFactory) {
-this.peerSource = peerSource;
+        this.peerSource = peerSource;
         this.scheduler = scheduler;
         this.id = id;
         this.replicaFactory = replicaFactory;
@@ -104,28 +108,36 @@ this.peerSource = peerSource;
     }
 
     /** Cuts the leader off from {@code peers} for {@code durationNs}. The real policy decides whether a follower takes over. */
-public void isolateLeaderFrom(Peers peers, long durationNs) {
-Leader target = leader;
-if (target == null || !isHealthy() || peerSource.apply(peers).isEmpty()) { return; }
-scheduler.trace(() -> "isolate %s from its %s for %d ms".formatted(target.host, peers, durationNs / MILLISECOND_NS));
-activeFaultCount++;
-partitionedLeader = target;
-target.host.setIsolatedFrom(host -> peerSource.apply(peers).contains(host));
-Host follower = createHost();
-standbyHost = follower;
-startHandoverPolicy(target, follower, replicaFactory.apply(follower));
-scheduler.schedule(durationNs, () -> {
-activeFaultCount--;
-partitionedLeader = null;
-target.host.setIsolatedFrom(host -> false);
-if (standbyHost != null) { standbyHost.kill(); standbyHost = null; }
-});
-}
+    public void isolateLeaderFrom(Peers peers, long durationNs) {
+        Leader target = leader;
+        if (target == null || !isHealthy() || peerSource.apply(peers).isEmpty()) {
+            return;
+        }
+        scheduler.trace(
+                () -> "isolate %s from its %s for %d ms".formatted(target.host, peers, durationNs / MILLISECOND_NS));
+        activeFaultCount++;
+        partitionedLeader = target;
+        target.host.setIsolatedFrom(host -> peerSource.apply(peers).contains(host));
+        Host follower = createHost();
+        standbyHost = follower;
+        startHandoverPolicy(target, follower, replicaFactory.apply(follower));
+        scheduler.schedule(durationNs, () -> {
+            activeFaultCount--;
+            partitionedLeader = null;
+            target.host.setIsolatedFrom(host -> false);
+            if (standbyHost != null) {
+                standbyHost.kill();
+                standbyHost = null;
+            }
+        });
+    }
 
-/** Returns the host of the latest leader, if there has been one. */
-Stream<Host> streamLeaderHost() { return leader == null ? Stream.empty() : Stream.of(leader.host); }
+    /** Returns the host of the latest leader, if there has been one. */
+    Stream<Host> streamLeaderHost() {
+        return leader == null ? Stream.empty() : Stream.of(leader.host);
+    }
 
-public void saveBackup() {
+    public void saveBackup() {
         backup = store.copyDisk();
     }
 
@@ -172,47 +184,55 @@ public void saveBackup() {
         scheduler.schedule(delayNs, () -> {
             Host host = createHost();
             BiFunction<Leader, StoreContents, Controller> controllerFactory = replicaFactory.apply(host);
-            scheduler.schedule(scheduler.drawDuration(MIN_ELECTION_NS, MAX_ELECTION_NS), () -> electLeader(host, controllerFactory));
-});
-}
+            scheduler.schedule(
+                    scheduler.drawDuration(MIN_ELECTION_NS, MAX_ELECTION_NS),
+                    () -> electLeader(host, controllerFactory));
+        });
+    }
 
-private Host createHost() { return new Host(scheduler, id + "#" + ++replicaCount); }
+    private Host createHost() {
+        return new Host(scheduler, id + "#" + ++replicaCount);
+    }
 
-private void electLeader(Host host, BiFunction<Leader, StoreContents, Controller> controllerFactory) {
-scheduler.trace(() -> host + " is elected");
-Leader elected = new Leader(scheduler, host, store.startTerm(host));
-leader = elected;
-isElecting = false;
-elected.startController(controllerFactory.apply(elected, store.copyContents()));
-}
+    private void electLeader(Host host, BiFunction<Leader, StoreContents, Controller> controllerFactory) {
+        scheduler.trace(() -> host + " is elected");
+        Leader elected = new Leader(scheduler, host, store.startTerm(host));
+        leader = elected;
+        isElecting = false;
+        elected.startController(controllerFactory.apply(elected, store.copyContents()));
+    }
 
-private void startHandoverPolicy(Leader target, Host follower, BiFunction<Leader, StoreContents, Controller> controllerFactory) {
-SurveyResponder responder = new SurveyResponder(new PingLinks(scheduler, follower, peerSource));
-HandoverPolicy.Followers followers = new HandoverPolicy.Followers() {
-@Override
-public void sendSurvey(Survey survey, ObjIntConsumer<String> onScore) {
-follower.schedule(MILLISECOND_NS, () -> {
-int score = responder.answerSurvey(survey);
-target.host.schedule(MILLISECOND_NS, () -> onScore.accept(follower.toString(), score));
-});
-}
+    private void startHandoverPolicy(
+            Leader target, Host follower, BiFunction<Leader, StoreContents, Controller> controllerFactory) {
+        SurveyResponder responder = new SurveyResponder(new PingLinks(scheduler, follower, peerSource));
+        HandoverPolicy.Followers followers = new HandoverPolicy.Followers() {
+            @Override
+            public void sendSurvey(Survey survey, ObjIntConsumer<String> onScore) {
+                follower.schedule(MILLISECOND_NS, () -> {
+                    int score = responder.answerSurvey(survey);
+                    target.host.schedule(MILLISECOND_NS, () -> onScore.accept(follower.toString(), score));
+                });
+            }
 
-@Override
-public void transferLeadership(String replicaId, String reason) {
-if (target.equals(leader) && follower.equals(standbyHost) && !isElecting && target.host.isReachable()) {
-scheduler.trace(() -> target.host + " hands over: " + reason);
-standbyHost = null;
-target.host.kill();
-electLeader(follower, controllerFactory);
-}
-}
-};
-Downstream downstream = peerSource.apply(Peers.SWITCHES).isEmpty() ? Downstream.CHILDREN : Downstream.SWITCHES;
-HandoverPolicy policy = new HandoverPolicy(new PingLinks(scheduler, target.host, peerSource), downstream, followers);
-target.host.repeat(HandoverPolicy.TICK_INTERVAL_MS * MILLISECOND_NS, () -> {
-if (follower.isAlive()) { policy.tick(target.getLog().getTerm()); }
-});
-}
+            @Override
+            public void transferLeadership(String replicaId, String reason) {
+                if (target.equals(leader) && follower.equals(standbyHost) && !isElecting && target.host.isReachable()) {
+                    scheduler.trace(() -> target.host + " hands over: " + reason);
+                    standbyHost = null;
+                    target.host.kill();
+                    electLeader(follower, controllerFactory);
+                }
+            }
+        };
+        Downstream downstream = peerSource.apply(Peers.SWITCHES).isEmpty() ? Downstream.CHILDREN : Downstream.SWITCHES;
+        HandoverPolicy policy =
+                new HandoverPolicy(new PingLinks(scheduler, target.host, peerSource), downstream, followers);
+        target.host.repeat(HandoverPolicy.TICK_INTERVAL_MS * MILLISECOND_NS, () -> {
+            if (follower.isAlive()) {
+                policy.tick(target.getLog().getTerm());
+            }
+        });
+    }
 
     /** Returns whether the group has a leader, and no fault or deposed leader is left. */
     public boolean isHealthy() {

@@ -1,18 +1,18 @@
 package io.bulkhead.simulator.cluster;
 
-import java.util.LinkedHashMap;
-import java.util.function.Function;
 import io.bulkhead.attestation.QuorumClient;
-import java.util.function.Supplier;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import io.bulkhead.simulator.runtime.Scheduler;
 import io.bulkhead.controller.leadership.PeerLinks;
 import io.bulkhead.protocol.ControlLink;
 import io.bulkhead.simulator.cluster.Group.Peers;
 import io.bulkhead.simulator.runtime.Endpoint;
 import io.bulkhead.simulator.runtime.Host;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A replica's links for the handover policy. They carry only pings, with the delays and faults of any connection. */
 final class PingLinks implements Supplier<PeerLinks> {
@@ -30,11 +30,17 @@ final class PingLinks implements Supplier<PeerLinks> {
     @Override
     public PeerLinks get() {
         List<Link> uplinks = listLinks(Peers.PARENT);
-        return new PeerLinks(listLinks(Peers.SWITCHES, Peers.CHILDREN), uplinks, uplinks.size() == QuorumClient.REPLICA_COUNT ? QuorumClient.QUORUM_SIZE : 1);
+        return new PeerLinks(
+                listLinks(Peers.SWITCHES, Peers.CHILDREN),
+                uplinks,
+                uplinks.size() == QuorumClient.REPLICA_COUNT ? QuorumClient.QUORUM_SIZE : 1);
     }
 
     private List<Link> listLinks(Peers... kinds) {
-        return Stream.of(kinds).flatMap(kind -> peerSource.apply(kind).stream()).map(peer -> linksByPeer.computeIfAbsent(peer, Link::new)).toList();
+        return Stream.of(kinds)
+                .flatMap(kind -> peerSource.apply(kind).stream())
+                .map(peer -> linksByPeer.computeIfAbsent(peer, Link::new))
+                .toList();
     }
 
     private final class Link implements ControlLink {
@@ -52,12 +58,18 @@ final class PingLinks implements Supplier<PeerLinks> {
         }
 
         @Override
-        public String getPeerName() { return peer.toString(); }
+        public String getPeerName() {
+            return peer.toString();
+        }
 
         @Override
-        public void sendPing() { endpoint.send("ping"); }
+        public void sendPing() {
+            endpoint.send("ping");
+        }
 
         @Override
-        public long getReceiveCount() { return receiveCount; }
+        public long getReceiveCount() {
+            return receiveCount;
+        }
     }
 }

@@ -234,5 +234,7 @@ public final class ReplicatedParent {
         }
     }
 
-List<Host> listHosts() { return group.getProcesses().stream().map(ReplicaProcess::getHost).toList(); }
+    List<Host> listHosts() {
+        return group.getProcesses().stream().map(ReplicaProcess::getHost).toList();
+    }
 }

@@ -1,9 +1,9 @@
 package io.bulkhead.simulator.runtime;
 
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** One single-threaded process. It can be paused, cut off from the control network, and killed. */
 public final class Host {
@@ -17,7 +17,7 @@ public final class Host {
     private boolean isPaused;
     private boolean isBusy;
     private boolean isIsolated;
-private Predicate<Host> isBlockedPeer = peer -> false;
+    private Predicate<Host> isBlockedPeer = peer -> false;
 
     public Host(Scheduler scheduler, String name) {
         this.scheduler = scheduler;
@@ -85,11 +85,15 @@ private Predicate<Host> isBlockedPeer = peer -> false;
     }
 
     /** Stalls only the traffic with the hosts that match {@code isBlocked}. */
-public void setIsolatedFrom(Predicate<Host> isBlocked) { isBlockedPeer = isBlocked; }
+    public void setIsolatedFrom(Predicate<Host> isBlocked) {
+        isBlockedPeer = isBlocked;
+    }
 
-public boolean canExchangeWith(Host peer) { return !isIsolated && !peer.isIsolated && !isBlockedPeer.test(peer) && !peer.isBlockedPeer.test(this); }
+    public boolean canExchangeWith(Host peer) {
+        return !isIsolated && !peer.isIsolated && !isBlockedPeer.test(peer) && !peer.isBlockedPeer.test(this);
+    }
 
-/** Ends the process. Its peers learn of that as soon as the control network reaches them. */
+    /** Ends the process. Its peers learn of that as soon as the control network reaches them. */
     public void kill() {
         isAlive = false;
         closeConnections();

@@ -1,53 +1,50 @@
 package io.bulkhead.lab.dataplane.ovs;
 
-import javax.net.ssl.SSLSocket;
-import org.junit.jupiter.api.Timeout;
-import java.security.GeneralSecurityException;
-import java.util.Set;
-import java.io.InputStream;
-import io.bulkhead.lab.process.Directories;
-import io.bulkhead.lab.cluster.LabDirectory;
-import javax.net.ssl.SSLException;
-import java.nio.file.Files;
-import io.bulkhead.lab.cluster.Slowdown;
-import io.bulkhead.deployment.ProcessNames;
-import javax.net.ssl.KeyManager;
-import java.util.List;
-import java.io.IOException;
-import org.junit.jupiter.api.AfterEach;
-import io.bulkhead.transport.Address;
-import io.bulkhead.transport.PortAllocator;
-import io.bulkhead.deployment.Deployment;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.net.ServerSocket;
-import javax.net.ssl.SSLContext;
-import java.net.InetAddress;
-import io.bulkhead.deployment.SwitchesConfig;
-import java.util.ArrayList;
-import io.bulkhead.transport.PemFiles;
-import io.bulkhead.transport.Credentials;
-import org.junit.jupiter.api.BeforeEach;
-import java.net.Socket;
-import java.util.Optional;
-import io.bulkhead.model.network.Switch;
-import io.bulkhead.model.network.Network;
-import io.bulkhead.model.network.Link;
-import io.bulkhead.model.network.Domain;
-import io.bulkhead.openflow.wire.Wire;
-import java.net.SocketException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.bulkhead.deployment.Certificates;
+import io.bulkhead.deployment.Deployment;
 import io.bulkhead.deployment.OpenFlowAuthority;
+import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.deployment.SwitchesConfig;
+import io.bulkhead.lab.cluster.LabDirectory;
+import io.bulkhead.lab.cluster.Slowdown;
+import io.bulkhead.lab.process.Directories;
+import io.bulkhead.model.network.Domain;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.openflow.wire.Wire;
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.PemFiles;
+import io.bulkhead.transport.PortAllocator;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Whose credentials a real Open vSwitch of domain west accepts from the controller that it dials. */
-
 class OvsAuthorityIT {
     private static final int TIMEOUT_MS = 60_000;
-private static final int MAX_ATTEMPT_COUNT = 10;
+    private static final int MAX_ATTEMPT_COUNT = 10;
 
     @TempDir
     private Path directory;
@@ -70,7 +67,10 @@ private static final int MAX_ATTEMPT_COUNT = 10;
         deployment = lab.getDeployment();
         controllerPort = addResource(new ServerSocket(0, 0, InetAddress.getLoopbackAddress()));
         controllerPort.setSoTimeout(TIMEOUT_MS);
-        deployment.getProcess("switches-west").writeConfig(new SwitchesConfig("west", List.of(new Address(Address.LOOPBACK, controllerPort.getLocalPort()))));
+        deployment
+                .getProcess("switches-west")
+                .writeConfig(new SwitchesConfig(
+                        "west", List.of(new Address(Address.LOOPBACK, controllerPort.getLocalPort()))));
         addResource(OvsNetwork.start(lab.root(), network, directory.resolve("ovs")));
     }
 
@@ -114,9 +114,14 @@ private static final int MAX_ATTEMPT_COUNT = 10;
     static void removeOpenFlowAuthority(Deployment deployment, String domain) throws IOException {
         Directories.deleteTree(deployment.root().resolve("openflow-authorities").resolve(domain));
         for (String replica : ProcessNames.getReplicaNames(domain)) {
-            Files.delete(deployment.getProcess(replica).getCredentialsDirectory().resolve(PemFiles.OPENFLOW_CERTIFICATE));
+            Files.delete(
+                    deployment.getProcess(replica).getCredentialsDirectory().resolve(PemFiles.OPENFLOW_CERTIFICATE));
         }
-        deployment.openAuthority().copyCertificate(deployment.getProcess(ProcessNames.getSwitchesName(domain)).getCredentialsDirectory());
+        deployment
+                .openAuthority()
+                .copyCertificate(deployment
+                        .getProcess(ProcessNames.getSwitchesName(domain))
+                        .getCredentialsDirectory());
     }
 
     /** The switch may have opened it before it read its files again. */
@@ -131,14 +136,22 @@ private static final int MAX_ATTEMPT_COUNT = 10;
             context.init(new KeyManager[] {credentials.createOpenFlowKeyManager()}, null, null);
             // The switch may have abandoned a connection that has waited.
             for (int attempt = 1; ; attempt++) {
-                try (SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(controllerPort.accept(), InputStream.nullInputStream(), true)) {
+                try (SSLSocket socket = (SSLSocket) context.getSocketFactory()
+                        .createSocket(controllerPort.accept(), InputStream.nullInputStream(), true)) {
                     socket.setSoTimeout(TIMEOUT_MS);
-// In TLS 1.3, the JDK cannot decode the alert with which OpenSSL rejects a certificate.
-socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+                    // In TLS 1.3, the JDK cannot decode the alert with which OpenSSL rejects a certificate.
+                    socket.setEnabledProtocols(new String[] {"TLSv1.2"});
                     if (socket.getInputStream().read() == Wire.VERSION) {
                         return true;
                     }
-                } catch (SSLException | SocketException e) { if (String.valueOf(e.getMessage()).contains("unknown_ca")) { return false; } else if (attempt == MAX_ATTEMPT_COUNT) { throw e; } } }
+                } catch (SSLException | SocketException e) {
+                    if (String.valueOf(e.getMessage()).contains("unknown_ca")) {
+                        return false;
+                    } else if (attempt == MAX_ATTEMPT_COUNT) {
+                        throw e;
+                    }
+                }
+            }
         }
     }
 

@@ -1,12 +1,12 @@
 package io.bulkhead.lab.dataplane.ovs;
 
-import io.bulkhead.deployment.OpenFlowAuthority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Flow;
 import io.bulkhead.deployment.Hierarchy;
+import io.bulkhead.deployment.OpenFlowAuthority;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
@@ -130,23 +130,29 @@ class OvsHostsIT {
     }
 
     @Test
-void programsLoseNothingWhileDomainsMigrateToOpenFlowAuthorities() throws Exception {
-for (Domain domain : NETWORK.domains()) { OvsAuthorityIT.removeOpenFlowAuthority(cluster.getDirectory().getDeployment(), domain.id()); }
-restartDomain("d2");
-moveFlowsBackAndForth();
+    void programsLoseNothingWhileDomainsMigrateToOpenFlowAuthorities() throws Exception {
+        for (Domain domain : NETWORK.domains()) {
+            OvsAuthorityIT.removeOpenFlowAuthority(cluster.getDirectory().getDeployment(), domain.id());
+        }
+        restartDomain("d2");
+        moveFlowsBackAndForth();
 
-for (OpenFlowAuthority authority : OpenFlowAuthority.listAll(cluster.getDirectory().getDeployment())) { authority.replaceAuthority(); }
-moveFlowsBackAndForth();
-restartDomain("d2");
-moveFlowsBackAndForth();
+        for (OpenFlowAuthority authority :
+                OpenFlowAuthority.listAll(cluster.getDirectory().getDeployment())) {
+            authority.replaceAuthority();
+        }
+        moveFlowsBackAndForth();
+        restartDomain("d2");
+        moveFlowsBackAndForth();
 
-assertNothingWasLost();
-// These replicas have reloaded their certificates without a restart.
-switches.restartSwitchDaemon("d1");
-assertProgramsRecover();
-}
+        assertNothingWasLost();
+        // These replicas have reloaded their certificates without a restart.
+        switches.restartSwitchDaemon("d1");
+        assertProgramsRecover();
+    }
 
-@Test void programsRecoverFromCutsAndFromRestartOfSwitches() throws Exception {
+    @Test
+    void programsRecoverFromCutsAndFromRestartOfSwitches() throws Exception {
         Target fastBoundary = new Target.Links(List.of(getLinkId(FAST, 1, "out")));
         applyAction(new Action.Cut(fastBoundary, false));
         waitUntilFlowsUse(SLOW);
@@ -164,19 +170,19 @@ assertProgramsRecover();
     }
 
     private void restartDomain(String domain) throws Exception {
-applyAction(new Action.Fail(domain, Failure.KILL, ReplicaSelector.ALL));
-applyAction(new Action.Restore(domain, Failure.KILL, Disk.KEPT));
-cluster.waitUntilReady(progress);
-}
+        applyAction(new Action.Fail(domain, Failure.KILL, ReplicaSelector.ALL));
+        applyAction(new Action.Restore(domain, Failure.KILL, Disk.KEPT));
+        cluster.waitUntilReady(progress);
+    }
 
-private void assertNothingWasLost() throws Exception {
-int udpCount = udp.getSentCount();
-waitUntilReceived(udp, udpCount + 100);
-assertThat(udp.readReceivedNumbers().stream().sorted().limit(udpCount)).isEqualTo(listNumbers(udpCount));
-assertTransferIsIntact();
-}
+    private void assertNothingWasLost() throws Exception {
+        int udpCount = udp.getSentCount();
+        waitUntilReceived(udp, udpCount + 100);
+        assertThat(udp.readReceivedNumbers().stream().sorted().limit(udpCount)).isEqualTo(listNumbers(udpCount));
+        assertTransferIsIntact();
+    }
 
-private void moveFlowsBackAndForth() throws Exception {
+    private void moveFlowsBackAndForth() throws Exception {
         requestFlows(20_000, 100_000, SLOW);
         waitUntilReceived(udp, udp.getSentCount() + 20);
         requestFlows(1000, 2000, FAST);
