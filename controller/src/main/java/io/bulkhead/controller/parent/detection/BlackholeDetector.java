@@ -192,7 +192,9 @@ final class BlackholeDetector implements RouteChecks.Listener {
         }
         trust.markSilent(domain);
         FaultHypotheses hypotheses = new FaultHypotheses(domain, culpritSets);
-        if (deliversNothing && survey.isLossTotal() && hypotheses.justifiesExclusion(findNeighbours(domain))) {
+        boolean isLossTotal = deliversNothing && survey.isLossTotal();
+        boolean isKnownLiar = trust.hasMisbehaved(domain) || trust.isBlackhole(domain);
+        if (isLossTotal && (isKnownLiar || hypotheses.justifiesExclusion(findNeighbours(domain)))) {
             trust.exclude(domain, survey.passesProbes, nowNs);
             surveysByDomain.remove(domain);
             provenBlackholes.set(domain);

@@ -135,7 +135,8 @@ final class CounterScreen {
         long sentCount = cells[upstream + INCREMENT];
         // The counters of a new route start equal, and those of a restarted one do not.
         long sampleCount = ++cells[pair + SAMPLE_COUNT];
-        boolean isJump = sampleCount > 0 && excess >= 3 && 2 * excess > sentCount;
+        // The tolerance of a cached count follows a change of the rate only after a sweep.
+        boolean isJump = sampleCount > 0 && cells[downstream + TOLERANCE] == 0 && excess >= 3 && 2 * excess > sentCount;
         boolean isDrift = sampleCount > 2
                 && excess > 0
                 && (cells[pair + HAS_DRIFTED] != 0 || lastDifference > cells[pair + MAX_DIFFERENCE]);
