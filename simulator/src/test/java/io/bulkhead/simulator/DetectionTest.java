@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.protocol.PortStatus;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -299,6 +300,20 @@ class DetectionTest {
             fixture.runForMs(2_000);
             assertThat(fixture.getTrustState("b")).isEqualTo(TrustState.SUSPECT);
         }
+    }
+
+    /** The cut is after the route's last counter, and the source's report of it is lost. */
+    @Test
+    void trueFailureReportOfQuarantinedDomainTakesEffect() {
+        ChainFixture fixture = new ChainFixture("200 a b x");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "x"), 500);
+        fixture.liar.getScript("x").sendReport(Report.newBuilder().addPorts(PortStatus.newBuilder().setPort(99)));
+        fixture.liar.getScript("a").reportFilter = report -> report.toBuilder().clearFailedRoutes().clearBrokenPaths().clearIngresses().build();
+        fixture.runForMs(500);
+
+        fixture.cutLink("x");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getState() != FlowState.INSTALLED)).isLessThan(2_000);
     }
 
     @ParameterizedTest

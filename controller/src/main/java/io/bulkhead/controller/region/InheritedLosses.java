@@ -103,7 +103,7 @@ final class InheritedLosses {
         List<Child> known = culprits.stream()
                 .filter(child -> child.getSession() == null
                         || context.trust().isSuspect(child.number)
-                        || context.trust().getBarred().get(child.number))
+                        || context.trust().getExcludedDomains().get(child.number))
                 .toList();
         String detail = "the group above saw " + maxCount + " routes through it lose packets";
         for (Child child : known.isEmpty() ? culprits : known) {

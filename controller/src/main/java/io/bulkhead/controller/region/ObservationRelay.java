@@ -180,7 +180,7 @@ final class ObservationRelay {
     private boolean isTrusted(int domain) {
         return context.children().findSession(domain) != null
                 && !context.trust().isSuspect(domain)
-                && !context.trust().getBarred().get(domain);
+                && !context.trust().getExcludedDomains().get(domain);
     }
 
     private boolean hasNextChild(Route route, int domainIndex) {

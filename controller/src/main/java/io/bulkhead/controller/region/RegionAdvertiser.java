@@ -88,7 +88,7 @@ final class RegionAdvertiser {
         }
         return new Basis(
                 context.network().getView(),
-                context.network().addDrainedDomains(context.trust().getBarred()),
+                context.network().addDrainedDomains(context.trust().getExcludedDomains()),
                 context.trust().getLastResorts(),
                 retainedCosts);
     }

@@ -188,7 +188,7 @@ final class RegionPlanner {
         holdLinks(request, IntArrays.EMPTY_ARRAY);
         request.negotiation = new RegionNegotiation(
                 request.resolved,
-                context.network().addDrainedDomains(context.trust().getBarred()),
+                context.network().addDrainedDomains(context.trust().getExcludedDomains()),
                 context.trust().getLastResorts());
         queueSearch(request);
     }

@@ -116,8 +116,8 @@ public final class AbstractNetwork {
     }
 
     public TopologyView getView() {
-        if (view == null || !barredDomains.equals(trust.getBarred())) {
-            barredDomains = trust.getBarred();
+        if (view == null || !barredDomains.equals(trust.getExcludedDomains())) {
+            barredDomains = trust.getExcludedDomains();
             viewCount++;
             outsideView = null;
             view = createView(new BitSet(), Map.of()).withoutTransit(barredDomains);
@@ -270,7 +270,7 @@ public final class AbstractNetwork {
             pending.advertisement = null;
         }
         view = null;
-        if (trust.getBarred().get(child.number)) {
+        if (trust.getExcludedDomains().get(child.number)) {
             changes.onEndDomainChanged(child.number);
         } else {
             changes.onTopologyChanged();

@@ -45,7 +45,7 @@ public final class OutsideCostSender {
     private void sendCosts(Child region, Session session) {
         TopologyView view = parent.network().getView();
         BitSet avoidedDomains = (BitSet) parent.trust().getLastResorts().clone();
-        avoidedDomains.or(parent.network().addDrainedDomains(parent.trust().getBarred()));
+        avoidedDomains.or(parent.network().addDrainedDomains(parent.trust().getExcludedDomains()));
         CostAdvertisement.Builder costs = CostAdvertisement.newBuilder();
         parent.environment()
                 .runOnWorker(

@@ -117,7 +117,7 @@ public final class TrustRegistry {
     }
 
     /** Returns the domains that get no new transit: the quarantined ones, and the blackholes. */
-    public BitSet getBarred() {
+    public BitSet getExcludedDomains() {
         return excludedDomains;
     }
 

@@ -85,7 +85,7 @@ final class Admission {
         }
         BitSet routes = entries.findRoutes(unusableLinks::get);
         BitSet excludedDomains =
-                parent.network().addDrainedDomains(parent.trust().getBarred());
+                parent.network().addDrainedDomains(parent.trust().getExcludedDomains());
         for (int route = 0; !excludedDomains.isEmpty() && route < changesKbps.length; route++) {
             for (int index = entries.firstLinks.getInt(route) + 1;
                     index < entries.firstLinks.getInt(route + 1);

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.detection;
 
-import static com.google.common.collect.Iterables.getLast;
 
 import io.bulkhead.controller.parent.state.Timing;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -345,7 +344,7 @@ final class LossMeter {
                 .filter(sentNs -> sentNs > first.asOfNs())
                 .count();
         return first.packetCount() == getLast(history).packetCount()
-                || (hasProbeArrived() && countData(history, firstIndex) + Math.max(0, missingProbeCount - 1) <= 0);
+                || ((hasProbeArrived() || probeTimesNs.isEmpty()) && countData(history, firstIndex) + Math.max(0, missingProbeCount - 1) <= 0);
     }
 
     /** Returns the time before which a packet must have passed upstream to be either in {@code reading} or lost. */
@@ -407,5 +406,9 @@ final class LossMeter {
             }
         }
         return null;
+    }
+
+    private static <T> T getLast(List<T> list) {
+        return list.get(list.size() - 1);
     }
 }

@@ -121,14 +121,6 @@ final class RouteChecks {
         }
     }
 
-    /** Like {@link #checkRoute}, but at a rate that no child can raise. */
-    void checkDoubtedRoute(Route route, long nowNs) {
-        RouteCheck check = checksByLabel.get(route.label);
-        if (check == null || check.getIdleTimeNs(nowNs) >= RECHECK_INTERVAL_NS) {
-            checkRoute(route, false, nowNs);
-        }
-    }
-
     boolean isMeasuring(Route route) {
         return measuringByLabel.containsKey(route.label);
     }

@@ -54,6 +54,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private final RouteChecks checks;
     private final BlackholeDetector blackholes;
     private final ReportedImpairments reportedImpairments;
+    private final DisputedFailures disputes;
     private final List<Route> unverifiedRoutes = new ArrayList<>();
 
     private CounterAnalysis.Batch batch = new CounterAnalysis.Batch();
@@ -84,6 +85,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         checks = new RouteChecks(environment, topology, children, rounds, failures, attribution);
         blackholes = new BlackholeDetector(topology, children, routes, trust, failures, checks);
         reportedImpairments = new ReportedImpairments(failures);
+        disputes = new DisputedFailures(environment, children, failures);
         polledNs = nowNs;
         sweepStartNs = nowNs;
         sweepEndNs = nowNs;
@@ -113,8 +115,8 @@ public final class RouteMonitor implements RouteTable.Listener {
     }
 
     /**
-     * Returns false, and checks the route instead, if a domain that is quarantined for its misbehavior reports the failure
-     * of another's working route. Its upstream neighbour reports a real failure too.
+     * Returns false, and probes the route first, if a domain that is quarantined for its misbehavior reports the failure
+     * of another's working route. The source reports a real failure too, and sooner.
      */
     public boolean acceptFailureReport(Child child, Route route, long nowNs) {
         if (child.isRegion
@@ -123,12 +125,12 @@ public final class RouteMonitor implements RouteTable.Listener {
                 || route.getSourceDomain() == child.number) {
             return true;
         }
-        checks.checkDoubtedRoute(route, nowNs);
-        return false;
+        return !disputes.disputeFailure(route, nowNs);
     }
 
     public void handleReport(Child child, Report report, long nowNs) {
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
+            disputes.onProbeReceived(child, report.getReceivedProbes(index));
             checks.onProbeReceived(child, report.getReceivedProbes(index), nowNs);
         }
         report.getCountersList().forEach(counters -> handleCounters(child, counters, nowNs));
@@ -173,6 +175,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             polledNs = nowNs;
             pollCounters(nowNs);
             reportedImpairments.clearExpired(nowNs);
+            disputes.endOverdueDisputes(nowNs);
         }
         analyzeCounters(nowNs);
         checks.advanceChecks(blackholes, nowNs);

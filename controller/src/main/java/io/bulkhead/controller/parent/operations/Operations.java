@@ -253,7 +253,7 @@ public final class Operations {
     }
 
     private BitSet getAvoidedDomains() {
-        return network.addDrainedDomains(trust.getBarred());
+        return network.addDrainedDomains(trust.getExcludedDomains());
     }
 
     private static Outcome buildOverloadError(String work) {

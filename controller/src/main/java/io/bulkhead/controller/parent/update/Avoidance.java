@@ -26,7 +26,7 @@ final class Avoidance {
     private int level;
 
     Avoidance(ParentContext parent, Flow flow, long nowNs) {
-        BitSet excluded = parent.network().addDrainedDomains(parent.trust().getBarred());
+        BitSet excluded = parent.network().addDrainedDomains(parent.trust().getExcludedDomains());
         excludedDomains = (BitSet) excluded.clone();
         lastResorts = (BitSet) parent.trust().getLastResorts().clone();
         FlowTask task = FlowTask.of(flow);

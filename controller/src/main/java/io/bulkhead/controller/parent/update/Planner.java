@@ -183,7 +183,7 @@ final class Planner implements Negotiator.Listener<Update> {
 
     /** A domain may have been excluded since the negotiation began. */
     private boolean hasExcludedTransit(Update update) {
-        BitSet excluded = trust.getBarred();
+        BitSet excluded = trust.getExcludedDomains();
         return excluded.intersects(update.domains)
                 && excluded.stream().anyMatch(domain -> update.hasDomain(domain) && !update.flow.hasEndpointIn(domain));
     }
