@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.protocol.PortStatus;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.protocol.TrustState;
@@ -307,13 +307,20 @@ class DetectionTest {
     void trueFailureReportOfQuarantinedDomainTakesEffect() {
         ChainFixture fixture = new ChainFixture("200 a b x");
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "x"), 500);
-        fixture.liar.getScript("x").sendReport(Report.newBuilder().addPorts(PortStatus.newBuilder().setPort(99)));
-        fixture.liar.getScript("a").reportFilter = report -> report.toBuilder().clearFailedRoutes().clearBrokenPaths().clearIngresses().build();
+        fixture.liar
+                .getScript("x")
+                .sendReport(Report.newBuilder().addPorts(PortStatus.newBuilder().setPort(99)));
+        fixture.liar.getScript("a").reportFilter = report -> report.toBuilder()
+                .clearFailedRoutes()
+                .clearBrokenPaths()
+                .clearIngresses()
+                .build();
         fixture.runForMs(500);
 
         fixture.cutLink("x");
 
-        assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getState() != FlowState.INSTALLED)).isLessThan(2_000);
+        assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getState() != FlowState.INSTALLED))
+                .isLessThan(2_000);
     }
 
     @ParameterizedTest

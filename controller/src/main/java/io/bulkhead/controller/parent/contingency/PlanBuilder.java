@@ -159,8 +159,9 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     }
 
     private void beginNegotiation(EntryAttempt attempt, long nowNs) {
-        BitSet avoidedDomains = (BitSet)
-                parent.network().addDrainedDomains(parent.trust().getExcludedDomains()).clone();
+        BitSet avoidedDomains = (BitSet) parent.network()
+                .addDrainedDomains(parent.trust().getExcludedDomains())
+                .clone();
         avoidedDomains.or(parent.trust().getLastResorts());
         for (Child child : parent.children().getAll()) {
             if (isAvoided(child.number, nowNs)) {

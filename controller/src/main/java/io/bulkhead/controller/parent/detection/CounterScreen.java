@@ -77,16 +77,16 @@ final class CounterScreen {
         return cells[(observerCount - 1) * OBSERVER_SIZE + COUNT] > 0;
     }
 
-    /** Returns the first observer that had counted nothing, two rounds after the one before it had; or -1. */
+    /** Returns the first observer that reported no packet, two rounds after those before it had counted one; or -1. */
     int findFirstSilentObserver() {
+        // The source counts nothing before the commit.
+        long reachedRound = 0;
         for (int index = 1; index < observerCount; index++) {
             int observer = index * OBSERVER_SIZE;
-            if (cells[observer + COUNT] == 0) {
-                // The source counts nothing before the commit.
-                boolean isLater = index == 1
-                        || cells[observer + FIRST_PACKET_ROUND] - cells[observer - OBSERVER_SIZE + FIRST_PACKET_ROUND]
-                                > 1;
-                return cells[observer + ROUND] != 0 && isLater ? index : -1;
+            if (cells[observer + COUNT] > 0) {
+                reachedRound = cells[observer + FIRST_PACKET_ROUND];
+            } else if (cells[observer + ROUND] != 0) {
+                return reachedRound == 0 || cells[observer + FIRST_PACKET_ROUND] - reachedRound > 1 ? index : -1;
             }
         }
         return -1;

@@ -67,7 +67,8 @@ final class DisputedFailures {
             Route route = dispute.route;
             if (nowNs - dispute.startNs >= TIMEOUT_NS) {
                 disputesByLabel.remove(route.label);
-                if (!dispute.isRefuted || (dispute.isReportedAgain && route.isInUse() && !disputeFailure(route, nowNs))) {
+                if (!dispute.isRefuted
+                        || (dispute.isReportedAgain && route.isInUse() && !disputeFailure(route, nowNs))) {
                     failures.failRoute(route, nowNs);
                 }
             }

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.detection;
 
-
 import io.bulkhead.controller.parent.state.Timing;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -344,7 +343,8 @@ final class LossMeter {
                 .filter(sentNs -> sentNs > first.asOfNs())
                 .count();
         return first.packetCount() == getLast(history).packetCount()
-                || ((hasProbeArrived() || probeTimesNs.isEmpty()) && countData(history, firstIndex) + Math.max(0, missingProbeCount - 1) <= 0);
+                || ((hasProbeArrived() || probeTimesNs.isEmpty())
+                        && countData(history, firstIndex) + Math.max(0, missingProbeCount - 1) <= 0);
     }
 
     /** Returns the time before which a packet must have passed upstream to be either in {@code reading} or lost. */
