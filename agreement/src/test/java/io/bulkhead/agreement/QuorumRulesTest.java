@@ -119,6 +119,20 @@ class QuorumRulesTest {
     }
 
     @Test
+    void keyRevokedSinceTheLastRunEndorsesATipOnlyWhileThreeReplicasRecover() {
+        Statement tip = Statements.createEndorsement(
+                new EntryBuilder(1, new EntryChain(), 0).buildEntry(new EncodedWrites(List.of())));
+        peers.revokedReplica = 3;
+        peers.editStatus(1).setTip(sign(tip, 1, 3)).setDurableTip(tip).setRecovering(true);
+        IntStream.range(0, 5).forEach(unused -> peers.exchangeStatuses());
+        assertThat(peers.sent).noneMatch(ReplicaMessage::hasEntryRequest);
+
+        peers.editStatus(2).setRecovering(true);
+        peers.exchangeStatuses();
+        assertThat(peers.sent).anyMatch(ReplicaMessage::hasEntryRequest);
+    }
+
+    @Test
     void peerOfAnotherVersionCountsTowardNothing() {
         enterGeneration();
         peers.editStatus(1).setVersion("other");

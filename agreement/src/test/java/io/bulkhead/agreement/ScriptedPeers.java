@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.Certificate;
+import io.bulkhead.agreement.wire.DiskState;
 import io.bulkhead.agreement.wire.Proposal;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
@@ -25,10 +26,19 @@ final class ScriptedPeers implements Keyring, Effects, Application {
 
     final List<ReplicaMessage> sent = new ArrayList<>();
     boolean hasStarted;
+    /** The replica whose key was revoked at time 1, after the last write of replica 0. */
+    int revokedReplica = -1;
+
     long committedAppendCount = -1;
 
-    private final Agreement agreement =
-            new Agreement(0, DiskContents.EMPTY, this, this, this, INCARNATION, new Agreement.Settings(""));
+    private final Agreement agreement = new Agreement(
+            0,
+            new DiskContents(DiskState.newBuilder().setRevocationTime(0).build(), List.of(), false),
+            this,
+            this,
+            this,
+            INCARNATION,
+            new Agreement.Settings(""));
     private final Map<Integer, Status.Builder> statuses = new TreeMap<>();
     private Status ownStatus = Status.getDefaultInstance();
     private boolean isWriting;
@@ -105,12 +115,12 @@ final class ScriptedPeers implements Keyring, Effects, Application {
 
     @Override
     public long getRevocationTime() {
-        return 0;
+        return revokedReplica < 0 ? 0 : 1;
     }
 
     @Override
     public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature, long revocationTime) {
-        return signature.equals(createSignature(replica, digest));
+        return signature.equals(createSignature(replica, digest)) && (replica != revokedReplica || revocationTime < 1);
     }
 
     @Override
