@@ -131,7 +131,7 @@ final class InputRelay {
             return null;
         }
         HashedInput hashed = new HashedInput(input);
-        long cost = 1 + input.getSerializedSize() / BYTES_PER_CHECK;
+        long cost = 1L + input.getSerializedSize() / BYTES_PER_CHECK;
         if (!hashed.getDigest().equals(digest) || (needsSignature && !keyring.isAuthentic(input, digest))) {
             checks.removeTokens(FORGERY_FACTOR * cost, peers.getNowNs());
             return null;

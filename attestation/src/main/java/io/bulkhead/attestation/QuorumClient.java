@@ -63,7 +63,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
         return connect(transport, credentials, replicas, protocol, UnaryOperator.identity());
     }
 
-    /** @param decorator wraps the listener of the connections to the replicas */
+    /** Returns a disabled client whose listener of the replicas is wrapped by {@code decorator}. */
     public static <I extends Message, O extends MessageLite> QuorumClient<I, O> connect(
             Transport transport,
             Credentials credentials,
