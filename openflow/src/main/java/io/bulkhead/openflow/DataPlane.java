@@ -24,6 +24,9 @@ public interface DataPlane {
 
     int MAX_LABEL = (1 << 20) - 1;
 
+    /** The rate of a hop that passes only probes, and has no meter or counter of its own. */
+    long DORMANT_RATE = 0;
+
     /** Stands for no round of counters. */
     long UNKNOWN_ROUND = 0;
 

@@ -23,10 +23,10 @@ import org.junit.jupiter.api.Test;
 
 class TableCapacityTest {
     private static final int MAX_ENTRY_COUNT = 60;
-    private static final int MAX_METER_COUNT = 8;
+    private static final int MAX_METER_COUNT = 9;
 
-    /** The first switch has three meters of its own. */
-    private static final int FREE_METER_COUNT = MAX_METER_COUNT - 3;
+    /** The first switch has four meters of its own. */
+    private static final int FREE_METER_COUNT = MAX_METER_COUNT - 4;
 
     private final TestDomain domain =
             new TestDomain(new SwitchLimits(MAX_ENTRY_COUNT, MAX_METER_COUNT, SwitchLimits.UNLIMITED));

@@ -333,10 +333,15 @@ final class HopTable {
         }
         installed.isProgrammed = true;
         LegStart start = legs.createStart(installed.installedLeg, hop.getRouteLabel(), hop.getEndpoint());
-        int queueClass = hop.getIsDormant() || hop.getIsOverbooked() || overbookedHops.contains(installed)
+        int queueClass = hop.getIsOverbooked() || overbookedHops.contains(installed)
                 ? QueueClasses.OVERBOOKED
                 : hop.getQueueClass();
-        dataPlane.putHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, hop.getRateKbps(), start);
+        dataPlane.putHop(
+                hop.getEntryPort(),
+                hop.getRouteLabel(),
+                queueClass,
+                hop.getIsDormant() ? DataPlane.DORMANT_RATE : hop.getRateKbps(),
+                start);
     }
 
     private void removeHop(InstalledHop installed) {

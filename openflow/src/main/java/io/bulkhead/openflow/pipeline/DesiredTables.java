@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
@@ -39,6 +40,7 @@ public final class DesiredTables {
     // The key of an entry has its kind in the top bits. Ingress keys need all bits but the first.
     private static final long SEGMENT_KEYS = 0;
     private static final long HOP_KEYS = 1L << 61;
+    private static final long DORMANT_HOP_KEYS = HOP_KEYS | 1L << 60;
     private static final long EXIT_COUNTER_KEYS = 2L << 61;
     private static final long INTERIOR_PORT_KEYS = 3L << 61;
     private static final long INGRESS_KEYS = 1L << 63;
@@ -83,6 +85,16 @@ public final class DesiredTables {
     }
 
     public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+        removeHop(boundaryPort, routeLabel);
+        if (rateKbps == DataPlane.DORMANT_RATE) {
+            rules.stage(
+                    getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel),
+                    new Rule(
+                            new HopId(boundaryPort, routeLabel),
+                            pipeline.compileDormantHop(boundaryPort, routeLabel, start),
+                            null));
+            return;
+        }
         rules.stage(
                 getLabelKey(HOP_KEYS, boundaryPort, routeLabel),
                 new Rule(
@@ -92,6 +104,7 @@ public final class DesiredTables {
     }
 
     public void removeHop(int boundaryPort, int routeLabel) {
+        rules.stage(getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel), null);
         rules.stage(getLabelKey(HOP_KEYS, boundaryPort, routeLabel), null);
     }
 
@@ -274,7 +287,7 @@ public final class DesiredTables {
         }
         if (rule.lacksMeterId()) {
             capacity.rejectWithoutMeterId(rule);
-        } else if (rule.id instanceof RouteRuleId) {
+        } else if (rule.id instanceof RouteRuleId && rule.isMetered()) {
             countedEntriesByMeter.put(rule.state.meterId, rule);
         }
     }

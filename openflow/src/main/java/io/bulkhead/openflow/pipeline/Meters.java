@@ -64,6 +64,15 @@ final class Meters {
         return 1 + 2L * boundaryPortCount;
     }
 
+    static long getDormantMeterId(int boundaryPortIndex, int boundaryPortCount) {
+        return getAgeMeterId(boundaryPortCount) + 1 + boundaryPortIndex;
+    }
+
+    static byte[] createDormantMeter(int boundaryPortIndex, int boundaryPortCount) {
+        return MeterMods.createPacketMeter(
+                getDormantMeterId(boundaryPortIndex, boundaryPortCount), PROBES_PER_SECOND / 2, PROBES_PER_SECOND / 2);
+    }
+
     static byte[] createProbeMeter(int boundaryPortIndex) {
         return MeterMods.createPacketMeter(2 + 2L * boundaryPortIndex, PROBES_PER_SECOND, PROBES_PER_SECOND);
     }

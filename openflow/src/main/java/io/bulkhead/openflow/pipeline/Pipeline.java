@@ -3,6 +3,7 @@ package io.bulkhead.openflow.pipeline;
 import static io.bulkhead.openflow.DataPlane.MIN_LABEL;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.IpProtocol;
@@ -33,6 +34,7 @@ final class Pipeline {
     /** Counts and outputs what leaves the domain, and meters the probes of last hops. The metadata is the output port. */
     private static final int EXIT_TABLE = 3;
 
+    private static final int DORMANT_PRIORITY = 99;
     private static final int DEFAULT_PRIORITY = 100;
     private static final int OVERRIDE_PRIORITY = 101;
     private static final int STANDBY_PRIORITY = 200;
@@ -134,13 +136,35 @@ final class Pipeline {
     }
 
     byte[] compileHop(int boundaryPort, int routeLabel, int queueClass, LegStart start) {
-        EntryWriter entry = new EntryWriter(HOP_TABLE, DEFAULT_PRIORITY, 0)
+        return finishHop(
+                matchHop(DEFAULT_PRIORITY, boundaryPort, routeLabel)
+                        .match(Field.MPLS_BOS, 1)
+                        .applyMeter(MeterIds.NO_METER),
+                routeLabel,
+                queueClass,
+                start);
+    }
+
+    /** Passes only probes, in the lowest queue, and through one meter for all of the port's dormant hops. */
+    byte[] compileDormantHop(int boundaryPort, int routeLabel, LegStart start) {
+        int portIndex = Iterables.indexOf(layout.getBoundaryPorts(), port -> port.getNumber() == boundaryPort);
+        EntryWriter entry = matchHop(DORMANT_PRIORITY, boundaryPort, routeLabel)
+                .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
+                .match(Field.MPLS_BOS, 1)
+                .applyMeter(Meters.getDormantMeterId(
+                        portIndex, layout.getBoundaryPorts().size()));
+        return finishHop(entry, routeLabel, QueueClasses.OVERBOOKED, start);
+    }
+
+    private EntryWriter matchHop(int priority, int boundaryPort, int routeLabel) {
+        return new EntryWriter(HOP_TABLE, priority, 0)
                 .match(Field.IN_PORT, layout.getBoundaryPort(boundaryPort).getSwitchPort())
                 .match(Field.ETH_TYPE, MPLS)
-                .match(Field.MPLS_LABEL, routeLabel)
-                .match(Field.MPLS_BOS, 1)
-                .applyMeter(MeterIds.NO_METER)
-                .setLabelTtl(Frames.INITIAL_TTL);
+                .match(Field.MPLS_LABEL, routeLabel);
+    }
+
+    private byte[] finishHop(EntryWriter entry, int routeLabel, int queueClass, LegStart start) {
+        entry.setLabelTtl(Frames.INITIAL_TTL);
         selectQueue(entry, queueClass);
         if (getBottomLabel(start) != routeLabel) {
             entry.setField(Field.MPLS_LABEL, getBottomLabel(start));
@@ -210,6 +234,7 @@ final class Pipeline {
         byte[] neighbourMeter = Meters.createNeighbourMeter(index);
         meters.accept(probeMeter);
         meters.accept(neighbourMeter);
+        meters.accept(Meters.createDormantMeter(index, layout.getBoundaryPorts().size()));
         entries.accept(matchPort(DEFAULT_PRIORITY, port, MPLS).goToTable(HOP_TABLE));
         // Unless an entry matches the traffic class, Open vSwitch's cache gives each packet that of an earlier one.
         entries.accept(matchPort(OVERRIDE_PRIORITY, port, MPLS)
