@@ -15,8 +15,8 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
-    public void start(long term, Listener listener) {
-        delegate.start(term, listener);
+    public void start(long generation, Listener listener) {
+        delegate.start(generation, listener);
     }
 
     @Override
@@ -63,6 +63,16 @@ public class ForwardingDataPlane implements DataPlane {
     @Override
     public void setPortBlocked(int switchNumber, int switchPort, boolean isBlocked) {
         delegate.setPortBlocked(switchNumber, switchPort, isBlocked);
+    }
+
+    @Override
+    public void setGeneration(long generation) {
+        delegate.setGeneration(generation);
+    }
+
+    @Override
+    public void resumeSwitch(int switchNumber) {
+        delegate.resumeSwitch(switchNumber);
     }
 
     @Override

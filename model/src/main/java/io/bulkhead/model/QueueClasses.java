@@ -30,4 +30,13 @@ public final class QueueClasses {
         }
         return priority >= MIN_STANDARD_PRIORITY ? STANDARD : BULK;
     }
+
+    /** Returns the lowest priority of {@code queueClass}. */
+    public static int toPriority(int queueClass) {
+        return switch (queueClass) {
+            case EXPEDITED -> MIN_EXPEDITED_PRIORITY;
+            case STANDARD -> MIN_STANDARD_PRIORITY;
+            default -> 0;
+        };
+    }
 }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,10 +53,36 @@ public interface DataPlane {
     record IngressEntry(long version, LegStart start) {}
 
     /**
+     * The rules that a switch has, as the arguments that would put them. A label does not show whether it names a route or
+     * an endpoint, so each {@link LegStart} has both readings. A rate is the least that gives the rule's meter.
+     */
+    record SwitchRules(
+            List<SegmentRule> segments, List<HopRule> hops, List<IngressRule> ingresses, IntSet blockedPorts) {
+        /** A reservation exceeds the rate that its meter shows by at most this. */
+        public static final int MAX_RATE_ERROR_KBPS = 3;
+    }
+
+    record SegmentRule(int label, int nextLabel, int outPort) {}
+
+    record HopRule(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {}
+
+    /** The active entry is the first of {@code entries}. */
+    record IngressRule(FlowMatch match, int queueClass, long rateKbps, List<IngressEntry> entries) {}
+
+    /**
      * Starts to control the switches. Until then nothing is sent, so that the logged state can be restored. It acts
      * as a flush that changes every switch.
      */
-    void start(long term, Listener listener);
+    void start(long generation, Listener listener);
+
+    /**
+     * Raises the {@code generation_id} of the master role, and sends it to each switch with changes since the last call.
+     * The caller must have logged it, so that a switch with a higher one shows a loss of logged state.
+     */
+    void setGeneration(long generation);
+
+    /** Writes the flushed state to a switch for which {@link Listener#onTablesRead} returned false. */
+    void resumeSwitch(int switchNumber);
 
     /** Swaps {@code label} for {@code nextLabel}, or pops it if that is NO_LABEL, and outputs to {@code outPort}. */
     void putSegment(int switchNumber, int label, int nextLabel, int outPort);
@@ -140,6 +167,14 @@ public interface DataPlane {
     interface Listener {
         /** Starts the reason of a switch that rejected a rule which all flows need. The OpenFlow error follows. */
         String REJECTED_CHANGE = "rejected a change: ";
+
+        /** The switch has this {@code generation_id}, or -1 if none. {@link #confirmLeadership} follows, then the role request. */
+        default void onGenerationRead(int switchNumber, long generation) {}
+
+        /** Returns whether the switch may be written now. Otherwise it keeps its rules until {@link #resumeSwitch}. */
+        default boolean onTablesRead(int switchNumber, Supplier<SwitchRules> rules) {
+            return true;
+        }
 
         /** Runs {@code onConfirmed} once a quorum has confirmed that this replica still leads. */
         void confirmLeadership(Runnable onConfirmed);

@@ -110,9 +110,12 @@ class MutationTest {
     void catchesMissingFencing() {
         DomainWrapper noFencing = mutateDataPlanes((domainId, dataPlane) -> new ForwardingDataPlane(dataPlane) {
             @Override
-            public void start(long term, Listener listener) {
+            public void start(long generation, Listener listener) {
                 super.start(1, new UnfencedListener(listener, scheduler));
             }
+
+            @Override
+            public void setGeneration(long generation) {}
         });
         Consumer<Simulation> reconnectToDeposedLeader = simulation -> {
             simulation.cluster().getGroup("a").injectFault(Fault.DEPOSE, 20 * SECOND_NS, false);

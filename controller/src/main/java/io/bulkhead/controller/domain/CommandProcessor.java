@@ -20,6 +20,8 @@ final class CommandProcessor {
 
     private static final int STEP_BUDGET = 64 * RESERVE_COST;
 
+    final UnreadSwitches unreadSwitches;
+
     private final DomainContext context;
     private final HopTable hops;
     private final IngressTable flows;
@@ -37,6 +39,7 @@ final class CommandProcessor {
         this.hops = hops;
         this.flows = flows;
         this.updater = updater;
+        unreadSwitches = new UnreadSwitches(context);
         measurements = new Measurements(context);
     }
 
@@ -82,6 +85,7 @@ final class CommandProcessor {
     }
 
     private void applyChanges(Commands commands, long nowNs) {
+        commands.getAssignmentsList().forEach(flows::assignFlow);
         if (commands.hasDrainedSrlgs()) {
             context.drains.setSharedSrlgs(commands.getDrainedSrlgs().getSrlgsList());
         }
@@ -90,6 +94,9 @@ final class CommandProcessor {
         }
         for (Hop hop : commands.getHopsList()) {
             hops.applyHop(hop, nowNs);
+        }
+        if (commands.hasUnreadKbps()) {
+            unreadSwitches.reserveCapacity(commands.getUnreadKbps());
         }
         for (Ingress ingress : commands.getIngressesList()) {
             updater.applyIngress(ingress);

@@ -9,6 +9,7 @@ final class DomainContext {
     final Environment environment;
     final DataPlane dataPlane;
     final Interior interior;
+    final SwitchGenerations generations;
     final UpdatePipeline pipeline;
     final ReportBuffer reports = new ReportBuffer();
     final Neighbours neighbours;
@@ -25,7 +26,8 @@ final class DomainContext {
         this.environment = environment;
         this.dataPlane = dataPlane;
         interior = new Interior(inventory);
-        pipeline = new UpdatePipeline(environment, dataPlane, interior.network);
+        generations = new SwitchGenerations(environment.getLog(), dataPlane, interior);
+        pipeline = new UpdatePipeline(environment, dataPlane, interior.network, generations);
         neighbours = new Neighbours(interior, dataPlane, environment);
         legs = new LegTable(interior, pipeline, dataPlane, environment);
         switchResources = new SwitchResources(environment);

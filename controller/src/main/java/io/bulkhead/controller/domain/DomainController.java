@@ -34,6 +34,7 @@ public final class DomainController implements Controller {
     private final LocalRouter localRouter;
     private final PlanTable plans;
     private final ParentClient parent;
+    private final RuleAdopter adopter;
     private final GatewayService gateways;
     private final SwitchListener switchListener;
     private final StallDetector stalls;
@@ -62,6 +63,7 @@ public final class DomainController implements Controller {
         failedAtNs = cleanedAtNs - STORM_DURATION_NS;
         shortagesCheckedNs = cleanedAtNs;
         gateways = new GatewayService(context, flows);
+        context.generations.restore(store);
         fences.restore(store);
         context.drains.restore(store);
         context.linkVerifier.findingLog.restore(store);
@@ -72,9 +74,10 @@ public final class DomainController implements Controller {
         parent.restore(store);
         failures = new PathFailures(context, resources, flows);
         context.switchResources.setFlowSource(flows::getFlowsAt);
-        switchListener =
-                new SwitchListener(context, failures, activator, new RejectedRules(context, hops, flows, failures));
-        dataPlane.start(environment.getLog().getTerm(), switchListener);
+        adopter = new RuleAdopter(context, fences, hops, flows, updater, activator);
+        switchListener = new SwitchListener(
+                context, adopter, failures, activator, new RejectedRules(context, hops, flows, failures));
+        dataPlane.start(context.generations.getGeneration(), switchListener);
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
@@ -96,6 +99,9 @@ public final class DomainController implements Controller {
             return false;
         }
         stalls.recordStep(nowNs);
+        if (adopter.adoptSwitches(nowNs)) {
+            parent.getUplink().closeOpenSession("the domain has adopted the rules of a switch");
+        }
         if (applyFailures(nowNs)) {
             parent.sendReport(nowNs, false);
         }

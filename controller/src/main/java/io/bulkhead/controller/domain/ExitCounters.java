@@ -41,8 +41,13 @@ final class ExitCounters {
     void release(int routeLabel, Leg firstLeg) {
         if (pathCounts.addTo(getKey(routeLabel, firstLeg), -1) == 1) {
             pathCounts.remove(getKey(routeLabel, firstLeg));
-            pipeline.defer(() ->
-                    pipeline.addSwitchChange(() -> dataPlane.removeExitCounter(firstLeg.getExitPort(), routeLabel)));
+            pipeline.defer(() -> pipeline.addSwitchChange(() -> removeIfUnused(routeLabel, firstLeg)));
+        }
+    }
+
+    private void removeIfUnused(int routeLabel, Leg firstLeg) {
+        if (!pathCounts.containsKey(getKey(routeLabel, firstLeg))) {
+            dataPlane.removeExitCounter(firstLeg.getExitPort(), routeLabel);
         }
     }
 

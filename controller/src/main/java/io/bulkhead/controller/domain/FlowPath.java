@@ -19,7 +19,7 @@ final class FlowPath {
     /** Null if the first leg ends at the destination. */
     final @Nullable Route route;
 
-    final int bandwidthKbps;
+    int bandwidthKbps;
 
     /** It has failed, so that no entry may select it, even one of a batch that is still in the log. */
     boolean isBroken;

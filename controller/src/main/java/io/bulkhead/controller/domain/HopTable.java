@@ -2,6 +2,8 @@ package io.bulkhead.controller.domain;
 
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_HOPS;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.bulkhead.controller.domain.LegTable.InstalledLeg;
 import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.model.QueueClasses;
@@ -63,6 +65,7 @@ final class HopTable {
     private final DataPlane dataPlane;
     private final LegTable legs;
     private final HoldTable holds;
+    private final SwitchGenerations generations;
     private final SwitchAdmission admission;
     private final RouteTable routes;
     private final ReportBuffer reports;
@@ -85,6 +88,7 @@ final class HopTable {
         dataPlane = context.dataPlane;
         legs = context.legs;
         holds = context.holds;
+        generations = context.generations;
         admission = context.admission;
         routes = context.routes;
         reports = context.reports;
@@ -161,6 +165,42 @@ final class HopTable {
         return StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, planId, record.build());
     }
 
+    /** Forgets the hops of a switch that is ahead of the log. */
+    void discardHopsAt(int switchNumber) {
+        for (InstalledHop installed : ImmutableList.copyOf(Iterables.concat(hops.values(), dormantHops.values()))) {
+            if (installed.getLeg().getStartSwitch() == switchNumber) {
+                removeHop(installed);
+                programHop(installed);
+            }
+        }
+    }
+
+    void adoptHop(DataPlane.HopRule rule, Leg leg) {
+        Hop.Builder hop = Hop.newBuilder()
+                .setRouteLabel(rule.routeLabel())
+                .setEntryPort(rule.boundaryPort())
+                .setLegId(leg.getId())
+                .setRateKbps(rule.rateKbps())
+                .setIsOverbooked(rule.queueClass() == QueueClasses.OVERBOOKED);
+        if (!hop.getIsOverbooked()) {
+            hop.setQueueClass(rule.queueClass());
+        }
+        if (!leg.hasExitPort()) {
+            hop.setEndpoint(rule.start().endpoint());
+        }
+        if (isValid(hop.build(), leg)) {
+            InstalledHop installed = addHop(hop.build(), legs.acquire(leg));
+            legs.logLeg(installed.installedLeg);
+            programHop(installed);
+            markDirty(installed);
+        }
+    }
+
+    /** Follows a change of their legs' labels. */
+    void reprogramHops() {
+        Iterables.concat(hops.values(), dormantHops.values()).forEach(this::programHop);
+    }
+
     void applyHop(Hop hop, long nowNs) {
         InstalledHop present = findHop(hop.getRouteLabel(), hop.getEntryPort());
         if (present == null) {
@@ -170,6 +210,7 @@ final class HopTable {
         } else if (hop.getRateKbps() == 0) {
             removeHop(present);
         } else if (hop.getLegId() != present.hop.getLegId()
+                || !isValid(hop, present.getLeg())
                 || (present.hop.getIsDormant() && isBroken(hop, present.getLeg()))) {
             routes.failRoute(hop.getRouteLabel(), nowNs);
         } else {
@@ -183,6 +224,11 @@ final class HopTable {
 
     private void createHop(Hop hop, long nowNs) {
         Leg leg = holds.findLeg(hop.getLegId());
+        if (leg == null && generations.isUnread(interior.graph.findPortSwitch(hop.getEntryPort()))) {
+            // The switch may have the hop, although the log has lost it.
+            reports.addUnconfirmedRoute(hop.getRouteLabel());
+            return;
+        }
         if (leg == null || !isValid(hop, leg) || isBroken(hop, leg) || routes.isKnownFailed(hop.getRouteLabel(), leg)) {
             routes.failRoute(hop.getRouteLabel(), nowNs);
             return;

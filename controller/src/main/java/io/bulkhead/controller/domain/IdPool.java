@@ -33,8 +33,8 @@ final class IdPool {
 
     /** Marks and returns an ID that an earlier leader allocated. */
     int restore(int id) {
+        usedCount += used.get(id) ? 0 : 1;
         used.set(id);
-        usedCount++;
         nextId = Math.max(nextId, id + 1);
         return id;
     }

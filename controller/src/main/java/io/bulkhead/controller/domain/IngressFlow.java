@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class IngressFlow {
     static final int NOT_QUEUED = -1;
 
-    final long key;
+    /** Changes only when the parent replaces a provisional key. */
+    long key;
+
     final FlowMatch match;
     final AccessPort source;
 
@@ -103,6 +105,11 @@ final class IngressFlow {
         this.match = match;
         this.source = source;
         this.destination = destination;
+    }
+
+    /** Returns whether the flow was adopted from its switch, and the parent has yet to supply its request. */
+    boolean hasProvisionalKey() {
+        return (key & FlowPath.LOCAL_VERSION_BIT) != 0;
     }
 
     FlowSpec getSpec() {

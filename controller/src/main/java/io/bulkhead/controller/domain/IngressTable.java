@@ -9,6 +9,7 @@ import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
+import io.bulkhead.protocol.FlowAssignment;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
@@ -150,23 +151,63 @@ final class IngressTable {
     }
 
     void removeFlow(long key) {
-        IngressFlow flow = flows.remove(key);
+        IngressFlow flow = flows.get(key);
         if (flow == null) {
             removals.confirmAbsentFlow(key);
             return;
         }
-
-        flowsByMatch.remove(flow.match);
-        getSwitchFlows(flow.getIngressSwitch()).remove(key);
-        flow.isRemoved = true;
-        flow.paths.forEach(resources::withdrawPath);
-        pipeline.markAwaited();
-        flow.paths = List.of();
+        deleteFlow(flow);
         removals.addRemoval(flow);
-        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, key, null));
-        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REQUESTS, key, null));
         pipeline.addSwitchChange(() -> programEntries(flow, List.of()));
+    }
+
+    private void deleteFlow(IngressFlow flow) {
+        deleteKey(flow);
+        flowsByMatch.remove(flow.match);
+        flow.isRemoved = true;
+        withdrawPaths(flow);
+        pipeline.markAwaited();
         changeListener.accept(flow);
+    }
+
+    private void deleteKey(IngressFlow flow) {
+        flows.remove(flow.key);
+        getSwitchFlows(flow.getIngressSwitch()).remove(flow.key);
+        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, flow.key, null));
+        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REQUESTS, flow.key, null));
+    }
+
+    /** Forgets the flows of a switch that is ahead of the log, with their changes in flight. */
+    void discardFlowsAt(int switchNumber) {
+        removals.cancelRemovalsAt(switchNumber);
+        for (IngressFlow flow : List.copyOf(getFlowsAt(switchNumber))) {
+            deleteFlow(flow);
+            flow.rollbackCount++;
+            programEntries(flow, List.of());
+        }
+    }
+
+    /** Gives an adopted flow its key and its request. Its paths stay. */
+    void assignFlow(FlowAssignment assignment) {
+        IngressFlow flow = flows.get(assignment.getProvisionalKey());
+        Ingress request = assignment.getRequest();
+        if (flow == null || flows.containsKey(request.getFlowKey())) {
+            return;
+        }
+        deleteKey(flow);
+        flow.key = request.getFlowKey();
+        flows.put(flow.key, flow);
+        getSwitchFlows(flow.getIngressSwitch()).put(flow.key, flow);
+        flow.request = request.toBuilder().clearEpoch().build();
+        flow.isRequestLogged = false;
+        flow.epoch = request.getEpoch();
+        flow.receivedEpoch = request.getEpoch();
+        flow.pathsRevision = assignment.getPathsRevision();
+        for (FlowPath path : flow.paths) {
+            assignment.getBandwidthsKbpsList().forEach(kbps -> resources.correctBandwidth(path, kbps));
+        }
+        putEntries(flow);
+        markChanged(flow);
     }
 
     void withdrawPaths(IngressFlow flow) {
@@ -281,8 +322,26 @@ final class IngressTable {
         }
         flow.programmedPaths = paths;
         flow.programmedQueueClass = queueClass;
-        if (paths.isEmpty()) {
+        if (paths.isEmpty() && !hasProgrammedSuccessor(flow)) {
             dataPlane.removeIngress(flow.match);
+        }
+        putEntries(flow);
+    }
+
+    /** An adopted flow is programmed at once, and so overtakes the removal of an earlier flow with its match. */
+    private boolean hasProgrammedSuccessor(IngressFlow flow) {
+        IngressFlow successor = flow.isRemoved ? flowsByMatch.get(flow.match) : null;
+        return successor != null && !successor.programmedPaths.isEmpty();
+    }
+
+    /** Follows a change of their legs' labels. */
+    void reprogramFlows() {
+        flows.values().forEach(this::putEntries);
+    }
+
+    private void putEntries(IngressFlow flow) {
+        List<FlowPath> paths = flow.programmedPaths;
+        if (paths.isEmpty()) {
             return;
         }
         FlowPath active = paths.get(0);
@@ -291,7 +350,7 @@ final class IngressTable {
         last.wasProgrammed = true;
         dataPlane.putIngress(
                 flow.match,
-                queueClass,
+                flow.programmedQueueClass,
                 Math.min(active.bandwidthKbps, last.bandwidthKbps),
                 createEntry(flow, active),
                 paths.size() == 1 ? null : createEntry(flow, last));

@@ -1,6 +1,8 @@
 package io.bulkhead.controller.domain;
 
 import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressPath;
@@ -31,6 +33,9 @@ final class IngressUpdater {
     private static final Logger LOGGER = LoggerFactory.getLogger(IngressUpdater.class);
     private static final int MAX_PATH_COUNT = 2;
 
+    /** Below the bits of a version that tell who placed the path. */
+    private static final long LOCAL_VERSION_RANGE = 1L << 57;
+
     private final DomainContext context;
     private final Interior interior;
     private final IngressTable flows;
@@ -44,8 +49,37 @@ final class IngressUpdater {
         this.context = context;
         this.interior = context.interior;
         this.flows = flows;
+        // A term could repeat after a loss of state, and no switch remembers a version that it no longer has.
         nextLocalVersion =
-                FlowPath.LOCAL_VERSION_BIT | context.environment.getLog().getTerm() << Integer.SIZE;
+                FlowPath.LOCAL_VERSION_BIT | context.environment.getRandom().nextLong(LOCAL_VERSION_RANGE);
+    }
+
+    /** Adds the flow of an ingress rule under a provisional key. {@code paths} name legs that are installed. */
+    void adoptFlow(DataPlane.IngressRule rule, List<StoredPath> paths) {
+        DataPlane.FlowMatch match = rule.match();
+        AccessPort source = interior.getEndpoint(match.sourceEndpoint());
+        AccessPort destination = interior.findEndpointByIp(match.destinationIp());
+        Ingress request = Ingress.newBuilder()
+                .setFlowKey(++nextLocalVersion)
+                .setDestinationIp(match.destinationIp())
+                .setReverse(match.isSourcePort())
+                .setSpec(FlowSpec.newBuilder()
+                        .setSource(source.getId())
+                        .setDestination(destination == null ? "" : destination.getId())
+                        .setProtocol(match.protocol())
+                        .setPort(match.port())
+                        .setPriority(QueueClasses.toPriority(rule.queueClass())))
+                .build();
+        IngressFlow flow = flows.createFlow(request, source);
+        List<FlowPath> adopted = paths.stream()
+                .filter(path -> isFirstLeg(flow, context.legs.getRestoredLeg(path.getLegId()), path.getRouteLabel()))
+                .map(path -> resources.restorePath(flow, path))
+                .toList();
+        if (!adopted.isEmpty()) {
+            flows.commitAheadOfLog(flow, adopted, 0);
+        }
+        flow.loggedStatus = flow.createStatus();
+        flows.markRecordDirty(flow);
     }
 
     void applyIngress(Ingress ingress) {

@@ -11,10 +11,13 @@ import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.Reservation;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,8 @@ final class Interior {
     private final int[] linkPorts;
 
     private final Int2IntMap boundarySwitchPorts = new Int2IntOpenHashMap();
-    private final Int2IntMap accessSwitchPorts = new Int2IntOpenHashMap();
+    private final Int2ObjectMap<AccessPort> endpointsByNumber = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<AccessPort> endpointsByIp = new Int2ObjectOpenHashMap<>();
     private final Map<String, AccessPort> endpoints = new HashMap<>();
 
     /** As {@link #router}, without the {@link #impairedLinks}. It is current only while there are any. */
@@ -58,7 +62,8 @@ final class Interior {
             boundarySwitchPorts.put(port.getNumber(), port.getSwitchPort());
         }
         for (AccessPort endpoint : inventory.getEndpointsList()) {
-            accessSwitchPorts.put(endpoint.getNumber(), endpoint.getSwitchPort());
+            endpointsByNumber.put(endpoint.getNumber(), endpoint);
+            endpointsByIp.put(endpoint.getIp(), endpoint);
             endpoints.put(endpoint.getId(), endpoint);
         }
     }
@@ -69,7 +74,16 @@ final class Interior {
     }
 
     int getAccessSwitchPort(int endpoint) {
-        return accessSwitchPorts.get(endpoint);
+        return getEndpoint(endpoint).getSwitchPort();
+    }
+
+    AccessPort getEndpoint(int number) {
+        return Objects.requireNonNull(endpointsByNumber.get(number));
+    }
+
+    @Nullable
+    AccessPort findEndpointByIp(int ip) {
+        return endpointsByIp.get(ip);
     }
 
     /** Returns the switch port by which {@code leg} leaves its switch at {@code index}. */

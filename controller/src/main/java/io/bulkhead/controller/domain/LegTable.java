@@ -3,6 +3,7 @@ package io.bulkhead.controller.domain;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_LEGS;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 
+import com.google.common.collect.Lists;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.LegStart;
@@ -37,7 +38,7 @@ final class LegTable {
         final Leg leg;
 
         /** The entry at index {@code i} is on the leg's switch {@code i + 1}. */
-        private final Segment[] segments;
+        private Segment[] segments;
 
         /** As of the latest {@link LegTable#markBrokenLegs}. */
         boolean isBroken;
@@ -89,7 +90,14 @@ final class LegTable {
     private final Environment environment;
     private final IdPool[] labelPools;
     private final Long2ObjectMap<InstalledLeg> legs = new Long2ObjectOpenHashMap<>();
+
+    /** By key: the segments that new legs share. An adoption can leave others with the same key. */
     private final Long2ObjectMap<Segment> segments = new Long2ObjectOpenHashMap<>();
+
+    private final Long2ObjectMap<Segment> segmentsByLabel = new Long2ObjectOpenHashMap<>();
+
+    /** They stay until all switches are adopted, since the entries of any switch may use them. */
+    private final List<Segment> adoptedSegments = new ArrayList<>();
 
     private final IntSet rejectingSwitches = new IntOpenHashSet();
     private final List<Segment> newSegments = new ArrayList<>();
@@ -111,7 +119,7 @@ final class LegTable {
         for (StoredLeg stored : StoreTables.readTable(store, DOMAIN_TABLE_LEGS, StoredLeg.parser())) {
             int[] links = new IntArrayList(stored.getLinksList()).toIntArray();
             Leg leg = interior.graph.createLeg(stored.getStartSwitch(), links, stored.getExitPort());
-            InstalledLeg installed = install(leg, stored);
+            InstalledLeg installed = install(leg, stored.getLabelsList());
             installed.isLogged = true;
             // Its first switch may have missed the change that made the leg unused.
             installed.referenceCount = 1;
@@ -142,19 +150,19 @@ final class LegTable {
         return installed;
     }
 
-    private InstalledLeg install(Leg leg, @Nullable StoredLeg stored) {
+    /** Acquires the segments with {@code labels}, or any that fit if that is null. */
+    private Segment[] acquireSegments(Leg leg, @Nullable List<Integer> labels) {
         Segment[] chain = new Segment[countSegments(leg)];
         int nextLabel = NO_LABEL;
         for (int index = chain.length; index >= 1; index--) {
             long key = getSegmentKey(leg, index, nextLabel);
-            Segment segment = segments.get(key);
+            int switchNumber = interior.getSwitch(leg, index);
+            Segment segment = labels == null ? segments.get(key) : findSegment(switchNumber, labels.get(index - 1));
             if (segment == null) {
-                int switchNumber = interior.getSwitch(leg, index);
                 IdPool pool = labelPools[switchNumber];
-                int label = stored == null ? pool.allocate() : pool.restore(stored.getLabels(index - 1));
-                segment = new Segment(key, switchNumber, label, interior.getOutPort(leg, index));
-                segments.put(key, segment);
-                if (stored == null) {
+                int label = labels == null ? pool.allocate() : pool.restore(labels.get(index - 1));
+                segment = addSegment(new Segment(key, switchNumber, label, interior.getOutPort(leg, index)));
+                if (labels == null) {
                     scheduleSegment(segment);
                 } else {
                     putSegment(segment);
@@ -164,7 +172,100 @@ final class LegTable {
             chain[index - 1] = segment;
             nextLabel = segment.label;
         }
-        InstalledLeg installed = new InstalledLeg(leg, chain);
+        return chain;
+    }
+
+    private Segment addSegment(Segment segment) {
+        segments.put(segment.key, segment);
+        segmentsByLabel.put(getLabelKey(segment.switchNumber, segment.label), segment);
+        return segment;
+    }
+
+    private @Nullable Segment findSegment(int switchNumber, int label) {
+        return segmentsByLabel.get(getLabelKey(switchNumber, label));
+    }
+
+    private static long getLabelKey(int switchNumber, int label) {
+        return (long) switchNumber << Integer.SIZE | label;
+    }
+
+    /** Returns false if an adopted segment has taken its label. */
+    private boolean ownsLabel(Segment segment) {
+        return segment.equals(findSegment(segment.switchNumber, segment.label));
+    }
+
+    /**
+     * Keeps a segment that a switch has. {@link #relabelLegs} must follow.
+     *
+     * @param output the leg that consists of the segment's link or exit port
+     * @param overridesLog it replaces another segment that has its label
+     */
+    void adoptSegment(DataPlane.SegmentRule rule, Leg output, boolean overridesLog) {
+        int switchNumber = output.getStartSwitch();
+        long key = getSegmentKey(output, 0, rule.nextLabel());
+        Segment segment = findSegment(switchNumber, rule.label());
+        if (segment != null && segment.key != key && overridesLog) {
+            segments.remove(segment.key, segment);
+            segment = null;
+        }
+        if (segment == null) {
+            segment = addSegment(
+                    new Segment(key, switchNumber, labelPools[switchNumber].restore(rule.label()), rule.outPort()));
+            putSegment(segment);
+        }
+        segment.referenceCount++;
+        adoptedSegments.add(segment);
+    }
+
+    /** Gives new segments to the legs that lost one to {@link #adoptSegment}, and returns whether there were any. */
+    boolean relabelLegs() {
+        boolean isChanged = false;
+        for (InstalledLeg installed : legs.values()) {
+            if (!Arrays.stream(installed.segments).allMatch(this::ownsLabel)) {
+                replaceSegments(installed, null);
+                isChanged = true;
+            }
+        }
+        return isChanged;
+    }
+
+    /** Makes {@code leg} use the segments with {@code labels}. The caller puts all entries that start it. */
+    void adoptLeg(Leg leg, List<Integer> labels) {
+        InstalledLeg installed = legs.get(leg.getId());
+        if (installed == null) {
+            install(leg, labels);
+            release(acquire(leg));
+        } else if (!listLabels(installed).equals(labels)) {
+            replaceSegments(installed, labels);
+        }
+    }
+
+    private static List<Integer> listLabels(InstalledLeg installed) {
+        return Lists.transform(Arrays.asList(installed.segments), segment -> segment.label);
+    }
+
+    private void replaceSegments(InstalledLeg installed, @Nullable List<Integer> labels) {
+        Segment[] previous = installed.segments;
+        installed.segments = acquireSegments(installed.leg, labels);
+        Arrays.stream(previous).forEach(this::releaseSegment);
+        if (installed.isLogged) {
+            installed.isLogged = false;
+            logLeg(installed);
+        }
+    }
+
+    void releaseAdoptedSegments() {
+        adoptedSegments.forEach(this::releaseSegment);
+        adoptedSegments.clear();
+    }
+
+    DataPlane.@Nullable SegmentRule findSegmentRule(int switchNumber, int label) {
+        Segment segment = findSegment(switchNumber, label);
+        return segment == null ? null : new DataPlane.SegmentRule(label, (int) segment.key, segment.outPort);
+    }
+
+    private InstalledLeg install(Leg leg, @Nullable List<Integer> labels) {
+        InstalledLeg installed = new InstalledLeg(leg, acquireSegments(leg, labels));
         legs.put(leg.getId(), installed);
         installListener.accept(leg);
         return installed;
@@ -201,7 +302,7 @@ final class LegTable {
         if (labels.isEmpty() && !wasAnyRejected) {
             return;
         }
-        for (Segment segment : segments.values()) {
+        for (Segment segment : segmentsByLabel.values()) {
             if (segment.switchNumber == switchNumber) {
                 segment.isRejected = labels.contains(segment.label);
             }
@@ -221,7 +322,9 @@ final class LegTable {
     }
 
     private void putSegment(Segment segment) {
-        dataPlane.putSegment(segment.switchNumber, segment.label, (int) segment.key, segment.outPort);
+        if (ownsLabel(segment)) {
+            dataPlane.putSegment(segment.switchNumber, segment.label, (int) segment.key, segment.outPort);
+        }
     }
 
     /** Logs the leg's labels in the open batch, unless they are logged already. */
@@ -237,9 +340,7 @@ final class LegTable {
         for (int index = 0; index < leg.getLinkCount(); index++) {
             stored.addLinks(leg.getLink(index));
         }
-        for (Segment segment : installed.segments) {
-            stored.addLabels(segment.label);
-        }
+        stored.addAllLabels(listLabels(installed));
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_LEGS, leg.getId(), stored.build()));
     }
 
@@ -282,18 +383,28 @@ final class LegTable {
                 pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_LEGS, oldest.leg.getId(), null));
             }
             for (Segment segment : oldest.segments) {
-                if (--segment.referenceCount == 0) {
-                    removeSegment(segment);
-                }
+                releaseSegment(segment);
             }
         }
     }
 
-    private void removeSegment(Segment segment) {
-        segments.remove(segment.key);
+    private void releaseSegment(Segment segment) {
+        if (--segment.referenceCount > 0 || !ownsLabel(segment)) {
+            return;
+        }
         int switchNumber = segment.switchNumber;
-        pipeline.addSwitchChange(() -> dataPlane.removeSegment(switchNumber, segment.label));
-        pipeline.onSettled(switchNumber, () -> labelPools[switchNumber].release(segment.label));
+        segments.remove(segment.key, segment);
+        segmentsByLabel.remove(getLabelKey(switchNumber, segment.label));
+        pipeline.addSwitchChange(
+                () -> runUnlessAdopted(segment, () -> dataPlane.removeSegment(switchNumber, segment.label)));
+        pipeline.onSettled(
+                switchNumber, () -> runUnlessAdopted(segment, () -> labelPools[switchNumber].release(segment.label)));
+    }
+
+    private void runUnlessAdopted(Segment removed, Runnable action) {
+        if (findSegment(removed.switchNumber, removed.label) == null) {
+            action.run();
+        }
     }
 
     Stream<Leg> streamLegs() {
@@ -305,7 +416,7 @@ final class LegTable {
     }
 
     int getSegmentCount() {
-        return segments.size();
+        return segmentsByLabel.size();
     }
 
     int countLabels() {

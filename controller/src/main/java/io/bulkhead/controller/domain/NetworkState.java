@@ -365,6 +365,12 @@ final class NetworkState {
         isChanged = true;
     }
 
+    /** Has all paths and hops checked against the links in the next step. */
+    void markFailure() {
+        isChanged = true;
+        hasNewFailure = true;
+    }
+
     String getSwitchId(int switchNumber) {
         return get(switches, switchNumber).id;
     }

@@ -91,6 +91,9 @@ final class ParentClient implements Uplink.Child {
 
     /** Returns whether Commands remain that the next step can process. */
     boolean processInput(long nowNs) {
+        if (processor.unreadSwitches.takeNewRead()) {
+            uplink.closeOpenSession("the domain has read a switch that the parent awaits");
+        }
         if (!isSessionOpen() && context.interior.network.isSynchronized()) {
             uplink.synchronizeSession();
         }
@@ -117,6 +120,10 @@ final class ParentClient implements Uplink.Child {
     public void describeState(Hello.Builder hello, long nowNs) {
         reportedCosts = null;
         hops.addHops(hello);
+        flows.getFlows().stream()
+                .filter(IngressFlow::hasProvisionalKey)
+                .forEach(flow -> hello.addAdoptedFlows(flow.request));
+        processor.unreadSwitches.describeSwitches(hello);
         Report.Builder report = hello.getReportBuilder();
         context.neighbours.addPortStatuses(report, true, nowNs);
         context.drains.addDrainedLegs(report, true, nowNs);

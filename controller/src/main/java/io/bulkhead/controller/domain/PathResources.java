@@ -78,6 +78,15 @@ final class PathResources {
         return createPath(flow, stored.getVersion(), leg, stored.getRouteLabel(), stored.getBandwidthKbps());
     }
 
+    /** Replaces the estimate that an adopted path took from its meter, if {@code bandwidthKbps} gives that meter too. */
+    void correctBandwidth(FlowPath path, int bandwidthKbps) {
+        int errorKbps = bandwidthKbps - path.bandwidthKbps;
+        if (errorKbps > 0 && errorKbps <= DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS) {
+            interior.reserve(path.getLeg(), errorKbps);
+            path.bandwidthKbps = bandwidthKbps;
+        }
+    }
+
     /** Treats logged retiring paths as stale, and keeps them in {@code retiringPaths} for as long as they are. */
     void restoreRetiringPaths(List<RetiringPath> stored, List<RetiringPath> retiringPaths) {
         for (RetiringPath retiring : stored) {

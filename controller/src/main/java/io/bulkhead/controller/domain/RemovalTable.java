@@ -3,9 +3,10 @@ package io.bulkhead.controller.domain;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REMOVALS;
 
 import io.bulkhead.replication.StoreContents;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The removed flows that their ingress switch may still forward. The parent keeps such a flow's capacity reserved, so
@@ -16,7 +17,7 @@ final class RemovalTable {
     private final ReportBuffer reports;
     private final NetworkState network;
     private final PathResources resources;
-    private final LongSet pendingKeys = new LongOpenHashSet();
+    private final Long2ObjectMap<StoredRemoval> pendingRemovals = new Long2ObjectLinkedOpenHashMap<>();
 
     RemovalTable(DomainContext context, PathResources resources) {
         network = context.interior.network;
@@ -43,12 +44,26 @@ final class RemovalTable {
         awaitSwitch(removal);
     }
 
+    /** Forgets the removals on a switch whose flows are adopted. The parent repeats them. */
+    void cancelRemovalsAt(int switchNumber) {
+        for (StoredRemoval removal : List.copyOf(pendingRemovals.values())) {
+            if (removal.getIngressSwitch() == switchNumber) {
+                pendingRemovals.remove(removal.getFlowKey());
+                pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, removal.getFlowKey(), null));
+            }
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A repeated removal may be equal, but has its own confirmation.
     private void awaitSwitch(StoredRemoval removal) {
         long flowKey = removal.getFlowKey();
-        pendingKeys.add(flowKey);
+        pendingRemovals.put(flowKey, removal);
         boolean requiresReady = PathResources.needsNoInteriorLink(removal.getRetiringPathsList());
         pipeline.onConfirmed(() -> network.runWhenSettled(removal.getIngressSwitch(), requiresReady, () -> {
-            pendingKeys.remove(flowKey);
+            if (pendingRemovals.get(flowKey) != removal) {
+                return;
+            }
+            pendingRemovals.remove(flowKey);
             pipeline.defer(() -> pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flowKey, null)));
             reports.addRemovedFlow(flowKey);
         }));
@@ -56,7 +71,7 @@ final class RemovalTable {
 
     /** Confirms the removal of a flow that is in no table, unless its confirmation is still to come. */
     void confirmAbsentFlow(long flowKey) {
-        if (!pendingKeys.contains(flowKey)) {
+        if (!pendingRemovals.containsKey(flowKey)) {
             pipeline.onConfirmed(() -> reports.addRemovedFlow(flowKey));
         }
     }

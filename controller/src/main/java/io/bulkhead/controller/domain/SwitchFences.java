@@ -8,6 +8,8 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.replication.StoreContents;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
  * Has the neighbours of a switch that seems dead drop its packets until it is synchronized. It may only be cut off, and
@@ -20,6 +22,9 @@ final class SwitchFences {
     private final DataPlane dataPlane;
     private final Int2ObjectMap<StoredFence> fences = new Int2ObjectOpenHashMap<>();
 
+    /** The fences that the log had, which may be older than the switches' rules. */
+    private final IntSet restoredSwitches = new IntOpenHashSet();
+
     SwitchFences(DomainContext context) {
         interior = context.interior;
         network = interior.network;
@@ -30,9 +35,24 @@ final class SwitchFences {
     void restore(StoreContents store) {
         for (StoredFence fence : StoreTables.readTable(store, DOMAIN_TABLE_FENCES, StoredFence.parser())) {
             fences.put(fence.getSwitchNumber(), fence);
+            restoredSwitches.add(fence.getSwitchNumber());
             programNeighbours(fence.getSwitchNumber(), true);
             network.setSwitchFenced(fence.getSwitchNumber(), true);
         }
+    }
+
+    /** Takes over whether a neighbour that is ahead of the log drops the packets of {@code switchNumber}. */
+    void adoptFence(int switchNumber, boolean isBlocked) {
+        if (isBlocked && !isFenced(switchNumber)) {
+            addFence(switchNumber);
+        } else if (!isBlocked && restoredSwitches.contains(switchNumber)) {
+            removeFence(switchNumber);
+        }
+        programNeighbours(switchNumber, isFenced(switchNumber));
+    }
+
+    boolean isFenced(int switchNumber) {
+        return fences.containsKey(switchNumber);
     }
 
     /** Follows a change of the network. It must precede the changes that free or use the switches' capacity. */
@@ -67,6 +87,7 @@ final class SwitchFences {
 
     private void removeFence(int switchNumber) {
         fences.remove(switchNumber);
+        restoredSwitches.remove(switchNumber);
         network.setSwitchFenced(switchNumber, false);
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_FENCES, switchNumber, null));
         pipeline.addEarlyChange(() -> programNeighbours(switchNumber, false));

@@ -6,24 +6,42 @@ import io.bulkhead.openflow.SwitchCapacity;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Records what the switches report. The controller acts on it in its next step. */
 final class SwitchListener implements DataPlane.Listener {
     private final DomainContext context;
+    private final RuleAdopter adopter;
     private final PathFailures failures;
     private final PlanActivator activator;
     private final RejectedRules rejectedRules;
 
-    SwitchListener(DomainContext context, PathFailures failures, PlanActivator activator, RejectedRules rejectedRules) {
+    SwitchListener(
+            DomainContext context,
+            RuleAdopter adopter,
+            PathFailures failures,
+            PlanActivator activator,
+            RejectedRules rejectedRules) {
         this.rejectedRules = rejectedRules;
         this.failures = failures;
         this.activator = activator;
         this.context = context;
+        this.adopter = adopter;
     }
 
     @Override
     public void confirmLeadership(Runnable onConfirmed) {
-        context.environment.getLog().append(List.of(), onConfirmed);
+        context.generations.confirmLeadership(onConfirmed);
+    }
+
+    @Override
+    public void onGenerationRead(int switchNumber, long generation) {
+        context.generations.recordGeneration(switchNumber, generation);
+    }
+
+    @Override
+    public boolean onTablesRead(int switchNumber, Supplier<DataPlane.SwitchRules> rules) {
+        return adopter.recordRules(switchNumber, rules);
     }
 
     @Override

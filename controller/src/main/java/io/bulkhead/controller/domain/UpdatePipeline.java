@@ -2,7 +2,6 @@ package io.bulkhead.controller.domain;
 
 import io.bulkhead.controller.Environment;
 import io.bulkhead.openflow.DataPlane;
-import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,7 +56,7 @@ final class UpdatePipeline {
         long requiredBatch;
     }
 
-    private final LeaderLog log;
+    private final SwitchGenerations generations;
     private final DataPlane dataPlane;
     private final NetworkState network;
     private final Pacer pacer;
@@ -76,8 +75,8 @@ final class UpdatePipeline {
     private long waitingSinceNs;
     private long stormEndNs;
 
-    UpdatePipeline(Environment environment, DataPlane dataPlane, NetworkState network) {
-        this.log = environment.getLog();
+    UpdatePipeline(Environment environment, DataPlane dataPlane, NetworkState network, SwitchGenerations generations) {
+        this.generations = generations;
         this.dataPlane = dataPlane;
         this.network = network;
         pacer = new Pacer(BUSY_INTERVAL_NS, BURST_COUNT, environment.getTimeNs());
@@ -237,7 +236,7 @@ final class UpdatePipeline {
         if (batch.writes.isEmpty()) {
             flushBatch(batch);
         } else {
-            log.append(batch.writes, () -> flushBatch(batch));
+            generations.appendGeneration(batch.writes, () -> flushBatch(batch));
         }
     }
 

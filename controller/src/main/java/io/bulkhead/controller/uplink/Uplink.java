@@ -92,10 +92,18 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         child.onSessionEnded();
     }
 
+    /** The child then reconnects, and sends a new Hello. */
+    public void closeOpenSession(String reason) {
+        ParentSession open = findOpenSession();
+        if (open != null) {
+            endSession();
+            open.connection.close(reason);
+        }
+    }
+
     private void queueCommands(ParentSession open, Commands commands) {
         if (open.getBacklog() >= MAX_BACKLOG) {
-            endSession();
-            open.connection.close("more than " + MAX_BACKLOG + " Commands are unacknowledged");
+            closeOpenSession("more than " + MAX_BACKLOG + " Commands are unacknowledged");
             return;
         }
         open.receivedSequence = commands.getSequence();

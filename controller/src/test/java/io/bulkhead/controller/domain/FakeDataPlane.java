@@ -61,7 +61,7 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
-    public void start(long term, Listener newListener) {
+    public void start(long generation, Listener newListener) {
         listener = newListener;
     }
 
@@ -104,6 +104,12 @@ final class FakeDataPlane implements DataPlane {
         assertThat(isBlocked ? blockedPorts.add(port) : blockedPorts.remove(port))
                 .isTrue();
     }
+
+    @Override
+    public void setGeneration(long generation) {}
+
+    @Override
+    public void resumeSwitch(int switchNumber) {}
 
     @Override
     public void flush(Runnable onConfirmed) {

@@ -214,6 +214,10 @@ public final class DesiredTables {
         return versions;
     }
 
+    public DataPlane.SwitchRules decodeRules(List<byte[]> actualEntries, List<byte[]> actualMeters) {
+        return new RuleDecoder(layout, actualMeters).decodeEntries(actualEntries);
+    }
+
     public boolean hasCounters() {
         return !countedEntriesByMeter.isEmpty();
     }

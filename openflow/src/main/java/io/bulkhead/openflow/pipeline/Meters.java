@@ -1,6 +1,8 @@
 package io.bulkhead.openflow.pipeline;
 
+import com.google.common.math.LongMath;
 import io.bulkhead.openflow.wire.MeterMods;
+import java.math.RoundingMode;
 
 /**
  * The rates and burst sizes of a switch's meters. A reservation includes the labels, but a meter counts a frame before
@@ -80,6 +82,14 @@ final class Meters {
     /** Rounds down, so that a hop's rate covers the sum of its flows' rates. OpenFlow has no rate below 1 kbit/s. */
     private static long subtractLabel(long rateKbps) {
         return Math.max(1, Math.min(rateKbps, MAX_RATE_KBPS) * MIN_FRAME_BYTES / (MIN_FRAME_BYTES + LABEL_BYTES));
+    }
+
+    /** Returns the least rate for which {@link #subtractLabel} gives {@code rateKbps}. */
+    static long addLabel(long rateKbps) {
+        long cappedKbps = Math.min(rateKbps, MAX_RATE_KBPS);
+        return cappedKbps <= 1
+                ? 1
+                : LongMath.divide(cappedKbps * (MIN_FRAME_BYTES + LABEL_BYTES), MIN_FRAME_BYTES, RoundingMode.CEILING);
     }
 
     private static long getExtraBurstKbit(long reservedKbps, long maxKbit) {

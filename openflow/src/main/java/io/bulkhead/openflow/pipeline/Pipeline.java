@@ -47,7 +47,7 @@ final class Pipeline {
     private static final int ARP = 0x0806;
     private static final int MPLS = Frames.MPLS_ETHER_TYPE;
     private static final int TCP = 6;
-    private static final int UDP = 17;
+    static final int UDP = 17;
     private static final int ARP_REQUEST = 1;
     private static final int ARP_REPLY = 2;
     private static final long GATEWAY_MAC = Frames.GATEWAY_MAC.getLong();
@@ -217,7 +217,7 @@ final class Pipeline {
         entry.setField(Field.ETH_DST, Queues.getMac(queueId)).setQueue(queueId);
     }
 
-    private static int getIngressPriority(FlowMatch match, boolean isActive) {
+    static int getIngressPriority(FlowMatch match, boolean isActive) {
         return (isActive ? ACTIVE_PRIORITY : STANDBY_PRIORITY)
                 + (match.isSourcePort() ? SOURCE_PORT_PRIORITY_OFFSET : 0);
     }
@@ -336,5 +336,9 @@ final class Pipeline {
     /** Endpoint and segment labels may be equal: only an endpoint label is at the bottom of the stack. */
     private static int toLabel(int endpointNumber) {
         return MIN_LABEL + endpointNumber;
+    }
+
+    static int toEndpoint(int label) {
+        return label - MIN_LABEL;
     }
 }

@@ -33,6 +33,10 @@ final class DomainDataPlane implements DataPlane {
     private final Int2ObjectMap<ManagedSwitch> switches = new Int2ObjectLinkedOpenHashMap<>();
 
     private final IntSet changedSwitches = new IntLinkedOpenHashSet();
+
+    /** The switches with changes since the last {@link #setGeneration}. */
+    private final IntSet switchesAwaitingGeneration = new IntLinkedOpenHashSet();
+
     private final AuditSchedule audits = new AuditSchedule();
     private final FlushQueue flushes;
 
@@ -41,6 +45,7 @@ final class DomainDataPlane implements DataPlane {
 
     private @Nullable Term term;
     private Int2ObjectMap<String> reportedDuplicates = Int2ObjectMaps.emptyMap();
+    private long generation;
     private boolean isClosed;
 
     DomainDataPlane(SwitchDriver driver, DomainInventory inventory) {
@@ -54,12 +59,13 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
-    public void start(long termNumber, Listener listener) {
+    public void start(long firstGeneration, Listener listener) {
         checkState(term == null, "the data plane was started already");
         if (isClosed) {
             return;
         }
-        term = new Term(termNumber, listener, new Takeover(tablesBySwitch.keySet()), this::resumeSynchronization);
+        generation = firstGeneration;
+        term = new Term(() -> generation, listener, new Takeover(tablesBySwitch.keySet()), this::resumeSynchronization);
         for (SwitchLayout layout : layouts) {
             int switchNumber = layout.getEntry().getNumber();
             ManagedSwitch managedSwitch = new ManagedSwitch(layout, tablesBySwitch.get(switchNumber), term);
@@ -72,6 +78,23 @@ final class DomainDataPlane implements DataPlane {
             }
         }
         commitChanges(initialFlush);
+    }
+
+    @Override
+    public void setGeneration(long newGeneration) {
+        generation = newGeneration;
+        if (isRunning()) {
+            switchesAwaitingGeneration.forEach(
+                    switchNumber -> switches.get(switchNumber).sendGeneration());
+            switchesAwaitingGeneration.clear();
+        }
+    }
+
+    @Override
+    public void resumeSwitch(int switchNumber) {
+        if (isRunning()) {
+            switches.get(switchNumber).resumeAfterAdoption();
+        }
     }
 
     @Override
@@ -225,7 +248,9 @@ final class DomainDataPlane implements DataPlane {
     private DesiredTables editTables(int switchNumber) {
         DesiredTables tables = tablesBySwitch.get(switchNumber);
         checkArgument(tables != null, "switch %s is not in this domain", switchNumber);
-        changedSwitches.add(switchNumber);
+        if (changedSwitches.add(switchNumber)) {
+            switchesAwaitingGeneration.add(switchNumber);
+        }
         return tables;
     }
 

@@ -28,11 +28,14 @@ final class ManagedSwitch implements SessionHandler {
     private enum Phase {
         /** Disconnected or silent, or waiting to retry after a failed role request or read. */
         SUSPENDED,
-        /** The master role fences earlier leaders, so that the tables do not change after they are read. */
-        CLAIMING_ROLE,
+        READING_GENERATION,
         /** A restarted switch has forgotten the generation ID, and would accept a deposed leader. */
         CONFIRMING_LEADERSHIP,
+        /** The master role fences earlier leaders, so that the tables do not change after they are read. */
+        CLAIMING_ROLE,
         READING,
+        /** The switch may have rules that the log has lost, so nothing is written. */
+        WAITING_FOR_ADOPTION,
         /** Only segments were written. The rest follows when the other switches have theirs: see {@link Takeover}. */
         WAITING_FOR_SEGMENTS,
         /** The difference has been sent, and each later change is sent at once. */
@@ -60,7 +63,7 @@ final class ManagedSwitch implements SessionHandler {
     private @Nullable SwitchSession session;
     private @Nullable TableRead read;
 
-    /** While waiting for segments: what the switch has. Nobody else can change that, so it is not read again. */
+    /** While waiting for adoption or segments: what the switch has. Nobody else can change that, so it is not read again. */
     private @Nullable TableRead comparedRead;
 
     private @Nullable TableAudit audit;
@@ -79,6 +82,7 @@ final class ManagedSwitch implements SessionHandler {
     /** Increases with each synchronization, so that a late confirmation of leadership is ignored. */
     private long attempt;
 
+    private long sentGeneration;
     private boolean hasRejectedChange;
     private boolean hasStaleSegments;
     private int remainingConnectTicks = CONNECT_TIMEOUT_TICKS;
@@ -183,10 +187,28 @@ final class ManagedSwitch implements SessionHandler {
         }
     }
 
+    void resumeAfterAdoption() {
+        if (phase == Phase.WAITING_FOR_ADOPTION) {
+            writeDifference(requireNonNull(comparedRead));
+        }
+    }
+
+    /** A switch that is not being written gets the generation with its difference. */
+    void sendGeneration() {
+        if (phase == Phase.WRITING && sentGeneration != term.generation().getAsLong()) {
+            getSession().send(createMasterRequest());
+        }
+    }
+
+    private byte[] createMasterRequest() {
+        sentGeneration = term.generation().getAsLong();
+        return Requests.createRoleRequest(OFControllerRole.ROLE_MASTER, U64.of(sentGeneration));
+    }
+
     void onTick() {
-        if (session == null) {
+        if (session == null || phase == Phase.WAITING_FOR_ADOPTION) {
             if (remainingConnectTicks > 0 && --remainingConnectTicks == 0) {
-                reportUnavailable("is not connected");
+                reportUnavailable(session == null ? "is not connected" : "has rules that lead to an unread switch");
             }
         } else if (remainingRetryTicks > 0) {
             if (--remainingRetryTicks == 0) {
@@ -239,7 +261,7 @@ final class ManagedSwitch implements SessionHandler {
             case Wire.PACKET_IN -> monitor.reportFrame(message);
             case Wire.MULTIPART_REPLY -> onReadReply(message);
             case Wire.PORT_STATUS -> onPortStatus(PortState.readStatus(message));
-            case Wire.ROLE_REPLY -> onRoleReply((OFRoleReply) Wire.decodeMessage(message));
+            case Wire.ROLE_REPLY -> onRoleReply(message);
             case Wire.ERROR -> onError((OFErrorMsg) Wire.decodeMessage(message));
             default -> {}
         }
@@ -265,10 +287,9 @@ final class ManagedSwitch implements SessionHandler {
     /** The barrier keeps earlier writes and their errors ahead of this synchronization. */
     private void startSynchronization() {
         suspend();
-        phase = Phase.CLAIMING_ROLE;
+        phase = Phase.READING_GENERATION;
         getSession().sendRequest(Requests.BARRIER);
-        stepXid = getSession()
-                .sendRequest(Requests.createRoleRequest(OFControllerRole.ROLE_MASTER, U64.of(term.number())));
+        stepXid = getSession().sendRequest(Requests.GENERATION_READ);
     }
 
     private void suspend() {
@@ -285,19 +306,32 @@ final class ManagedSwitch implements SessionHandler {
         tables.getCapacity().discardErrors();
     }
 
-    private void onRoleReply(OFRoleReply reply) {
-        if (phase != Phase.CLAIMING_ROLE || reply.getXid() != stepXid) {
+    private void onRoleReply(byte[] message) {
+        if (!isRoleRequest(Wire.getXid(message))) {
             return;
         }
-        if (reply.getRole() != OFControllerRole.ROLE_MASTER) {
+        OFRoleReply reply = (OFRoleReply) Wire.decodeMessage(message);
+        if (phase == Phase.READING_GENERATION) {
+            claimRole(reply.getGenerationId().getValue());
+        } else if (reply.getRole() == OFControllerRole.ROLE_MASTER) {
+            startRead();
+        } else {
             abortSynchronization("granted " + reply.getRole() + " instead of the master role");
-            return;
         }
+    }
+
+    private boolean isRoleRequest(long xid) {
+        return (phase == Phase.READING_GENERATION || phase == Phase.CLAIMING_ROLE) && xid == stepXid;
+    }
+
+    private void claimRole(long switchGeneration) {
         phase = Phase.CONFIRMING_LEADERSHIP;
         long confirmedAttempt = attempt;
+        term.listener().onGenerationRead(switchNumber, switchGeneration);
         term.listener().confirmLeadership(() -> {
             if (attempt == confirmedAttempt) {
-                startRead();
+                phase = Phase.CLAIMING_ROLE;
+                stepXid = getSession().sendRequest(createMasterRequest());
             }
         });
     }
@@ -320,10 +354,20 @@ final class ManagedSwitch implements SessionHandler {
             finishAudit(audit);
         } else if (currentRead.isComplete()) {
             read = null;
-            term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(currentRead.entries));
-            writeDifference(currentRead);
-            monitor.reportPorts(currentRead.upPorts);
+            finishRead(currentRead);
         }
+    }
+
+    private void finishRead(TableRead actual) {
+        if (term.listener().onTablesRead(switchNumber, () -> tables.decodeRules(actual.entries, actual.meters))) {
+            term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(actual.entries));
+            writeDifference(actual);
+        } else {
+            phase = Phase.WAITING_FOR_ADOPTION;
+            comparedRead = actual;
+            remainingConnectTicks = CONNECT_TIMEOUT_TICKS;
+        }
+        monitor.reportPorts(actual.upPorts);
     }
 
     private @Nullable TableRead findCurrentRead() {
@@ -364,6 +408,7 @@ final class ManagedSwitch implements SessionHandler {
         }
         phase = Phase.WRITING;
         comparedRead = null;
+        sendGeneration();
         boolean deletesSegments = term.takeover().canDeleteSegments();
         hasStaleSegments = !deletesSegments && difference.hasStaleSegments();
         getSession().sendAll(difference.toChanges(deletesSegments).toMessages());
@@ -397,8 +442,9 @@ final class ManagedSwitch implements SessionHandler {
 
     private void onError(OFErrorMsg error) {
         String description = Errors.describeError(error);
-        if (phase == Phase.CLAIMING_ROLE && error.getXid() == stepXid) {
-            abortSynchronization("refused the master role for term " + term.number() + ": " + description);
+        if (isRoleRequest(error.getXid())) {
+            abortSynchronization("refused the master role for generation "
+                    + term.generation().getAsLong() + ": " + description);
         } else if (!isConfirmedMaster()) {
             // The error precedes the read that is to come, which will show its effect.
             return;
@@ -450,7 +496,10 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private boolean isConfirmedMaster() {
-        return phase == Phase.READING || phase == Phase.WAITING_FOR_SEGMENTS || phase == Phase.WRITING;
+        return phase == Phase.READING
+                || phase == Phase.WAITING_FOR_ADOPTION
+                || phase == Phase.WAITING_FOR_SEGMENTS
+                || phase == Phase.WRITING;
     }
 
     private SwitchSession getSession() {

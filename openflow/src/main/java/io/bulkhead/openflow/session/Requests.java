@@ -47,6 +47,8 @@ final class Requests {
             encode(FACTORY.buildPortStatsRequest().setPortNo(OFPort.ANY));
     static final byte[] COUNTER_READ = encode(FACTORY.buildMeterStatsRequest().setMeterId(ALL_METERS));
 
+    static final byte[] GENERATION_READ = createRoleRequest(OFControllerRole.ROLE_NOCHANGE, U64.ZERO);
+
     private Requests() {}
 
     static byte[] createRoleRequest(OFControllerRole role, U64 generationId) {

@@ -41,6 +41,6 @@ final class SlaveRole implements SessionHandler {
     }
 
     private static long readGeneration(SwitchSession session) {
-        return session.sendRequest(Requests.createRoleRequest(OFControllerRole.ROLE_NOCHANGE, U64.ZERO));
+        return session.sendRequest(Requests.GENERATION_READ);
     }
 }

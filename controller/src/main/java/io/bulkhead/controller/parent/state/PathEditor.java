@@ -109,6 +109,13 @@ public final class PathEditor {
         }
     }
 
+    /** Treats the latest commit as unanswered, because its ingress is about to report again. */
+    public void awaitIngress(Flow direction) {
+        if (direction.ingressState == IngressState.SETTLED) {
+            enterState(direction, IngressState.COMMITTING);
+        }
+    }
+
     public void raiseEpoch(Flow direction, long minEpoch) {
         direction.epoch = Math.max(direction.epoch, minEpoch);
     }

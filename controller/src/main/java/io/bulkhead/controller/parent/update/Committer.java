@@ -89,7 +89,15 @@ final class Committer {
         FlowTask.of(direction).keptPaths = keptPaths;
         context.paths.beginCommit(direction, revision, newPaths);
         context.log.markDirty(direction.owner);
-        Ingress.Builder ingress = Ingress.newBuilder()
+        Ingress.Builder ingress = createRequest(direction, spec, revision);
+        keptPaths.forEach(path -> ingress.addPaths(toIngressPath(path)));
+        newPaths.forEach(path -> ingress.addPaths(
+                toIngressPath(path).setFirstLegId(path.getRecord().getFirstLegId())));
+        return ingress;
+    }
+
+    static Ingress.Builder createRequest(Flow direction, FlowSpec spec, long revision) {
+        return Ingress.newBuilder()
                 .setFlowKey(direction.key)
                 .setEpoch(direction.getEpoch())
                 .setRevision(revision)
@@ -97,10 +105,6 @@ final class Committer {
                 .setDestinationIp(direction.destination.getIp())
                 .setReverse(direction.isReverse())
                 .setDelegated(direction.isDelegated());
-        keptPaths.forEach(path -> ingress.addPaths(toIngressPath(path)));
-        newPaths.forEach(path -> ingress.addPaths(
-                toIngressPath(path).setFirstLegId(path.getRecord().getFirstLegId())));
-        return ingress;
     }
 
     /** If the session ends first, the next Hello shows that the commit never arrived. */

@@ -42,6 +42,9 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     List<Path> keptPaths;
 
+    /** Of a direction: its domain may have lost its state, and has not read its switch. Only the next Hello counts. */
+    boolean isIngressUnread;
+
     /** A direction rejected its commit. The backoff starts when both have answered, since an answer cancels it. */
     boolean needsBackoff;
 

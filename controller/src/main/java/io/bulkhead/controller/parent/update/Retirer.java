@@ -30,6 +30,7 @@ final class Retirer {
 
     void onRemovalConfirmed(Flow direction) {
         if (direction.isDeleteRequested()
+                && !FlowTask.of(direction).isIngressUnread
                 && !direction.isRemoved()
                 && direction.owner.getState() != FlowState.DELETED) {
             paths.confirmRemoval(direction);
@@ -52,7 +53,7 @@ final class Retirer {
     }
 
     void onStatus(Flow direction, IngressStatus status, long nowNs) {
-        if (direction.isDeleteRequested() || status.getUnconfirmed()) {
+        if (direction.isDeleteRequested() || status.getUnconfirmed() || FlowTask.of(direction).isIngressUnread) {
             return;
         }
         Flow flow = direction.owner;

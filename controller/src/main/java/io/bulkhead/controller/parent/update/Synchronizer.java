@@ -39,8 +39,10 @@ final class Synchronizer {
     }
 
     void synchronize(Child child, Session session, Hello hello, long nowNs) {
-        int hopCount = synchronizeHops(child, session, hello, nowNs);
-        synchronizeFlows(child, session, hello, nowNs);
+        DomainRecovery recovery = new DomainRecovery(context, child, session, hello);
+        int hopCount = synchronizeHops(child, session, hello, recovery, nowNs);
+        synchronizeFlows(child, session, recovery, nowNs);
+        recovery.sendUnreadBandwidth();
         // Otherwise a child could keep the parent busy removing what it never had.
         int expectedCount = child.ingressFlows.size() + hopCount;
         int excessCount = hello.getHopsCount() + hello.getReport().getIngressesCount() - expectedCount;
@@ -48,7 +50,7 @@ final class Synchronizer {
     }
 
     /** Returns the number of hops that the child should have. */
-    private int synchronizeHops(Child child, Session session, Hello hello, long nowNs) {
+    private int synchronizeHops(Child child, Session session, Hello hello, DomainRecovery recovery, long nowNs) {
         BoundaryTopology topology = context.parent.topology();
         Long2ObjectLinkedOpenHashMap<Hop> actualHops = new Long2ObjectLinkedOpenHashMap<>(hello.getHopsCount());
         hello.getHopsList().forEach(hop -> actualHops.put(getHopKey(hop), hop));
@@ -57,20 +59,20 @@ final class Synchronizer {
             int exit = topology.findExit(child.number, link);
             for (Route route : exit < 0 ? List.<Route>of() : routes.copyRoutesOnLink(exit ^ 1)) {
                 hopCount++;
-                synchronizeHop(route, route.findLinkIndex(exit ^ 1), actualHops, session, nowNs);
+                synchronizeHop(route, route.findLinkIndex(exit ^ 1), actualHops, session, recovery, nowNs);
             }
         }
         for (Route route : child.isRegion ? List.copyOf(routes.getRoutes()) : List.<Route>of()) {
             if (route.getSourceDomain() == child.number && route.hasPrefix()) {
                 hopCount++;
-                synchronizeHop(route, Route.PREFIX_INDEX, actualHops, session, nowNs);
+                synchronizeHop(route, Route.PREFIX_INDEX, actualHops, session, recovery, nowNs);
             }
         }
         for (Route route : routes.copyDormantRoutes()) {
             for (int index = 0; index < route.links.length; index++) {
                 if (route.domains[index + 1] == child.number && !route.isRemoved()) {
                     hopCount++;
-                    synchronizeHop(route, index, actualHops, session, nowNs);
+                    synchronizeHop(route, index, actualHops, session, recovery, nowNs);
                 }
             }
         }
@@ -78,12 +80,20 @@ final class Synchronizer {
         return hopCount;
     }
 
-    private void synchronizeHop(Route route, int index, Long2ObjectMap<Hop> actualHops, Session session, long nowNs) {
+    private void synchronizeHop(
+            Route route,
+            int index,
+            Long2ObjectMap<Hop> actualHops,
+            Session session,
+            DomainRecovery recovery,
+            long nowNs) {
         Hop expected = route.buildHop(index);
         Hop actual = actualHops.remove(getHopKey(expected));
         boolean isMissing = actual == null || actual.getLegId() != expected.getLegId();
         if (isMissing && route.isDormant()) {
             context.paths.removeDormantRoute(route);
+        } else if (isMissing && recovery.isPortUnread(expected.getEntryPort())) {
+            recovery.addUnreadBandwidth(expected.getRateKbps());
         } else if (isMissing) {
             // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
             failures.failRoute(route, nowNs);
@@ -97,10 +107,10 @@ final class Synchronizer {
     }
 
     /** The statuses themselves are applied afterwards, as in any other report. */
-    private void synchronizeFlows(Child child, Session session, Hello hello, long nowNs) {
-        Long2ObjectMap<IngressStatus> statuses =
-                new Long2ObjectOpenHashMap<>(hello.getReport().getIngressesCount());
-        for (IngressStatus status : hello.getReport().getIngressesList()) {
+    private void synchronizeFlows(Child child, Session session, DomainRecovery recovery, long nowNs) {
+        List<IngressStatus> reported = recovery.assignFlows();
+        Long2ObjectMap<IngressStatus> statuses = new Long2ObjectOpenHashMap<>(reported.size());
+        for (IngressStatus status : reported) {
             statuses.put(status.getFlowKey(), status);
             Flow flow = context.parent.flows().findByKey(status.getFlowKey());
             if (flow == null || flow.getState() == FlowState.DELETED || flow.isRemoved()) {
@@ -112,7 +122,7 @@ final class Synchronizer {
                 .filter(Flow::isDeleteRequested)
                 .forEach(flow -> context.schedule.scheduleFlow(flow.owner));
         for (Flow direction : child.ingressFlows) {
-            if (!direction.isDeleteRequested()) {
+            if (!recovery.markIfUnread(direction, statuses.get(direction.key)) && !direction.isDeleteRequested()) {
                 synchronizeFlow(direction, statuses.get(direction.key), session, nowNs);
             }
         }

@@ -1,0 +1,168 @@
+package io.bulkhead.controller.domain;
+
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_GENERATION;
+import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_UNREAD_SWITCHES;
+
+import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.replication.LeaderLog;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@code generation_id} of the master role. It increases with each leader and each batch, and is logged before a switch
+ * gets it. So it fences earlier leaders, and a switch with a higher one than the log's is <em>ahead</em>: the domain has an
+ * empty disk, an old disk or a restored backup.
+ */
+final class SwitchGenerations {
+    /** Version 0.2.0 logged no generation, and used its term, which is below this. */
+    private static final long MIN_GENERATION = 1L << 40;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SwitchGenerations.class);
+
+    private final LeaderLog log;
+    private final DataPlane dataPlane;
+    private final Interior interior;
+
+    /** By switch, until its generation is read: the highest one that the log explains. */
+    private final Int2LongMap maxGenerations = new Int2LongOpenHashMap();
+
+    /** The switches whose tables this leader has neither found to follow the log, nor adopted. */
+    private final IntSet unreadSwitches = new IntLinkedOpenHashSet();
+
+    private final IntSet aheadSwitches = new IntOpenHashSet();
+    private List<Write> writes = new ArrayList<>();
+    private long generation = MIN_GENERATION;
+    private boolean needsNewGeneration = true;
+
+    SwitchGenerations(LeaderLog log, DataPlane dataPlane, Interior interior) {
+        this.log = log;
+        this.dataPlane = dataPlane;
+        this.interior = interior;
+    }
+
+    void restore(StoreContents store) {
+        // A domain that never had a session has put no rule.
+        long maxGeneration =
+                store.getTable(DomainTable.DOMAIN_TABLE_SESSION_VALUE).isEmpty() ? 0 : MIN_GENERATION;
+        for (StoredGeneration stored :
+                StoreTables.readTable(store, DOMAIN_TABLE_GENERATION, StoredGeneration.parser())) {
+            generation = stored.getGeneration();
+            maxGeneration = generation;
+        }
+        for (SwitchEntry entry : interior.inventory.getSwitchesList()) {
+            int switchNumber = entry.getNumber();
+            StoredUnreadSwitch stored = StoredUnreadSwitch.newBuilder()
+                    .setMaxGeneration(maxGeneration)
+                    .build();
+            if (store.getTable(DOMAIN_TABLE_UNREAD_SWITCHES.getNumber()).containsKey(switchNumber)) {
+                stored = StoreTables.readRecord(
+                        store, DOMAIN_TABLE_UNREAD_SWITCHES, switchNumber, StoredUnreadSwitch.parser());
+            } else {
+                writes.add(StoreTables.createWrite(DOMAIN_TABLE_UNREAD_SWITCHES, switchNumber, stored));
+            }
+            unreadSwitches.add(switchNumber);
+            if (stored.getIsAhead()) {
+                aheadSwitches.add(switchNumber);
+            } else {
+                maxGenerations.put(switchNumber, stored.getMaxGeneration());
+            }
+        }
+    }
+
+    long getGeneration() {
+        return generation;
+    }
+
+    /** The role request that follows overwrites the switch's generation, so {@link #confirmLeadership} logs the result first. */
+    void recordGeneration(int switchNumber, long switchGeneration) {
+        needsNewGeneration |= switchGeneration > generation;
+        generation = Math.max(generation, switchGeneration);
+        if (!maxGenerations.containsKey(switchNumber)) {
+            return;
+        }
+        long maxGeneration = maxGenerations.remove(switchNumber);
+        if (switchGeneration <= maxGeneration) {
+            writes.add(StoreTables.createWrite(DOMAIN_TABLE_UNREAD_SWITCHES, switchNumber, null));
+            return;
+        }
+        LOGGER.warn(
+                "Switch {} has generation {}, above the log's {}. The domain has lost state, and adopts its switches' rules",
+                interior.network.getSwitchId(switchNumber),
+                switchGeneration,
+                maxGeneration);
+        // A switch that has restarted shows no generation, and must not get the old rules either.
+        maxGenerations.clear();
+        aheadSwitches.addAll(unreadSwitches);
+        StoredUnreadSwitch ahead =
+                StoredUnreadSwitch.newBuilder().setIsAhead(true).build();
+        unreadSwitches.forEach(
+                (int unread) -> writes.add(StoreTables.createWrite(DOMAIN_TABLE_UNREAD_SWITCHES, unread, ahead)));
+    }
+
+    void confirmLeadership(Runnable onConfirmed) {
+        if (needsNewGeneration) {
+            appendGeneration(new ArrayList<>(), onConfirmed);
+        } else {
+            log.append(takeWrites(), onConfirmed);
+        }
+    }
+
+    /** Adds the next generation to {@code batch}, and appends that. The switches get the generation after the commit. */
+    void appendGeneration(List<Write> batch, Runnable onCommitted) {
+        long next = ++generation;
+        needsNewGeneration = false;
+        batch.addAll(takeWrites());
+        batch.add(StoreTables.createWrite(
+                DOMAIN_TABLE_GENERATION,
+                0,
+                StoredGeneration.newBuilder().setGeneration(next).build()));
+        log.append(batch, () -> {
+            dataPlane.setGeneration(next);
+            onCommitted.run();
+        });
+    }
+
+    private List<Write> takeWrites() {
+        List<Write> taken = writes;
+        writes = new ArrayList<>();
+        return taken;
+    }
+
+    /** Returns whether the switch may have rules that this leader does not know. */
+    boolean isUnread(int switchNumber) {
+        return unreadSwitches.contains(switchNumber) && !interior.network.isSwitchReady(switchNumber);
+    }
+
+    int countUnreadSwitches() {
+        return unreadSwitches.size();
+    }
+
+    boolean isAhead(int switchNumber) {
+        return aheadSwitches.contains(switchNumber);
+    }
+
+    boolean isAnyAhead() {
+        return !aheadSwitches.isEmpty();
+    }
+
+    void markRead(int switchNumber) {
+        unreadSwitches.remove(switchNumber);
+    }
+
+    /** Returns the write that belongs in the batch with the adopted rules. */
+    Write markAdopted(int switchNumber) {
+        markRead(switchNumber);
+        aheadSwitches.remove(switchNumber);
+        return StoreTables.createWrite(DOMAIN_TABLE_UNREAD_SWITCHES, switchNumber, null);
+    }
+}

@@ -1,0 +1,63 @@
+package io.bulkhead.controller.domain;
+
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import java.util.List;
+
+/** Tells the parent which switches are unread, and keeps free the capacity that rules lost from the log may use there. */
+final class UnreadSwitches {
+    private final Interior interior;
+    private final SwitchGenerations generations;
+    private final Object2LongMap<Leg> reservationsKbps = new Object2LongLinkedOpenHashMap<>();
+    private int countAtHello;
+    private boolean isHelloAwaited;
+
+    UnreadSwitches(DomainContext context) {
+        interior = context.interior;
+        generations = context.generations;
+    }
+
+    void describeSwitches(Hello.Builder hello) {
+        countAtHello = generations.countUnreadSwitches();
+        isHelloAwaited = false;
+        interior.inventory.getPortsList().stream()
+                .filter(port -> generations.isUnread(port.getSwitchNumber()))
+                .forEach(port -> hello.addUnreadPorts(port.getNumber()));
+        interior.inventory.getEndpointsList().stream()
+                .filter(endpoint -> generations.isUnread(endpoint.getSwitchNumber()))
+                .forEach(endpoint -> hello.addUnreadEndpoints(endpoint.getNumber()));
+        if (hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount() == 0) {
+            reserveCapacity(0);
+        }
+    }
+
+    /** Replaces the earlier reservation. The legs are unknown, so every link may carry {@code bandwidthKbps}. */
+    void reserveCapacity(long bandwidthKbps) {
+        isHelloAwaited = bandwidthKbps > 0;
+        reservationsKbps.forEach(interior::release);
+        reservationsKbps.clear();
+        for (InteriorLink link : isHelloAwaited ? interior.inventory.getLinksList() : List.<InteriorLink>of()) {
+            reserveLink(2 * link.getNumber(), bandwidthKbps);
+            reserveLink(2 * link.getNumber() + 1, bandwidthKbps);
+        }
+    }
+
+    private void reserveLink(int link, long bandwidthKbps) {
+        long reservedKbps = Math.min(bandwidthKbps, interior.router.getLedger().getResidualKbps(link));
+        if (reservedKbps > 0) {
+            Leg leg = interior.graph.createLeg(interior.graph.getFromSwitch(link), new int[] {link}, Leg.NO_EXIT_PORT);
+            interior.reserve(leg, reservedKbps);
+            reservationsKbps.put(leg, reservedKbps);
+        }
+    }
+
+    /** Returns, once, whether a switch has been read for which the parent awaits a new Hello. */
+    boolean takeNewRead() {
+        boolean isRead = isHelloAwaited && generations.countUnreadSwitches() < countAtHello;
+        isHelloAwaited &= !isRead;
+        return isRead;
+    }
+}

@@ -1,0 +1,141 @@
+package io.bulkhead.controller.parent.update;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
+import io.bulkhead.protocol.FlowAssignment;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressOrBuilder;
+import io.bulkhead.protocol.IngressStatus;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of one Hello's synchronization that concerns a domain which may have lost its state: it supplies the requests of
+ * the flows that the domain adopted from its switches, and keeps whatever is missing on a switch that the domain has not read.
+ */
+final class DomainRecovery {
+    /** What an ingress entry shows of its flow. */
+    private record EntryMatch(String source, int destinationIp, int protocol, int port, boolean isReverse) {
+        EntryMatch(IngressOrBuilder request) {
+            this(
+                    request.getSpec().getSource(),
+                    request.getDestinationIp(),
+                    request.getSpec().getProtocolValue(),
+                    request.getSpec().getPort(),
+                    request.getReverse());
+        }
+    }
+
+    private final EngineContext context;
+    private final Child child;
+    private final Session session;
+    private final Hello hello;
+    private final IntSet unreadPorts;
+    private final IntSet unreadEndpoints;
+    private long unreadKbps;
+
+    DomainRecovery(EngineContext context, Child child, Session session, Hello hello) {
+        this.context = context;
+        this.child = child;
+        this.session = session;
+        this.hello = hello;
+        unreadPorts = new IntOpenHashSet(hello.getUnreadPortsList());
+        unreadEndpoints = new IntOpenHashSet(hello.getUnreadEndpointsList());
+    }
+
+    /** Returns the Hello's statuses. That of an assigned flow has its real key, and is unconfirmed until the domain answers. */
+    List<IngressStatus> assignFlows() {
+        List<IngressStatus> statuses = hello.getReport().getIngressesList();
+        if (hello.getAdoptedFlowsCount() == 0) {
+            return statuses;
+        }
+        Long2ObjectMap<EntryMatch> matches = new Long2ObjectOpenHashMap<>();
+        hello.getAdoptedFlowsList().forEach(flow -> matches.put(flow.getFlowKey(), new EntryMatch(flow)));
+        ListMultimap<EntryMatch, Flow> candidates = ArrayListMultimap.create();
+        child.ingressFlows.stream()
+                .filter(direction -> direction.getEpoch() > 0 && !direction.isRemoved())
+                .forEach(direction -> candidates.put(new EntryMatch(createRequest(direction)), direction));
+        List<IngressStatus> assigned = new ArrayList<>(statuses.size());
+        for (IngressStatus status : statuses) {
+            // A deleted flow and its successor can have one match.
+            assigned.add(candidates.removeAll(matches.get(status.getFlowKey())).stream()
+                    .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, status))
+                            .thenComparingLong(direction -> direction.key))
+                    .map(direction -> assignFlow(direction, status))
+                    .orElse(status));
+        }
+        return assigned;
+    }
+
+    private static boolean hasActivePath(Flow direction, IngressStatus status) {
+        return status.getPathsCount() > 0
+                && direction.findHeldPath(status.getPaths(0).getVersion()) != null;
+    }
+
+    private static Ingress.Builder createRequest(Flow direction) {
+        return Committer.createRequest(direction, direction.getSpec(), direction.getRevision());
+    }
+
+    private IngressStatus assignFlow(Flow direction, IngressStatus status) {
+        FlowAssignment.Builder assignment = FlowAssignment.newBuilder()
+                .setProvisionalKey(status.getFlowKey())
+                .setRequest(createRequest(direction))
+                .setPathsRevision(direction.getPathsRevision())
+                .addBandwidthsKbps(direction.getSpec().getBandwidthKbps());
+        for (Path path : direction.copyHeldPaths()) {
+            assignment.addBandwidthsKbps(path.bandwidthKbps);
+            if (path.getState() == PathState.OFFERED
+                    && status.getPathsList().stream().anyMatch(live -> live.getVersion() == path.version)) {
+                assignment.setPathsRevision(direction.getOfferedRevision());
+            }
+        }
+        context.paths.awaitIngress(direction);
+        context.parent.batch().runAfterCommit(() -> session.getOutbox().addAssignments(assignment));
+        return status.toBuilder()
+                .setFlowKey(direction.key)
+                .setEpoch(direction.getEpoch())
+                .setUnconfirmed(true)
+                .build();
+    }
+
+    boolean isPortUnread(int port) {
+        return unreadPorts.contains(port);
+    }
+
+    void addUnreadBandwidth(long bandwidthKbps) {
+        unreadKbps += bandwidthKbps;
+    }
+
+    /** Returns whether the domain lacks the latest commit of {@code direction}, which its unread switch may yet have. */
+    boolean markIfUnread(Flow direction, @Nullable IngressStatus status) {
+        boolean isUnread = unreadEndpoints.contains(direction.source.getNumber())
+                && (status == null ? 0 : status.getEpoch()) < direction.getEpoch()
+                && !direction.isRemoved()
+                && (direction.isDelegated() || !direction.copyHeldPaths().isEmpty());
+        FlowTask.of(direction).isIngressUnread = isUnread;
+        if (isUnread) {
+            addUnreadBandwidth(direction.copyHeldPaths().stream()
+                    .mapToInt(path -> path.bandwidthKbps)
+                    .reduce(direction.getSpec().getBandwidthKbps(), Math::max));
+        }
+        return isUnread;
+    }
+
+    void sendUnreadBandwidth() {
+        if (!unreadPorts.isEmpty() || !unreadEndpoints.isEmpty()) {
+            session.getOutbox().setUnreadKbps(unreadKbps);
+        }
+    }
+}

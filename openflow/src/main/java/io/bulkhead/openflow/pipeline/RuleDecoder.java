@@ -1,0 +1,177 @@
+package io.bulkhead.openflow.pipeline;
+
+import static io.bulkhead.openflow.DataPlane.NO_LABEL;
+
+import io.bulkhead.model.AccessPort;
+import io.bulkhead.model.BoundaryPort;
+import io.bulkhead.model.IpProtocol;
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.DataPlane.FlowMatch;
+import io.bulkhead.openflow.DataPlane.HopRule;
+import io.bulkhead.openflow.DataPlane.IngressEntry;
+import io.bulkhead.openflow.DataPlane.IngressRule;
+import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.openflow.DataPlane.SegmentRule;
+import io.bulkhead.openflow.DataPlane.SwitchRules;
+import io.bulkhead.openflow.wire.Field;
+import io.bulkhead.openflow.wire.FlowMods;
+import io.bulkhead.openflow.wire.MeterMods;
+import io.bulkhead.openflow.wire.Wire;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.projectfloodlight.openflow.protocol.OFFlowMod;
+import org.projectfloodlight.openflow.protocol.action.OFAction;
+import org.projectfloodlight.openflow.protocol.action.OFActionOutput;
+import org.projectfloodlight.openflow.protocol.action.OFActionPushMpls;
+import org.projectfloodlight.openflow.protocol.action.OFActionSetField;
+import org.projectfloodlight.openflow.protocol.action.OFActionSetQueue;
+import org.projectfloodlight.openflow.protocol.instruction.OFInstruction;
+import org.projectfloodlight.openflow.protocol.instruction.OFInstructionApplyActions;
+import org.projectfloodlight.openflow.protocol.instruction.OFInstructionWriteMetadata;
+import org.projectfloodlight.openflow.protocol.oxm.OFOxmMplsLabel;
+
+/** The inverse of {@link Pipeline}: finds the rules among a switch's entries, and ignores all other entries. */
+final class RuleDecoder {
+    private static final int NO_PORT = 0;
+
+    /** What an entry does with a packet. */
+    private static final class Actions {
+        /** The label stack afterwards, from the bottom. */
+        final IntList labels = new IntArrayList();
+
+        int queueClass = QueueClasses.STANDARD;
+        int outPort = NO_PORT;
+
+        /** {@code matchedLabels} is the stack before, as far as it matters. */
+        Actions(byte[] entry, int... matchedLabels) {
+            labels.addElements(0, matchedLabels);
+            for (OFInstruction instruction : ((OFFlowMod) Wire.decodeMessage(entry)).getInstructions()) {
+                if (instruction instanceof OFInstructionApplyActions apply) {
+                    apply.getActions().forEach(this::applyAction);
+                } else if (instruction instanceof OFInstructionWriteMetadata write) {
+                    outPort = (int) write.getMetadata().getValue();
+                }
+            }
+        }
+
+        private void applyAction(OFAction action) {
+            if (action instanceof OFActionPushMpls) {
+                labels.add(NO_LABEL);
+            } else if (action instanceof OFActionSetField set
+                    && set.getField() instanceof OFOxmMplsLabel label
+                    && !labels.isEmpty()) {
+                labels.set(labels.size() - 1, label.getValue().getRaw());
+            } else if (action instanceof OFActionOutput output) {
+                outPort = output.getPort().getPortNumber();
+            } else if (action instanceof OFActionSetQueue queue) {
+                queueClass = IntStream.rangeClosed(0, QueueClasses.OVERBOOKED)
+                        .filter(candidate -> Queues.getQueueId(candidate) == queue.getQueueId())
+                        .findFirst()
+                        .orElse(QueueClasses.STANDARD);
+            }
+        }
+
+        int getLabel(int index) {
+            return index < labels.size() ? labels.getInt(index) : NO_LABEL;
+        }
+    }
+
+    private final SwitchLayout layout;
+    private final Long2LongMap ratesByMeter = new Long2LongOpenHashMap();
+    private final Int2ObjectMap<AccessPort> endpointsByPort = new Int2ObjectOpenHashMap<>();
+    private final List<SegmentRule> segments = new ArrayList<>();
+    private final List<HopRule> hops = new ArrayList<>();
+    private final Map<FlowMatch, byte[]> activeEntries = new LinkedHashMap<>();
+    private final Map<FlowMatch, byte[]> standbyEntries = new HashMap<>();
+
+    RuleDecoder(SwitchLayout layout, List<byte[]> meters) {
+        this.layout = layout;
+        meters.forEach(meter -> ratesByMeter.put(MeterMods.getMeterId(meter), MeterMods.findRate(meter)));
+        layout.getEndpoints().forEach(endpoint -> endpointsByPort.put(endpoint.getSwitchPort(), endpoint));
+    }
+
+    SwitchRules decodeEntries(List<byte[]> entries) {
+        IntSet blockedPorts = new IntOpenHashSet();
+        for (byte[] entry : entries) {
+            int inPort = findValue(Field.IN_PORT, entry);
+            int label = findValue(Field.MPLS_LABEL, entry);
+            boolean hasLabel = label >= DataPlane.MIN_LABEL && label <= DataPlane.MAX_LABEL;
+            BoundaryPort boundaryPort = layout.findBoundaryPortAt(inPort);
+            AccessPort source = endpointsByPort.get(inPort);
+            if (hasLabel && Pipeline.isSegment(entry)) {
+                Actions actions = new Actions(entry, NO_LABEL);
+                segments.add(new SegmentRule(label, actions.getLabel(0), actions.outPort));
+            } else if (hasLabel && boundaryPort != null && FlowMods.getTable(entry) == Pipeline.HOP_TABLE) {
+                Actions actions = new Actions(entry, label);
+                hops.add(new HopRule(
+                        boundaryPort.getNumber(),
+                        label,
+                        actions.queueClass,
+                        getLabelledRateKbps(entry),
+                        createStart(actions)));
+            } else if (source != null && FlowMods.getTable(entry) == Pipeline.PORT_TABLE) {
+                addIngressEntry(source, entry);
+            } else if (Wire.haveEqualBodies(entry, Pipeline.compileInteriorPort(inPort, 0, true))) {
+                blockedPorts.add(inPort);
+            }
+        }
+        List<IngressRule> ingresses = new ArrayList<>();
+        activeEntries.forEach((match, active) -> ingresses.add(createIngressRule(match, active)));
+        return new SwitchRules(segments, hops, ingresses, blockedPorts);
+    }
+
+    private void addIngressEntry(AccessPort source, byte[] entry) {
+        IpProtocol protocol = findValue(Field.IP_PROTO, entry) == Pipeline.UDP ? IpProtocol.UDP : IpProtocol.TCP;
+        int sourcePort = Math.max(findValue(Field.UDP_SRC, entry), findValue(Field.TCP_SRC, entry));
+        int destinationPort = Math.max(findValue(Field.UDP_DST, entry), findValue(Field.TCP_DST, entry));
+        FlowMatch match = new FlowMatch(
+                source.getNumber(),
+                findValue(Field.IPV4_DST, entry),
+                protocol,
+                Math.max(sourcePort, destinationPort),
+                sourcePort >= 0);
+        boolean isActive = Pipeline.isActiveIngress(entry);
+        if (match.port() >= 0 && FlowMods.getPriority(entry) == Pipeline.getIngressPriority(match, isActive)) {
+            (isActive ? activeEntries : standbyEntries).put(match, entry);
+        }
+    }
+
+    private IngressRule createIngressRule(FlowMatch match, byte[] active) {
+        Actions actions = new Actions(active);
+        List<IngressEntry> entries = new ArrayList<>();
+        entries.add(new IngressEntry(FlowMods.getCookie(active), createStart(actions)));
+        byte[] standby = standbyEntries.get(match);
+        // An interrupted switchover leaves one path in both entries.
+        if (standby != null && FlowMods.getCookie(standby) != FlowMods.getCookie(active)) {
+            entries.add(new IngressEntry(FlowMods.getCookie(standby), createStart(new Actions(standby))));
+        }
+        return new IngressRule(match, actions.queueClass, Meters.addLabel(getLabelledRateKbps(active)), entries);
+    }
+
+    private LegStart createStart(Actions actions) {
+        AccessPort destination = endpointsByPort.get(actions.outPort);
+        int endpoint = destination == null ? Pipeline.toEndpoint(actions.getLabel(0)) : destination.getNumber();
+        return new LegStart(actions.getLabel(0), endpoint, actions.getLabel(1), actions.outPort);
+    }
+
+    private long getLabelledRateKbps(byte[] entry) {
+        return Meters.addLabel(ratesByMeter.get(FlowMods.findMeterId(entry)));
+    }
+
+    private static int findValue(Field field, byte[] entry) {
+        return (int) field.findValue(entry, FlowMods.MATCH_OFFSET);
+    }
+}
