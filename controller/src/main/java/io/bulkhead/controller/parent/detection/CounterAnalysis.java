@@ -145,9 +145,13 @@ final class CounterAnalysis {
     }
 
     /** A key has the transit domain in its top 16 bits, then its kind, and then a link or two neighbours. */
-    private static void nominateWitness(CounterScreen screen, Long2ObjectMap<CounterScreen> busiestByKey) {
+    private void nominateWitness(CounterScreen screen, Long2ObjectMap<CounterScreen> busiestByKey) {
         Route route = screen.route;
         for (int index = 1; index < route.links.length; index++) {
+            if (route.domains[index + 1] == topology.getOutsideDomain()) {
+                // A region sees no counter after this domain.
+                continue;
+            }
             long domainBits = (long) route.domains[index] << 48;
             long neighbourBits = 1L << 32 | (long) route.domains[index - 1] << 16 | route.domains[index + 1];
             for (long key : new long[] {route.links[index - 1], route.links[index], neighbourBits}) {
