@@ -52,3 +52,5 @@ From the simulator, with 50 packets a second: the time until the flow has left.
   cut link: they were idle, and a region cannot probe a route that starts outside it. Such a report now counts unless a probe refutes it.
 - Test routes through an excluded domain would show its recovery without risking flows. They were not built: a liar knows that it has no
   other traffic, and would forward them.
+- In a region, the top group's probes passed for data, so a blackhole that forwards probes seemed to deliver. Counter requests to a
+  region now say how many probes each route has had.

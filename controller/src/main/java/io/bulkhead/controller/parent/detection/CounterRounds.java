@@ -8,8 +8,8 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.RouteCounters;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,7 +34,7 @@ final class CounterRounds {
     private record Ping(long sentNs, long answeredNs) {}
 
     private static final class ChildState {
-        IntSet routeLabels = new IntLinkedOpenHashSet();
+        Int2ObjectMap<Route> routesByLabel = new Int2ObjectLinkedOpenHashMap<>();
         boolean isUrgent;
         boolean needsPing;
         long nextPingNs = NEVER_NS;
@@ -99,7 +99,7 @@ final class CounterRounds {
 
     void requestCounters(Route route, boolean isUrgent) {
         for (int domain : route.domains) {
-            states[domain].routeLabels.add(route.label);
+            states[domain].routesByLabel.put(route.label, route);
             states[domain].isUrgent |= isUrgent;
         }
         hasPeriodicRequests |= !isUrgent;
@@ -121,7 +121,7 @@ final class CounterRounds {
         startTimesNs[Math.floorMod(++round, DATED_ROUND_COUNT)] = createTimestampNs(nowNs);
         children.getAll().forEach(child -> sendRequest(child, routeCount));
         for (ChildState state : states) {
-            state.routeLabels = new IntLinkedOpenHashSet();
+            state.routesByLabel = new Int2ObjectLinkedOpenHashMap<>();
             state.isUrgent = false;
             state.needsPing = false;
         }
@@ -134,7 +134,7 @@ final class CounterRounds {
     private void sendRequest(Child child, int routeCount) {
         ChildState state = states[child.number];
         Session session = child.getSession();
-        if (session == null || !(isSweepRequested || state.needsPing || !state.routeLabels.isEmpty())) {
+        if (session == null || !(isSweepRequested || state.needsPing || !state.routesByLabel.isEmpty())) {
             return;
         }
         CounterRequest.Builder request = session.getOutbox()
@@ -143,11 +143,14 @@ final class CounterRounds {
                 .setIsSweep(isSweepRequested)
                 .setIsUrgent(state.isUrgent || state.needsPing)
                 .setPingsSwitches(state.needsPing);
-        if (!isSweepRequested) {
-            state.routeLabels.forEach(request::addRouteLabels);
+        for (Route route : state.routesByLabel.values()) {
+            request.addRouteLabels(route.label);
+            if (child.isRegion) {
+                request.addProbeCounts(route.getProbeCount());
+            }
         }
         // A route may visit a child several times, and removed routes keep their counters for a second.
-        long requestedCount = 4L * (isSweepRequested ? routeCount + 1_000 : state.routeLabels.size() + 1);
+        long requestedCount = 4L * (isSweepRequested ? routeCount + 1_000 : state.routesByLabel.size() + 1);
         state.counterAllowance = Math.min(state.counterAllowance + requestedCount, 16L * (routeCount + 1_000));
     }
 

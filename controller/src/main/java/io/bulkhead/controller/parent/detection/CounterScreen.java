@@ -104,7 +104,9 @@ final class CounterScreen {
         if (cells[observer + COUNT] == 0) {
             cells[observer + FIRST_PACKET_ROUND] = packetCount > 0 ? round : counters.getAsOfRound();
         }
-        unratedPacketCount += observerIndex == 0 && increment > 0 ? increment : 0;
+        // A region has no counter for a source outside it.
+        unratedPacketCount +=
+                observerIndex == (route.isInherited && cells[ROUND] == 0 ? 1 : 0) && increment > 0 ? increment : 0;
         cells[observer + COUNT] = packetCount;
         cells[observer + INCREMENT] = increment;
         cells[observer + ROUND] = round;

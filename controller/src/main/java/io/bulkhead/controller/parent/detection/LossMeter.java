@@ -172,6 +172,15 @@ final class LossMeter {
         return !probeArrivals.isEmpty();
     }
 
+    /** Returns whether a probe has arrived although an earlier one has not. */
+    boolean losesSomeProbes() {
+        return hasProbeArrived()
+                && probeTimesNs
+                        .values()
+                        .longStream()
+                        .anyMatch(sentNs -> sentNs < getLast(probeArrivals).sentNs());
+    }
+
     boolean isLastProbeReceived() {
         return hasProbeArrived()
                 && probeTimesNs

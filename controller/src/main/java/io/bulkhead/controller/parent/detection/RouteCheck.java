@@ -59,6 +59,7 @@ final class RouteCheck {
     private boolean hasNewReadings;
     private long firstNewReadingNs;
     private boolean hasMissingPackets;
+    private boolean hasDeliveredData;
 
     RouteCheck(Route route, Environment environment, Children children, CounterRounds rounds, long nowNs) {
         this.route = route;
@@ -75,6 +76,11 @@ final class RouteCheck {
 
     boolean isMeasuring() {
         return phase != Phase.IDLE;
+    }
+
+    /** Returns whether data reached the last domain during the latest measurement that has ended. */
+    boolean hasDeliveredData() {
+        return hasDeliveredData;
     }
 
     long getIdleTimeNs(long nowNs) {
@@ -149,6 +155,7 @@ final class RouteCheck {
             case PROBING -> requestCounters(Phase.READING_AFTER_PROBE, nowNs);
             case READING_AFTER_PROBE -> {
                 if (isMeasurementOver(nowNs)) {
+                    hasDeliveredData = meter.hasCountedData(route.links.length);
                     meter.endMeasurement();
                     hasMissingPackets = false;
                     enterPhase(Phase.IDLE, nowNs);

@@ -65,8 +65,10 @@ final class RouteChecks {
         final Impairment impairment;
         boolean deliversSomePackets;
 
-        /** The start of the silence that the current measurement has found. */
-        long silenceStartNs = CounterRounds.NEVER_NS;
+        boolean hasSteadyLoss;
+
+        /** Data in the measurement that found the loss may be from before the loss. */
+        boolean hasFirstMeasurementEnded;
 
         LossyRoute(Route route, Impairment impairment) {
             this.route = route;
@@ -170,7 +172,7 @@ final class RouteChecks {
         }
         if (nowNs - reviewedNs >= RECHECK_INTERVAL_NS) {
             reviewedNs = nowNs;
-            lossyRoutesByLabel.values().forEach(lossy -> checkRoute(lossy.route, false, nowNs));
+            lossyRoutesByLabel.values().forEach(lossy -> checkRoute(lossy.route, true, nowNs));
             checksByLabel.values().removeIf(check -> check.getIdleTimeNs(nowNs) > CHECK_LIFETIME_NS);
         }
     }
@@ -223,7 +225,7 @@ final class RouteChecks {
         if (loss.isConfirmed()) {
             check.meter.resetLossFreeCounts();
             impairRoute(route, loss.fromIndex(), loss.toIndex());
-            shutIfSilent(route, loss, nowNs);
+            shutIfSilent(check, loss, nowNs);
         }
     }
 
@@ -243,19 +245,17 @@ final class RouteChecks {
         }
     }
 
-    private void shutIfSilent(Route route, Loss loss, long nowNs) {
+    private void shutIfSilent(RouteCheck check, Loss loss, long nowNs) {
+        Route route = check.route;
         LossyRoute lossy = lossyRoutesByLabel.get(route.label);
         if (lossy == null) {
             return;
         }
+        lossy.hasSteadyLoss |= loss.kind() == Loss.Kind.STEADY;
+        lossy.deliversSomePackets |= check.meter.losesSomeProbes();
         if (loss.kind() != Loss.Kind.TOTAL) {
-            lossy.deliversSomePackets |= loss.kind() == Loss.Kind.STEADY
-                    && loss.endNs() - loss.startNs() > MIN_SHUTTING_SILENCE_MS * Timing.MS;
             return;
         }
-        lossy.deliversSomePackets |=
-                lossy.silenceStartNs != CounterRounds.NEVER_NS && loss.startNs() > lossy.silenceStartNs;
-        lossy.silenceStartNs = loss.startNs();
         long silenceMs = (loss.endNs() - loss.startNs()) / Timing.MS;
         long minLossMs = SHUTTING_LOSS_MS * (lossy.deliversSomePackets ? LOSSY_SHUTTING_FACTOR : 1);
         if (silenceMs >= MIN_SHUTTING_SILENCE_MS && loss.lostCount() >= minLossMs / silenceMs) {
@@ -268,9 +268,11 @@ final class RouteChecks {
         if (lossy == null) {
             return;
         }
-        lossy.silenceStartNs = CounterRounds.NEVER_NS;
-        int packetCount =
-                lossy.deliversSomePackets ? RECOVERY_COUNT_AFTER_STEADY_LOSS : RECOVERY_COUNT_AFTER_TOTAL_LOSS;
+        lossy.deliversSomePackets |= lossy.hasFirstMeasurementEnded && check.hasDeliveredData();
+        lossy.hasFirstMeasurementEnded = true;
+        int packetCount = lossy.hasSteadyLoss || lossy.deliversSomePackets
+                ? RECOVERY_COUNT_AFTER_STEADY_LOSS
+                : RECOVERY_COUNT_AFTER_TOTAL_LOSS;
         if (check.meter.isLossFree(lossy.impairment.fromIndex(), lossy.impairment.toIndex(), packetCount)) {
             lossyRoutesByLabel.remove(check.route.label);
             check.route.setHasLoss(false);

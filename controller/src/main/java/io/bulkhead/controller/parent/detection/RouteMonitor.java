@@ -161,9 +161,10 @@ public final class RouteMonitor implements RouteTable.Listener {
             // The later time keeps the region from adding a sweep of its own just before the parent's next.
             startSweep(environment.getTimeNs() + POLL_INTERVAL_NS);
         }
-        for (int label : request.getRouteLabelsList()) {
-            Route route = routes.findRoute(label);
+        for (int index = 0; index < Math.min(request.getRouteLabelsCount(), request.getProbeCountsCount()); index++) {
+            Route route = routes.findRoute(request.getRouteLabels(index));
             if (route != null) {
+                route.raiseProbeCount(request.getProbeCounts(index));
                 rounds.requestCounters(route, request.getIsUrgent());
             }
         }

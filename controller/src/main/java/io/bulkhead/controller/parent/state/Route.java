@@ -227,6 +227,11 @@ public final class Route {
         return probeCount;
     }
 
+    /** Takes account of the probes that a region's parent has issued. */
+    public void raiseProbeCount(int minProbeCount) {
+        probeCount = Math.max(probeCount, minProbeCount);
+    }
+
     public Probe issueProbe(long nonce, long nowNs) {
         probeCount++;
         probedNs = nowNs;
