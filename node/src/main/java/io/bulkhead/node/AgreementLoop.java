@@ -64,7 +64,7 @@ final class AgreementLoop implements Ordering, Executor {
     void shutDown() {
         if (agreement != null) {
             execute(() -> getAgreement().shutDown());
-            Uninterruptibles.awaitUninterruptibly(stopped, SHUTDOWN_TIMEOUT);
+            boolean unused = Uninterruptibles.awaitUninterruptibly(stopped, SHUTDOWN_TIMEOUT);
         }
         isStopped = true;
     }

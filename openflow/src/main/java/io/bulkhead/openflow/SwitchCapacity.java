@@ -16,6 +16,8 @@ public record SwitchCapacity(
             new SwitchCapacity(MAX_COUNT, MAX_COUNT, MAX_COUNT, MAX_COUNT, List.of());
 
     /**
+     * A rule that the switch did not install.
+     *
      * @param error the OpenFlow error's type and code
      * @param isFull the cause is a lack of entries or meters
      * @param isModification the switch still has an earlier version of the rule

@@ -13,7 +13,6 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
-import io.bulkhead.controller.parent.update.FailureHandler;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
@@ -37,7 +36,7 @@ public final class ReportHandler {
     private final TrustRegistry trust;
     private final ParentContext context;
     private final UpdateEngine engine;
-    private final FailureHandler failures;
+
     private final RouteMonitor monitor;
     private final Operations operations;
     private final FindingTracker findings;
@@ -60,7 +59,7 @@ public final class ReportHandler {
         routes = context.routes();
         network = context.network();
         trust = context.trust();
-        failures = engine.failures;
+
         this.monitor = monitor;
         this.operations = operations;
 

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Has the entries planned again that real changes of capacity have overtaken. */
@@ -32,7 +33,7 @@ final class PlanAuditor {
         int refusalCount = (int) Math.min(4, (nowNs - refreshedNs) / REFUSAL_INTERVAL_NS);
         refreshedNs = nowNs;
         for (int index : builders.isEmpty() ? new int[0] : new int[] {0, turn++ % builders.size()}) {
-            PlanBuilder builder = Iterables.get(builders, index);
+            PlanBuilder builder = Objects.requireNonNull(Iterables.get(builders, index));
             if (builder.hasStartedAll() && !builder.plan.hasStaleEntries()) {
                 freeOvercommittedLinks(builder.plan);
                 builder.plan.invalidateOldRefusals(refusalCount, nowNs - MIN_REFUSAL_AGE_NS);

@@ -252,7 +252,7 @@ public final class Flow {
             return false;
         }
         // Only the domain knows whether both endpoints are on one switch, where one path is enough.
-        return isLocal() && livePaths.get(0).isPlacedByChild()
+        return (isLocal() && livePaths.get(0).isPlacedByChild())
                 ? !isRefusedByDomain
                 : !isDiverse || livePaths.size() == 2;
     }
