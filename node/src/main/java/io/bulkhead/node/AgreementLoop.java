@@ -19,12 +19,15 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Steps a parent replica's {@link Agreement}, on the one I/O thread of its connections to the other replicas. Handing each
  * message to another thread and back would cost more than the protocol does.
  */
 final class AgreementLoop implements Ordering, Executor {
+    private static final Logger LOG = LoggerFactory.getLogger(AgreementLoop.class);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
     private final CountDownLatch stopped = new CountDownLatch(1);
@@ -64,7 +67,11 @@ final class AgreementLoop implements Ordering, Executor {
     void shutDown() {
         if (agreement != null) {
             execute(() -> getAgreement().shutDown());
-            boolean unused = Uninterruptibles.awaitUninterruptibly(stopped, SHUTDOWN_TIMEOUT);
+            if (!Uninterruptibles.awaitUninterruptibly(stopped, SHUTDOWN_TIMEOUT)) {
+                LOG.warn(
+                        "The last write took more than {} s, so the next start may need all three peers",
+                        SHUTDOWN_TIMEOUT.toSeconds());
+            }
         }
         isStopped = true;
     }
