@@ -15,17 +15,30 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RandomScenarioTest {
     @ParameterizedTest
-    @CsvSource({"MODEL, 2, 300", "REPLICAS, 2, 5", "LIAR, 2, 15", "MODEL, 3, 80", "LIAR, 3, 3", "MODEL, 4, 40"})
-    void keepsInvariantsOnFixedSeeds(ParentMode mode, int tierCount, int seedCount) throws Exception {
+    @CsvSource({
+        "BASIC, MODEL, 2, 300",
+        "BASIC, REPLICAS, 2, 5",
+        "BASIC, LIAR, 2, 15",
+        "BASIC, MODEL, 3, 80",
+        "BASIC, LIAR, 3, 3",
+        "BASIC, MODEL, 4, 40",
+        "FULL, MODEL, 2, 300",
+        "FULL, REPLICAS, 2, 5",
+        "FULL, LIAR, 2, 15",
+        "FULL, MODEL, 3, 80",
+        "FULL, LIAR, 3, 3",
+        "FULL, MODEL, 4, 40"
+    })
+    void keepsInvariantsOnFixedSeeds(Profile profile, ParentMode mode, int tierCount, int seedCount) throws Exception {
         List<Result> results = new ArrayList<>();
-        SeedRunner.runSeeds(1, seedCount, new RunOptions(Profile.BASIC, mode, tierCount), 2, results::add);
+        SeedRunner.runSeeds(1, seedCount, new RunOptions(profile, mode, tierCount), 2, results::add);
 
         assertThat(results)
                 .hasSize(seedCount)
                 .filteredOn(result -> result.failure() != null)
                 .as(
-                        "failures; replay one with: bulkhead lab simulate --profile basic --parent %s --tiers %d --seeds SEED --trace",
-                        mode, tierCount)
+                        "failures; replay one with: bulkhead lab simulate --profile %s --parent %s --tiers %d --seeds SEED --trace",
+                        profile, mode, tierCount)
                 .isEmpty();
     }
 
@@ -69,11 +82,11 @@ class RandomScenarioTest {
     void replaysSeedExactly(ParentMode mode, int tierCount, long seed) {
         List<String> firstTrace = new ArrayList<>();
         List<String> secondTrace = new ArrayList<>();
-        Result traced = RandomScenario.run(seed, new RunOptions(Profile.BASIC, mode, tierCount), firstTrace::add);
-        RandomScenario.run(seed, new RunOptions(Profile.BASIC, mode, tierCount), secondTrace::add);
+        Result traced = RandomScenario.run(seed, new RunOptions(Profile.FULL, mode, tierCount), firstTrace::add);
+        RandomScenario.run(seed, new RunOptions(Profile.FULL, mode, tierCount), secondTrace::add);
 
         assertThat(firstTrace).isNotEmpty().isEqualTo(secondTrace);
-        assertThat(RandomScenario.run(seed, new RunOptions(Profile.BASIC, mode, tierCount), null))
+        assertThat(RandomScenario.run(seed, new RunOptions(Profile.FULL, mode, tierCount), null))
                 .isEqualTo(traced);
     }
 }

@@ -14,21 +14,24 @@ import org.jspecify.annotations.Nullable;
 final class FindingCollector {
     private final DomainContext context;
     private final IngressTable flows;
+    private final SharedSilenceDetector silence;
 
     FindingCollector(DomainContext context, IngressTable flows) {
         this.context = context;
         this.flows = flows;
+        silence = new SharedSilenceDetector(context);
     }
 
     /** Reads no leg or flow unless an element has a finding. */
     Findings collectFindings() {
         Findings.Builder findings = Findings.newBuilder();
         NetworkState network = context.interior.network;
-        if (!network.areAllSwitchesReady() || network.hasDownEndpoints()) {
+        boolean areAllSilent = silence.detectSilence(context.environment.getTimeNs());
+        if (areAllSilent || !network.areAllSwitchesReady() || network.hasDownEndpoints()) {
             for (AccessPort endpoint : context.interior.inventory.getEndpointsList()) {
                 if (network.isEndpointDown(endpoint.getNumber())) {
                     findings.addDownEndpoints(endpoint.getNumber());
-                } else if (!network.isSwitchReady(endpoint.getSwitchNumber())) {
+                } else if (areAllSilent || !network.isSwitchReady(endpoint.getSwitchNumber())) {
                     findings.addDisconnectedEndpoints(endpoint.getNumber());
                 }
             }

@@ -38,7 +38,6 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
     /** Every switch ID and interior link ID contains this, so that one search finds any of them in a message. */
     public static final String INTERIOR_MARKER = "interior-";
 
-    private static final long SAMPLE_INTERVAL_NS = 20 * MILLISECOND_NS;
     private static final long STATUS_INTERVAL_NS = 250 * MILLISECOND_NS;
 
     private final Scheduler scheduler;
@@ -70,8 +69,8 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
         statuses = new StatusChecker(
                 fabric, cluster, this, scheduler.getConditions().settings());
         Host host = new Host(scheduler, "checker");
-        host.repeat(SAMPLE_INTERVAL_NS, () -> {
-            clocks.advanceClocks(SAMPLE_INTERVAL_NS);
+        host.repeat(DecisionClocks.TICK_NS, () -> {
+            clocks.advanceClocks(scheduler.getNowNs());
             monitors.values().forEach(FlowMonitor::recordOutages);
         });
         host.repeat(STATUS_INTERVAL_NS, () -> statuses.checkDelays(STATUS_INTERVAL_NS));

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** One version of a flow's path, and what the outages on it allow the controllers to do. */
 final class PathVersion {
-    /** An update that has verified a route may take this long to reach a stalled ingress. */
+    /** An update that has verified a route may take this long to reach the ingress switch, on its channel's clock. */
     private static final long MAX_COMMIT_DELAY_NS = 4 * SECOND_NS;
 
     /** A repair is detected within 150 ms, and a current report echoes a heartbeat that is at most 750 ms old. */
@@ -31,7 +31,7 @@ final class PathVersion {
     private final Scheduler scheduler;
     private final Fabric fabric;
     private final DecisionClocks clocks;
-    private final long firstSeenNs;
+    private final long minVerifiedNs;
 
     /** By channel, and on its clock: the last time at which a current report of an outage could have started a decision. */
     private final Map<Channel, Long> reportTimesNs = new HashMap<>();
@@ -52,7 +52,7 @@ final class PathVersion {
         this.bandwidthKbps = bandwidthKbps;
         this.oldestRequestIndex = oldestRequestIndex;
         reference = walk;
-        firstSeenNs = scheduler.getNowNs();
+        minVerifiedNs = clocks.findEarlierTimeNs(new Channel(walk.ingress().getDomain(), true), MAX_COMMIT_DELAY_NS);
         if (hasFailed()) {
             streamChannels().forEach(this::recordReport);
         }
@@ -60,7 +60,7 @@ final class PathVersion {
 
     /** Returns whether one of its elements has been down or has lied since it was verified. It may then be replaced. */
     boolean hasFailed() {
-        return fabric.hasFailedSince(reference, firstSeenNs - MAX_COMMIT_DELAY_NS);
+        return fabric.hasFailedSince(reference, minVerifiedNs);
     }
 
     void setOpen(boolean isOpen) {

@@ -90,6 +90,9 @@ final class Reconciler {
         if (!flow.isAligned() && flow.findAwaitedDirection() == null && task.retry == null) {
             alignDirections(flow, task);
         }
+        if (flow.getState() == FlowState.REFUSED && flow.findAwaitedDirection() == null) {
+            flow.getDirections().forEach(this::withdrawUnknownPaths);
+        }
         if (flow.isCompliant()) {
             task.compliantSinceNs = nowNs;
             task.hasLostUpdateToRequest = false;
@@ -109,6 +112,16 @@ final class Reconciler {
             return false;
         }
         return true;
+    }
+
+    /** No update is going to replace them, and they hold capacity that the flow's record does not show. */
+    private void withdrawUnknownPaths(Flow direction) {
+        FlowTask task = FlowTask.of(direction);
+        if (task.hasUnknownPath) {
+            task.hasUnknownPath = false;
+            committer.commitPaths(
+                    direction, direction.getSpec(), direction.getPathsRevision(), direction.getPaths(), List.of());
+        }
     }
 
     private void queueFlow(Flow flow, FlowTask task, long nowNs) {

@@ -88,6 +88,9 @@ final class Refusals {
             FlowTask.of(flow).lacksReplacement = true;
             context.schedule.scheduleFlow(flow);
         }
+        if (flow.getDirections().stream().anyMatch(direction -> FlowTask.of(direction).hasUnknownPath)) {
+            context.schedule.scheduleFlow(flow);
+        }
         // Only a retry searches with extended limits, and an unpublished refusal must not wait for a change.
         boolean isFinal = flow.getState() != FlowState.PENDING
                 && (flow.getCause() == ChangeCause.RETRY || !refused.hasReachedLimit());

@@ -94,6 +94,11 @@ final class Retirer {
             paths.setRefusedByDomain(direction, isRefused);
         }
 
+        if (!direction.isDelegated()) {
+            // An answer does not count, so an ingress cannot make the parent repeat a withdrawal at will.
+            FlowTask.of(direction).hasUnknownPath =
+                    (!isAnswer || keptPaths == null) && hasUnknownInteriorPath(status, listedPaths);
+        }
         if (!isReplaced && livePaths.size() < previousPaths.size()) {
             failures.onPathLost(flow, nowNs);
         } else if (isChanged) {
