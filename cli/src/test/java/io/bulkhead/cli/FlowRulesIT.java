@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Bidirectional and grouped flows in a lab of real processes, whose network has two disjoint paths. */
+/** Bidirectional and grouped flows, and alarms, in a lab of real processes, whose network has two disjoint paths. */
 final class FlowRulesIT {
     private static final String RULES = " --protocol tcp --bandwidth-kbps 64 --max-latency-us 20000 --wait 60s";
     private static final String FORWARD = " --source pmu --destination pdc" + RULES;
@@ -61,6 +61,14 @@ final class FlowRulesIT {
         runApiCommand(0, "flow delete main-a");
         runApiCommand(0, "flow put replies --port 1" + BACKWARD);
         assertThat(listBoundaryLinks("main-b")).containsExactly("lease-e2", "lease-w2");
+    }
+
+    @Test
+    void namesInteriorElementOfAlarm() {
+        runCommand("lab", "fault", "cut", "--links", "west-ring-1", "--directory", lab);
+
+        TestDeployment.waitUntil(
+                "an alarm names the link", () -> runApiCommand(0, "alarm list").contains("(west-ring-1)"));
     }
 
     private List<String> listBoundaryLinks(String flowId) throws IOException {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.BufferedWriter;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,7 +22,6 @@ import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.input.BOMInputStream;
-import org.apache.commons.io.input.ObservableInputStream;
 
 /** Reads and writes files of flows. The name selects the format; a {@code .gz} suffix adds gzip. */
 public final class FlowFiles {
@@ -47,22 +47,23 @@ public final class FlowFiles {
             .build();
 
     /** Rejects an oversized line before it fills the heap. */
-    private static final class LineLengthCheck extends ObservableInputStream.Observer {
+    private static final class LineLengthCheck extends FilterInputStream {
         private int lineBytes;
 
-        @Override
-        public void data(int value) throws IOException {
-            lineBytes = value == '\n' || value == '\r' ? 0 : lineBytes + 1;
-            if (lineBytes > MAX_LINE_BYTES) {
-                throw new IOException("a line exceeds " + (MAX_LINE_BYTES >> 20) + " MiB");
-            }
+        LineLengthCheck(InputStream input) {
+            super(input);
         }
 
         @Override
-        public void data(byte[] buffer, int offset, int length) throws IOException {
-            for (int index = offset; index < offset + length; index++) {
-                data(buffer[index]);
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+            int readCount = super.read(buffer, offset, length);
+            for (int index = offset; index < offset + readCount; index++) {
+                lineBytes = buffer[index] == '\n' || buffer[index] == '\r' ? 0 : lineBytes + 1;
+                if (lineBytes > MAX_LINE_BYTES) {
+                    throw new IOException("a line exceeds " + (MAX_LINE_BYTES >> 20) + " MiB");
+                }
             }
+            return readCount;
         }
     }
 
@@ -89,9 +90,8 @@ public final class FlowFiles {
     }
 
     public static FlowSheet readSheet(InputStream input, Format format) throws IOException {
-        byte[] bytes = BOMInputStream.builder()
-                .setInputStream(new ObservableInputStream(input, new LineLengthCheck()))
-                .get()
+        byte[] bytes = new LineLengthCheck(
+                        BOMInputStream.builder().setInputStream(input).get())
                 .readNBytes(MAX_FILE_BYTES + 1);
         if (bytes.length > MAX_FILE_BYTES) {
             throw new IOException("the content exceeds " + (MAX_FILE_BYTES >> 20) + " MiB");

@@ -170,6 +170,8 @@ class FlowFilesTest {
     @Test
     void namesCauseOfUnreadableSheet() {
         assertThatThrownBy(() -> parseSheet(ROW, Format.CSV)).hasMessageStartingWith("no header");
+        assertThatThrownBy(() -> parseSheet(HEADER + "x".repeat(2 << 20), Format.CSV))
+                .hasMessage("a line exceeds 1 MiB");
         assertThatThrownBy(() -> parseSheet(HEADER.replace("_us", ""), Format.CSV))
                 .hasMessage("line 1: the header lacks column max_latency_us");
         assertThatThrownBy(() -> FlowFiles.readSheet(new ByteArrayInputStream(HEADER.getBytes(UTF_16)), Format.CSV))
