@@ -36,7 +36,7 @@ public record FlowLifeCycle(String url, String token, SSLContext sslContext, Run
         observations.add(flow.getState() + " over " + flow.getPaths().get(0).getDomains());
 
         flows.putFlow("f1", flow.getSpec().bandwidthKbps(512), "\"" + revision + "\"", null, null);
-        flow = flows.listFlows(null, null, null, null, null, null, null, null, null, null).getFlows().get(0);
+        flow = flows.listFlows(null, null, null, null, null, null, null, null, null, null, null).getFlows().get(0);
         observations.add(flow.getState() + " with " + flow.getSpec().getBandwidthKbps());
 
         flows.deleteFlow("f1", null, null);

@@ -92,13 +92,13 @@ paths:
         - $ref: "#/components/parameters/Cursor"
         - {name: state, in: query, schema: {$ref: "#/components/schemas/FlowState"}}
         - {name: reason, in: query, schema: {type: string}, description: A refusal reason.}
-        - {name: health, in: query, schema: {$ref: "#/components/schemas/FlowHealth"}}
         - {name: source, in: query, schema: {type: string}}
         - {name: destination, in: query, schema: {type: string}}
         - {name: domain, in: query, schema: {type: string}, description: "Flows that start in, end in or cross it."}
         - {name: link, in: query, schema: {type: string}, description: Flows with a path over this boundary link.}
         - {name: search, in: query, schema: {type: string}, description: "Part of the ID, source or destination."}
         - $ref: "#/components/parameters/IncludeDeleted"
+        - {name: health, in: query, schema: {$ref: "#/components/schemas/FlowHealth"}}
       responses:
         "200":
           description: One page.
