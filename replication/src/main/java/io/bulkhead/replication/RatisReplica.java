@@ -42,8 +42,6 @@ final class RatisReplica implements Replica {
     /** Several times the writes of the largest reroute, and about a second of work. */
     private static final long BACKLOG_WRITE_COUNT = 500_000;
 
-    /** Switches and other groups fence terms that they have seen, which may be later than those in a backup. */
-    private static final long RESTORE_TERM_INCREMENT = 1_000_000;
 
     /** In election timeouts. */
     private static final int STOP_TIMEOUT_FACTOR = 3;
@@ -231,7 +229,7 @@ final class RatisReplica implements Replica {
     private void runMonitor() {
         try {
             if (directory.isRestored()) {
-                RatisInternals.becomeFollower(division, division.getInfo().getCurrentTerm() + RESTORE_TERM_INCREMENT);
+                RatisInternals.becomeFollower(division, division.getInfo().getCurrentTerm() + LeaderLog.RESTORE_TERM_INCREMENT);
             }
             SnapshotStore snapshots = (SnapshotStore) division.getStateMachine().getStateMachineStorage();
             peerServer.start(

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.protocol.PathSurvey;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_HOPS;
 
 import com.google.common.collect.ImmutableList;
@@ -445,6 +446,10 @@ final class HopTable {
     /** Passes on each hop's leg and number of flows. */
     void visitLoads(ObjIntConsumer<Leg> visitor) {
         hops.values().forEach(installed -> visitor.accept(installed.getLeg(), installed.hop.getFlowCount()));
+    }
+
+    void surveyHops(PathSurvey.Builder survey) {
+        hops.values().forEach(installed -> survey.addHopsBuilder().setHop(installed.hop).setExitPort(installed.getLeg().getExitPort()));
     }
 
     void addHops(Hello.Builder hello) {

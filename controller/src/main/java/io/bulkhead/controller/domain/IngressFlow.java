@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
@@ -193,5 +194,13 @@ final class IngressFlow {
             status.setRefusal(refusal);
         }
         return status.build();
+    }
+
+SurveyedFlow createSurveyedFlow() {
+        SurveyedFlow.Builder surveyed = SurveyedFlow.newBuilder().setRequest(request).setPathsRevision(pathsRevision);
+        for (FlowPath path : paths) {
+            surveyed.addPathsBuilder().setVersion(path.version).setFirstLegId(path.getLeg().getId()).setRouteLabel(path.getRouteLabel()).setBandwidthKbps(path.bandwidthKbps).setExitPort(path.getLeg().getExitPort());
+        }
+        return surveyed.build();
     }
 }

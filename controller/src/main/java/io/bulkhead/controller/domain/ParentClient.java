@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.protocol.PathSurvey;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
 import io.bulkhead.controller.uplink.ParentSession;
@@ -132,6 +133,12 @@ final class ParentClient implements Uplink.Child {
         context.routes.addFailedRoutes(report);
         flows.addStatuses(report);
         plans.addReports(report, true);
+    }
+
+    @Override
+    public void describePaths(PathSurvey.Builder survey) {
+        hops.surveyHops(survey);
+        flows.getFlows().stream().filter(flow -> !flow.hasProvisionalKey()).forEach(flow -> survey.addFlows(flow.createSurveyedFlow()));
     }
 
     private void sendChanges(ParentSession current, long nowNs, boolean hasMoreCommands) {

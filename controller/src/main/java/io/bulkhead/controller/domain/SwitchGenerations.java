@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import java.util.function.LongConsumer;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_GENERATION;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_UNREAD_SWITCHES;
 
@@ -111,14 +112,17 @@ final class SwitchGenerations {
 
     void confirmLeadership(Runnable onConfirmed) {
         if (needsNewGeneration) {
-            appendGeneration(new ArrayList<>(), onConfirmed);
+            appendGeneration(new ArrayList<>(), committed -> {
+dataPlane.setGeneration(committed);
+onConfirmed.run();
+});
         } else {
             log.append(takeWrites(), onConfirmed);
         }
     }
 
-    /** Adds the next generation to {@code batch}, and appends that. The switches get the generation after the commit. */
-    void appendGeneration(List<Write> batch, Runnable onCommitted) {
+    /** Adds the next generation to {@code batch}, and appends that. {@code onCommitted} gives it to the data plane. */
+    void appendGeneration(List<Write> batch, LongConsumer onCommitted) {
         long next = ++generation;
         needsNewGeneration = false;
         batch.addAll(takeWrites());
@@ -126,10 +130,7 @@ final class SwitchGenerations {
                 DOMAIN_TABLE_GENERATION,
                 0,
                 StoredGeneration.newBuilder().setGeneration(next).build()));
-        log.append(batch, () -> {
-            dataPlane.setGeneration(next);
-            onCommitted.run();
-        });
+        log.append(batch, () -> onCommitted.accept(next));
     }
 
     private List<Write> takeWrites() {

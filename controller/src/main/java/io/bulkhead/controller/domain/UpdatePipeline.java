@@ -33,6 +33,7 @@ final class UpdatePipeline {
     private static final int BURST_COUNT = 3;
 
     private static final int MAX_IN_FLIGHT_COUNT = 2;
+private static final long NO_GENERATION = 0;
 
     private static final class Batch {
         final long number;
@@ -234,9 +235,9 @@ final class UpdatePipeline {
         open = new Batch(batch.number + 1);
         isOpenBatchEmpty = true;
         if (batch.writes.isEmpty()) {
-            flushBatch(batch);
-        } else {
-            generations.appendGeneration(batch.writes, () -> flushBatch(batch));
+            flushBatch(batch, NO_GENERATION);
+} else {
+            generations.appendGeneration(batch.writes, generation -> flushBatch(batch, generation));
         }
     }
 
@@ -264,9 +265,12 @@ final class UpdatePipeline {
         });
     }
 
-    private void flushBatch(Batch batch) {
+    private void flushBatch(Batch batch, long generation) {
         lastCommittedBatch = batch.number;
         batch.switchChanges.forEach(Runnable::run);
+if (generation != NO_GENERATION) {
+dataPlane.setGeneration(generation);
+}
         dataPlane.flush(() -> {
             lastConfirmedBatch = batch.number;
             batch.confirmationActions.forEach(Runnable::run);

@@ -1,5 +1,8 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.controller.parent.update.ChildSurveys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
@@ -34,7 +37,10 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     /** Bounds what a child that keeps its connection and applies nothing can make the parent remember. */
     private static final long MAX_LAG_NS = 10_000 * Timing.MS;
 
-    private static final class Peer {
+    /** How long a restored group waits for its last child, before it gives up the paths through that child. */
+private static final long SURVEY_TIMEOUT_NS = 10_000 * Timing.MS;
+
+private static final class Peer {
         final Child child;
         boolean isWelcomed;
         long welcomedNs;
@@ -63,6 +69,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private long warmUpEndNs;
     private boolean hasUnwelcomedPeers;
 
+/** Set from the restore of a backup until the children have described their paths. No session opens meanwhile. */
+private @Nullable ChildSurveys surveys;
+
     ChildSessions(
             ParentContext context,
             UpdateEngine engine,
@@ -81,6 +90,29 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         this.inspector = inspector;
         this.electedNs = electedNs;
         warmUpEndNs = electedNs + environment.getSettings().failoverGraceNs();
+    }
+
+    void startSurvey(ChildSurveys newSurveys) {
+        surveys = newSurveys;
+    }
+
+    /** Returns the surveys, once, when all have arrived or are overdue. The children then connect again. */
+    @Nullable
+    ChildSurveys finishSurvey(long nowNs) {
+        ChildSurveys finished = surveys;
+        if (finished == null || (!finished.isComplete() && nowNs - electedNs < SURVEY_TIMEOUT_NS)) {
+            return null;
+        }
+        surveys = null;
+        List.copyOf(peers.keySet()).forEach(connection -> connection.close("the survey after a restore has ended"));
+        peers.clear();
+        warmUpEndNs = nowNs + environment.getSettings().failoverGraceNs();
+        for (Child child : children.getAll()) {
+            child.setSessionLostNs(nowNs);
+            // An adopted path lacks its latency and its SRLGs.
+            inspector.onChildReleased(child);
+        }
+        return finished;
     }
 
     @Override
@@ -158,7 +190,12 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             connection.close("unexpected Hello of term " + hello.getChildTerm());
             return;
         }
-        endSession(child, "term " + hello.getChildTerm() + " replaces it");
+        if (surveys != null) {
+peer.hasSaidHello = true;
+surveys.addHello(child, hello);
+return;
+}
+endSession(child, "term " + hello.getChildTerm() + " replaces it");
         long nowNs = environment.getTimeNs();
         Session session = new Session(connection, hello.getChildTerm(), peer.welcomedNs, nowNs);
         peer.hasSaidHello = true;
@@ -202,7 +239,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     /** Returns whether a new leader should still wait for its children, rather than plan around them. */
     boolean isWarmingUp(long nowNs) {
-        return nowNs < warmUpEndNs && children.getAll().stream().anyMatch(child -> child.getSession() == null);
+        return surveys != null || (nowNs < warmUpEndNs && children.getAll().stream().anyMatch(child -> child.getSession() == null));
     }
 
     void checkLags(Deadlines deadlines, long nowNs) {
@@ -234,7 +271,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         if (!peer.isWelcomed && peer.child.welcomeLimit.tryAcquire(nowNs)) {
             peer.isWelcomed = true;
             peer.welcomedNs = nowNs;
-            Welcome welcome = Welcome.newBuilder()
+            Welcome welcome = Welcome.newBuilder().setRequestsSurvey(surveys != null)
                     .setParentTerm(environment.getLog().getTerm())
                     .build();
             connection.send(ParentMessage.newBuilder().setWelcome(welcome).build());

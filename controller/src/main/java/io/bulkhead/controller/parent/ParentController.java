@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.controller.parent.update.ChildSurveys;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
@@ -155,6 +156,23 @@ public final class ParentController implements Controller {
                         reports)
                 : null;
         restoreFlows(store, nowNs);
+        if (counters.isRestored(environment.getLog().getTerm())) {
+            counters.skipLostKeys(environment.getWallTimeMs());
+            childSessions.startSurvey(new ChildSurveys(context));
+        } else {
+            counters.markCurrent(environment.getLog().getTerm());
+        }
+    }
+
+    private void adoptSurveyedPaths(long nowNs) {
+        ChildSurveys surveys = childSessions.finishSurvey(nowNs);
+        if (surveys != null) {
+            if (region != null) {
+                region.adoptInheritance(surveys, nowNs);
+            }
+            engine.adoptPaths(surveys, nowNs);
+            context.counters().markCurrent(context.environment().getLog().getTerm());
+        }
     }
 
     private void restoreFlows(StoreContents store, long nowNs) {
@@ -201,7 +219,8 @@ public final class ParentController implements Controller {
             timeoutsCheckedNs = nowNs;
             checkTimeouts(nowNs);
         }
-        context.network().applyClaims(nowNs);
+        adoptSurveyedPaths(nowNs);
+context.network().applyClaims(nowNs);
         if (region != null) {
             region.applyCommands(nowNs);
         }

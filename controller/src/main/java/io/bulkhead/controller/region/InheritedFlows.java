@@ -1,5 +1,13 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.bulkhead.controller.parent.update.ChildSurveys;
+import io.bulkhead.model.FlowSpec;
+import java.util.LinkedHashSet;
+import io.bulkhead.protocol.PathSurvey;
+import java.util.Set;
+import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -250,6 +258,40 @@ final class InheritedFlows implements RouteTable.Listener {
                         createStatus(flow).setUnconfirmed(!isSettled).build();
                 getInherited(flow).reportedStatus = status;
                 report.addStatus(status);
+            }
+        }
+    }
+
+    void surveyFlows(PathSurvey.Builder survey) {
+        for (Child child : context.children().getAll()) {
+            for (Flow flow : child.ingressFlows) {
+                SurveyedFlow.Builder surveyed = survey.addFlowsBuilder().setPathsRevision(flow.getPathsRevision());
+                surveyed.getRequestBuilder().setFlowKey(flow.key).setRevision(flow.getRevision()).setSpec(flow.getSpec()).setDestinationIp(flow.destination.getIp()).setReverse(flow.isReverse());
+                for (Path path : flow.getPaths()) {
+                    surveyed.addPathsBuilder().setVersion(path.version).setFirstLegId(path.getRecord().getFirstLegId()).setRouteLabel(path.getRecord().getRoute().getLabel()).setBandwidthKbps(path.bandwidthKbps);
+                }
+            }
+        }
+    }
+
+    /** Takes the requests that the children have. The parent's next synchronization removes any that it does not know. */
+    void adoptRequests(ChildSurveys surveys) {
+        // A lying child could otherwise take the key of another child's flow.
+        Multiset<Long> claimedKeys = HashMultiset.create();
+        context.children().getAll().forEach(child -> surveys.listFlows(child).forEach(flow -> claimedKeys.add(flow.getRequest().getFlowKey())));
+        for (Child child : context.children().getAll()) {
+            Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
+            for (SurveyedFlow surveyed : surveys.listFlows(child)) {
+                Ingress request = surveyed.getRequest();
+                Flow flow = claimedKeys.count(request.getFlowKey()) == 1 ? findOrCreateFlow(request) : flows.findByKey(request.getFlowKey());
+                absentFlows.remove(flow);
+                if (flow != null && flow.source.getDomain() == child.number && !flow.isDeleteRequested() && request.getRevision() > flow.getRevision()) {
+                    FlowSpec spec = request.getSpec();
+                    adoptRequest(flow, request.toBuilder().setEpoch(0).setDelegated(!spec.getBidirectional() && spec.getDiversityGroup().isEmpty()).build());
+                }
+            }
+            if (surveys.hasAllFlows(child)) {
+                absentFlows.stream().filter(flow -> flow.getPathsRevision() != 0).forEach(flow -> removeFlow(flow.key));
             }
         }
     }

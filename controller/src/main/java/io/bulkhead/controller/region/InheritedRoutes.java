@@ -1,5 +1,7 @@
 package io.bulkhead.controller.region;
 
+import com.google.common.collect.Iterables;
+import java.util.function.ObjIntConsumer;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
@@ -80,18 +82,26 @@ final class InheritedRoutes implements RouteTable.Listener {
             }
             Route route = applyRoute(hops.subList(start, end), nowNs);
             if (route != null) {
-                context.batch()
-                        .put(
-                                LogBatch.INHERITED_ROUTE_TABLE,
-                                route.label,
-                                InheritedRouteRecord.newBuilder()
-                                        .setRoute(route.record)
-                                        .setRateKbps(route.getRateKbps())
-                                        .build());
-                changedRoutes.add(route);
+                logRoute(route);
+changedRoutes.add(route);
             }
         }
         return changedRoutes;
+    }
+
+    void adoptRoute(InheritedRouteRecord traced, long nowNs) {
+        RouteRecord record = traced.getRoute();
+        Route route = findRoute(record.getLabel());
+        if (route == null) {
+            route = addRoute(record, RegionLeg.splitRoute(context.topology(), record), traced.getRateKbps(), false, nowNs);
+        } else {
+            context.engine().requests.setInheritedRate(route, traced.getRateKbps(), false);
+        }
+        logRoute(route);
+    }
+
+    private void logRoute(Route route) {
+        context.batch().put(LogBatch.INHERITED_ROUTE_TABLE, route.label, InheritedRouteRecord.newBuilder().setRoute(route.record).setRateKbps(route.getRateKbps()).build());
     }
 
     private static boolean continuesRoute(Hop first, Hop next) {
@@ -184,10 +194,16 @@ final class InheritedRoutes implements RouteTable.Listener {
     }
 
     void addHops(Hello.Builder hello) {
+        visitHops((hop, exitPort) -> hello.addHops(hop));
+        entries.values().stream().map(Entry::route).filter(Route::isFailed).forEach(route -> report.addFailedRoute(route.label));
+    }
+
+    /** Passes on each hop with its exit port. */
+    void visitHops(ObjIntConsumer<Hop.Builder> visitor) {
         for (Entry entry : entries.values()) {
             Route route = entry.route();
             for (RegionLeg leg : entry.legs()) {
-                Hop.Builder hop = hello.addHopsBuilder()
+                Hop.Builder hop = Hop.newBuilder()
                         .setRouteLabel(route.label)
                         .setEntryPort(getEntryPort(leg))
                         .setLegId(leg.id())
@@ -196,11 +212,9 @@ final class InheritedRoutes implements RouteTable.Listener {
                         .setRateKbps(route.getRateKbps());
                 if (endsAtEndpoint(leg)) {
                     hop.setEndpoint(route.record.getEndpoint());
-                }
-            }
-            if (route.isFailed()) {
-                report.addFailedRoute(route.label);
-            }
+}
+visitor.accept(hop, endsAtEndpoint(leg) ? Route.NO_PORT : Iterables.getLast(leg.route().getLinksList()) >> 1);
+}
         }
     }
 }

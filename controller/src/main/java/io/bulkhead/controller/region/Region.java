@@ -1,5 +1,7 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.controller.parent.update.ChildSurveys;
+import io.bulkhead.protocol.PathSurvey;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
@@ -214,6 +216,18 @@ public final class Region implements Uplink.Child {
         operationRelay.addDrainedLegs(true, nowNs);
         findingRelay.addFindings(true, nowNs);
         hello.setReport(report.takeReport());
+    }
+
+    @Override
+    public void describePaths(PathSurvey.Builder survey) {
+        routes.visitHops((hop, exitPort) -> survey.addHopsBuilder().setHop(hop).setExitPort(exitPort));
+        flows.surveyFlows(survey);
+    }
+
+    /** Rebuilds the routes and requests that the parent sent after this region's backup. */
+    public void adoptInheritance(ChildSurveys surveys, long nowNs) {
+        surveys.traceInheritedRoutes().forEach(route -> routes.adoptRoute(route, nowNs));
+        flows.adoptRequests(surveys);
     }
 
     public void collectMetrics(ObjDoubleConsumer<String> collector) {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.uplink;
 
+import io.bulkhead.protocol.Welcome;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
@@ -36,6 +37,7 @@ public final class ParentSession {
 
     final Connection<ChildMessage> connection;
     final long parentTerm;
+final boolean requestsSurvey;
     State state = State.WELCOMED;
     long reportedAtNs;
     long receivedSequence;
@@ -46,9 +48,10 @@ public final class ParentSession {
     private long reportedSequence;
     private boolean isAcknowledgementAwaited;
 
-    ParentSession(Connection<ChildMessage> connection, long parentTerm) {
+    ParentSession(Connection<ChildMessage> connection, Welcome welcome) {
         this.connection = connection;
-        this.parentTerm = parentTerm;
+        parentTerm = welcome.getParentTerm();
+requestsSurvey = welcome.getRequestsSurvey();
     }
 
     /** Returns the Commands to apply. The caller removes each, and passes it to {@link #addPending}. */

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.uplink;
 
+import io.bulkhead.protocol.PathSurvey;
+import io.bulkhead.protocol.Welcome;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.uplink.ParentSession.State;
@@ -26,7 +28,9 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         /** Adds the hops and the report. */
         void describeState(Hello.Builder hello, long nowNs);
 
-        default void onCommandsReceived(Commands commands) {}
+        void describePaths(PathSurvey.Builder survey);
+
+default void onCommandsReceived(Commands commands) {}
 
         /** The session's holds end with it. */
         void onSessionEnded();
@@ -59,7 +63,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     public void onMessage(Connection<ChildMessage> connection, ParentMessage message) {
         ParentSession open = findOpenSession();
         if (message.hasWelcome()) {
-            startSession(connection, message.getWelcome().getParentTerm());
+            startSession(connection, message.getWelcome());
         } else if (message.hasCommands() && open != null && open.connection.equals(connection)) {
             queueCommands(open, message.getCommands());
         }
@@ -73,7 +77,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         }
     }
 
-    private void startSession(Connection<ChildMessage> connection, long parentTerm) {
+    private void startSession(Connection<ChildMessage> connection, Welcome welcome) {
+long parentTerm = welcome.getParentTerm();
         if (parentTerm < highestParentTerm) {
             LOGGER.info("Ignoring a Welcome with parent_term {}, below {}", parentTerm, highestParentTerm);
             return;
@@ -84,7 +89,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
             previous.connection.close("replaced by a session with parent_term " + parentTerm);
         }
         highestParentTerm = parentTerm;
-        session = new ParentSession(connection, parentTerm);
+        session = new ParentSession(connection, welcome);
     }
 
     private void endSession() {
@@ -132,6 +137,9 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());
         child.describeState(hello, nowNs);
+if (current.requestsSurvey) {
+child.describePaths(hello.getSurveyBuilder());
+}
         hello.getReportBuilder().setReceivedSequence(0);
         current.connection.send(ChildMessage.newBuilder().setHello(hello).build());
         LOGGER.info("Opened a session with parent term {}", current.parentTerm);

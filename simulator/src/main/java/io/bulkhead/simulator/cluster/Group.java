@@ -150,6 +150,12 @@ public final class Group {
         }
     }
 
+    /** As {@link #loseDisks} with the last backup, which the operator restores, so that the term rises. */
+    public void restoreBackup(long durationNs) {
+        backup.raiseTermForRestore();
+        loseDisks(true, durationNs);
+    }
+
     /** Lets the leader run only briefly between stalls, for {@code durationNs}. */
     public void slowDown(long durationNs) {
         if (leader == null) {

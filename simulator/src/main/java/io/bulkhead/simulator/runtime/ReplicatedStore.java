@@ -58,7 +58,11 @@ public final class ReplicatedStore {
         return copy;
     }
 
-    public StoreContents copyContents() {
+    public void raiseTermForRestore() {
+lastTerm += LeaderLog.RESTORE_TERM_INCREMENT;
+}
+
+public StoreContents copyContents() {
         ReplicatedStore copy = copyDisk();
         return table -> copy.tables.getOrDefault(table, Long2ObjectMaps.emptyMap());
     }

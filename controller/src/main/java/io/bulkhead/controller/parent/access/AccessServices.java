@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.access;
 
+import io.bulkhead.replication.LeaderLog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import io.bulkhead.controller.Environment;
@@ -45,8 +46,6 @@ public final class AccessServices {
                     + " minutes have reached their size limit")
             .build();
 
-    /** A restore from a backup raises the term by at least this much. */
-    private static final long RESTORE_TERM_INCREMENT = 1_000_000;
 
     private final Environment environment;
     private final Supplier<List<Alarm>> conditionSupplier;
@@ -94,7 +93,7 @@ public final class AccessServices {
                 .parseValue(UInt64Value.parser(), stored)
                 .getValue();
         long term = environment.getLog().getTerm();
-        if (term - storedTerm < RESTORE_TERM_INCREMENT) {
+        if (term - storedTerm < LeaderLog.RESTORE_TERM_INCREMENT) {
             return storedTerm;
         }
         writer.accept(AccessTable.RESTORE_TERM.createWrite(0, UInt64Value.of(term)));

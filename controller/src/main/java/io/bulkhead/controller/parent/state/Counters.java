@@ -1,5 +1,8 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.replication.LeaderLog;
+import com.google.common.primitives.Longs;
+import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ParentCounters;
@@ -8,7 +11,9 @@ import io.bulkhead.routing.BoundaryTopology;
 
 /** Issues the parent's identifiers. A value must not leave the parent before the step that issued it is committed. */
 public final class Counters {
-    private final ParentCounters.Builder values;
+    private static final long MAX_LOST_COUNT = 1L << 36;
+
+private final ParentCounters.Builder values;
     private ParentCounters logged;
     private final long versionBits;
     private final int minLabel;
@@ -29,6 +34,25 @@ public final class Counters {
     /** A route keeps its label in every tier below. So each tier takes three quarters of the labels that are left. */
     private static int getMinLabel(int depth) {
         return DataPlane.MAX_LABEL + 1 - ((DataPlane.MAX_LABEL + 1 - DataPlane.MIN_LABEL) >> (2 * depth));
+    }
+
+    /** Returns whether {@code term} continues from a backup, until {@link #markCurrent}. */
+    public boolean isRestored(long term) {
+        return term - values.getCurrentTerm() >= LeaderLog.RESTORE_TERM_INCREMENT;
+    }
+
+    public void markCurrent(long term) {
+        values.setCurrentTerm(term);
+    }
+
+    /** Skips the keys and versions that were issued after a backup, also after an earlier restore of it. */
+    public void skipLostKeys(long wallTimeMs) {
+        values.setKey(Math.max(values.getKey() + MAX_LOST_COUNT, TimeUnit.MILLISECONDS.toMicros(wallTimeMs)));
+    }
+
+    /** Skips the revisions up to {@code claimedRevision}, which a lying child may have chosen. */
+    public void skipLostRevisions(long claimedRevision) {
+        values.setRevision(Longs.constrainToRange(claimedRevision, values.getRevision(), values.getRevision() + MAX_LOST_COUNT));
     }
 
     int getLabelCount() {

@@ -89,6 +89,11 @@ public final class UpdateEngine {
         }
     }
 
+    /** Requires that no child has a session. */
+    public void adoptPaths(ChildSurveys surveys, long nowNs) {
+        new PathAdopter(context, surveys).adoptPaths(nowNs);
+    }
+
     public void onSessionOpened(Child child, Session session, Hello hello, long nowNs) {
         synchronizer.synchronize(child, session, hello, nowNs);
         failureReports.repeatQueries(child);

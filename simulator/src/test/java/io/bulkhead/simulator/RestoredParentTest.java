@@ -1,0 +1,127 @@
+package io.bulkhead.simulator;
+
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.bulkhead.model.Diversity;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.simulator.cluster.Group;
+import java.util.List;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import io.bulkhead.model.network.Network;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.Set;
+import com.google.common.base.Splitter;
+import org.junit.jupiter.api.Test;
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.simulator.cluster.Cluster;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Packet;
+
+/** The top group or a region returns to a backup from before a cut. */
+class RestoredParentTest {
+    private final Scheduler scheduler = new Scheduler(1, null);
+    private final Fabric fabric = new Fabric(scheduler, TestNetworks.createBranches(WIDE_KBPS, WIDE_KBPS));
+    private final List<String> outcomes = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource({
+        "parent, ''",
+        "parent, a=west b=west c=east d=east e=east",
+        "west, a=west b=west c=east d=east e=east",
+        "east, a=west b=west c=east d=east e=east",
+        "ends, a=ends e=ends b=middle c=middle d=middle",
+        "middle, a=ends e=ends b=middle c=middle d=middle",
+        "most, a=most b=most c=most e=most",
+        "outer, a=inner c=inner inner=outer e=outer",
+        "inner, a=inner c=inner inner=outer e=outer"
+    })
+    void flowsThatMovedSinceTheBackupStay(String groupId, String regions) {
+        Cluster cluster = startCluster(regions);
+        List<FlowSpec> flows = new ArrayList<>(List.of(
+                createFlow(1).build(),
+                createFlow(2).setBidirectional(true).setPriority(7).build(),
+                createFlow(3).setSource(getEndpointId("a", 1)).setDestination(getEndpointId("e", 0)).addDiversity(Diversity.LINK).build()));
+        putFlows(cluster, flows);
+        cluster.getGroup(groupId).saveBackup();
+        fabric.setLinkCut(fabric.getNetwork().getSrlgLinks("b").get(0).id(), true, 0);
+        if (!groupId.equals(Network.PARENT_GROUP)) {
+            flows.add(createFlow(4).build());
+            flows.add(createFlow(5).setDestination(getEndpointId("a", 1)).build());
+        }
+        putFlows(cluster, flows);
+        List<List<PathRecord>> paths = flows.stream().map(flow -> getRecord(cluster, flow).getPathsList()).toList();
+
+        restoreWithTraffic(cluster.getGroup(groupId), flows);
+
+        assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);
+        assertThat(flows).map(flow -> getRecord(cluster, flow).getPathsList()).isEqualTo(paths);
+    }
+
+    @Test
+    void networkReturnsToTheRequestsOfTheBackup() {
+        Cluster cluster = startCluster("");
+        List<FlowSpec> flows = List.of(createFlow(1).build(), createFlow(2).setDestination(getEndpointId("a", 1)).build());
+        putFlows(cluster, flows);
+        cluster.getGroup(Network.PARENT_GROUP).saveBackup();
+        putFlows(cluster, Lists.transform(flows, flow -> flow.toBuilder().setBandwidthKbps(2_000).addExcludeDomains("b").build()));
+        FlowSpec later = createFlow(3).build();
+        putFlows(cluster, List.of(later));
+        long lastVersion = getRecord(cluster, later).getPaths(0).getVersion();
+
+        restoreWithTraffic(cluster.getGroup(Network.PARENT_GROUP), flows);
+
+        assertThat(fabric.walkTables(FlowKey.of(later), false)).isNull();
+        for (FlowSpec flow : flows) {
+            FlowRecord record = getRecord(cluster, flow);
+            assertThat(record.getState()).isEqualTo(FlowState.INSTALLED);
+            assertThat(record.getSpec()).isEqualTo(flow);
+            assertThat(record.getPaths(0).getBandwidthKbps()).isEqualTo(flow.getBandwidthKbps());
+            assertThat(record.getPaths(0).getVersion()).isGreaterThan(lastVersion);
+        }
+    }
+
+    private Cluster startCluster(String regions) {
+        Map<String, String> regionIds = Splitter.on(' ').omitEmptyStrings().withKeyValueSeparator('=').split(regions);
+        Cluster cluster = new Cluster(scheduler, fabric, regionIds, DomainWrapper.NONE, ParentMode.MODEL);
+        scheduler.runFor(5 * SECOND_NS);
+        return cluster;
+    }
+
+    private void putFlows(Cluster cluster, List<FlowSpec> flows) {
+        flows.forEach(cluster.getOperator()::putFlow);
+        scheduler.runFor(5 * SECOND_NS);
+    }
+
+    private void restoreWithTraffic(Group group, List<FlowSpec> flows) {
+        group.restoreBackup(SECOND_NS);
+        for (int count = 0; count < 1_000; count++) {
+            flows.stream()
+                    .flatMap(flow -> FlowKey.listKeys(flow).stream())
+                    .forEach(key -> fabric.sendPacket(key, (wires, outcome) -> outcomes.add(outcome)));
+            scheduler.runFor(10 * MILLISECOND_NS);
+        }
+        assertThat(Set.copyOf(outcomes)).containsOnly(Packet.DELIVERED);
+    }
+
+    private static FlowRecord getRecord(Cluster cluster, FlowSpec flow) {
+        return Objects.requireNonNull(cluster.getOperator().findRecord(flow.getId()));
+    }
+
+    private static FlowSpec.Builder createFlow(int port) {
+        return TestNetworks.createFlow(port, 1_000).toBuilder();
+    }
+}
