@@ -42,7 +42,6 @@ final class RatisReplica implements Replica {
     /** Several times the writes of the largest reroute, and about a second of work. */
     private static final long BACKLOG_WRITE_COUNT = 500_000;
 
-
     /** In election timeouts. */
     private static final int STOP_TIMEOUT_FACTOR = 3;
 
@@ -229,7 +228,8 @@ final class RatisReplica implements Replica {
     private void runMonitor() {
         try {
             if (directory.isRestored()) {
-                RatisInternals.becomeFollower(division, division.getInfo().getCurrentTerm() + LeaderLog.RESTORE_TERM_INCREMENT);
+                RatisInternals.becomeFollower(
+                        division, division.getInfo().getCurrentTerm() + LeaderLog.RESTORE_TERM_INCREMENT);
             }
             SnapshotStore snapshots = (SnapshotStore) division.getStateMachine().getStateMachineStorage();
             peerServer.start(

@@ -87,6 +87,22 @@ class LostStateTest {
     }
 
     @Test
+    void domainNoticesThatItsDisksLackOneIngressEntry() {
+        Simulation simulation = Simulation.start(scheduler, createLadder(), DomainWrapper.NONE);
+        scheduler.runFor(5 * SECOND_NS);
+        simulation.cluster().getGroup("a").saveBackup();
+        FlowSpec flow = createLocalFlow(1, 1, 0, 100).toBuilder()
+                .setDestination(getEndpointId("b", 0))
+                .build();
+        installFlow(simulation, flow);
+        long version = simulation.checker().findActivePath(flow).version();
+
+        loseDisks(simulation, "a", true);
+
+        assertThat(simulation.checker().findActivePath(flow).version()).isEqualTo(version);
+    }
+
+    @Test
     void domainReusesNoPathVersion() {
         Simulation simulation = Simulation.start(scheduler, createLadder(), DomainWrapper.NONE);
         List<Long> versions = new ArrayList<>();

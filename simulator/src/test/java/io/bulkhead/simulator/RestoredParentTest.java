@@ -1,35 +1,35 @@
 package io.bulkhead.simulator;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.bulkhead.model.Diversity;
-import io.bulkhead.simulator.cluster.DomainWrapper;
-import io.bulkhead.simulator.network.Fabric;
-import io.bulkhead.protocol.FlowRecord;
-import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowState;
-import io.bulkhead.simulator.cluster.Group;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
-import io.bulkhead.model.network.Network;
-import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.bulkhead.simulator.cluster.ParentMode;
-import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.simulator.runtime.Scheduler;
-import java.util.Set;
-import com.google.common.base.Splitter;
-import org.junit.jupiter.api.Test;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import io.bulkhead.model.Diversity;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.cluster.Cluster;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Packet;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The top group or a region returns to a backup from before a cut. */
 class RestoredParentTest {
@@ -54,7 +54,11 @@ class RestoredParentTest {
         List<FlowSpec> flows = new ArrayList<>(List.of(
                 createFlow(1).build(),
                 createFlow(2).setBidirectional(true).setPriority(7).build(),
-                createFlow(3).setSource(getEndpointId("a", 1)).setDestination(getEndpointId("e", 0)).addDiversity(Diversity.LINK).build()));
+                createFlow(3)
+                        .setSource(getEndpointId("a", 1))
+                        .setDestination(getEndpointId("e", 0))
+                        .addDiversity(Diversity.LINK)
+                        .build()));
         putFlows(cluster, flows);
         cluster.getGroup(groupId).saveBackup();
         fabric.setLinkCut(fabric.getNetwork().getSrlgLinks("b").get(0).id(), true, 0);
@@ -63,7 +67,9 @@ class RestoredParentTest {
             flows.add(createFlow(5).setDestination(getEndpointId("a", 1)).build());
         }
         putFlows(cluster, flows);
-        List<List<PathRecord>> paths = flows.stream().map(flow -> getRecord(cluster, flow).getPathsList()).toList();
+        List<List<PathRecord>> paths = flows.stream()
+                .map(flow -> getRecord(cluster, flow).getPathsList())
+                .toList();
 
         restoreWithTraffic(cluster.getGroup(groupId), flows);
 
@@ -74,10 +80,19 @@ class RestoredParentTest {
     @Test
     void networkReturnsToTheRequestsOfTheBackup() {
         Cluster cluster = startCluster("");
-        List<FlowSpec> flows = List.of(createFlow(1).build(), createFlow(2).setDestination(getEndpointId("a", 1)).build());
+        List<FlowSpec> flows = List.of(
+                createFlow(1).build(),
+                createFlow(2).setDestination(getEndpointId("a", 1)).build());
         putFlows(cluster, flows);
         cluster.getGroup(Network.PARENT_GROUP).saveBackup();
-        putFlows(cluster, Lists.transform(flows, flow -> flow.toBuilder().setBandwidthKbps(2_000).addExcludeDomains("b").build()));
+        putFlows(
+                cluster,
+                Lists.transform(
+                        flows,
+                        flow -> flow.toBuilder()
+                                .setBandwidthKbps(2_000)
+                                .addExcludeDomains("b")
+                                .build()));
         FlowSpec later = createFlow(3).build();
         putFlows(cluster, List.of(later));
         long lastVersion = getRecord(cluster, later).getPaths(0).getVersion();
@@ -95,7 +110,8 @@ class RestoredParentTest {
     }
 
     private Cluster startCluster(String regions) {
-        Map<String, String> regionIds = Splitter.on(' ').omitEmptyStrings().withKeyValueSeparator('=').split(regions);
+        Map<String, String> regionIds =
+                Splitter.on(' ').omitEmptyStrings().withKeyValueSeparator('=').split(regions);
         Cluster cluster = new Cluster(scheduler, fabric, regionIds, DomainWrapper.NONE, ParentMode.MODEL);
         scheduler.runFor(5 * SECOND_NS);
         return cluster;

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.protocol.PathSurvey;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_HOPS;
 
 import com.google.common.collect.ImmutableList;
@@ -12,6 +11,7 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import io.bulkhead.routing.Leg;
@@ -449,7 +449,10 @@ final class HopTable {
     }
 
     void surveyHops(PathSurvey.Builder survey) {
-        hops.values().forEach(installed -> survey.addHopsBuilder().setHop(installed.hop).setExitPort(installed.getLeg().getExitPort()));
+        hops.values()
+                .forEach(installed -> survey.addHopsBuilder()
+                        .setHop(installed.hop)
+                        .setExitPort(installed.getLeg().getExitPort()));
     }
 
     void addHops(Hello.Builder hello) {

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
@@ -8,6 +7,7 @@ import io.bulkhead.openflow.DataPlane.FlowMatch;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
+import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.routing.Reservation;
 import java.util.ArrayList;
 import java.util.List;
@@ -196,10 +196,16 @@ final class IngressFlow {
         return status.build();
     }
 
-SurveyedFlow createSurveyedFlow() {
-        SurveyedFlow.Builder surveyed = SurveyedFlow.newBuilder().setRequest(request).setPathsRevision(pathsRevision);
+    SurveyedFlow createSurveyedFlow() {
+        SurveyedFlow.Builder surveyed =
+                SurveyedFlow.newBuilder().setRequest(request).setPathsRevision(pathsRevision);
         for (FlowPath path : paths) {
-            surveyed.addPathsBuilder().setVersion(path.version).setFirstLegId(path.getLeg().getId()).setRouteLabel(path.getRouteLabel()).setBandwidthKbps(path.bandwidthKbps).setExitPort(path.getLeg().getExitPort());
+            surveyed.addPathsBuilder()
+                    .setVersion(path.version)
+                    .setFirstLegId(path.getLeg().getId())
+                    .setRouteLabel(path.getRouteLabel())
+                    .setBandwidthKbps(path.bandwidthKbps)
+                    .setExitPort(path.getLeg().getExitPort());
         }
         return surveyed.build();
     }

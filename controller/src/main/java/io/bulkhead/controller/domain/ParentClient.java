@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.protocol.PathSurvey;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
 import io.bulkhead.controller.uplink.ParentSession;
@@ -8,6 +7,7 @@ import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
 import java.util.Objects;
@@ -138,7 +138,9 @@ final class ParentClient implements Uplink.Child {
     @Override
     public void describePaths(PathSurvey.Builder survey) {
         hops.surveyHops(survey);
-        flows.getFlows().stream().filter(flow -> !flow.hasProvisionalKey()).forEach(flow -> survey.addFlows(flow.createSurveyedFlow()));
+        flows.getFlows().stream()
+                .filter(flow -> !flow.hasProvisionalKey())
+                .forEach(flow -> survey.addFlows(flow.createSurveyedFlow()));
     }
 
     private void sendChanges(ParentSession current, long nowNs, boolean hasMoreCommands) {

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import java.util.function.LongConsumer;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_GENERATION;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_UNREAD_SWITCHES;
 
@@ -16,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,9 +113,9 @@ final class SwitchGenerations {
     void confirmLeadership(Runnable onConfirmed) {
         if (needsNewGeneration) {
             appendGeneration(new ArrayList<>(), committed -> {
-dataPlane.setGeneration(committed);
-onConfirmed.run();
-});
+                dataPlane.setGeneration(committed);
+                onConfirmed.run();
+            });
         } else {
             log.append(takeWrites(), onConfirmed);
         }

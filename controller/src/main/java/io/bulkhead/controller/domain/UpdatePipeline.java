@@ -33,7 +33,7 @@ final class UpdatePipeline {
     private static final int BURST_COUNT = 3;
 
     private static final int MAX_IN_FLIGHT_COUNT = 2;
-private static final long NO_GENERATION = 0;
+    private static final long NO_GENERATION = 0;
 
     private static final class Batch {
         final long number;
@@ -236,7 +236,7 @@ private static final long NO_GENERATION = 0;
         isOpenBatchEmpty = true;
         if (batch.writes.isEmpty()) {
             flushBatch(batch, NO_GENERATION);
-} else {
+        } else {
             generations.appendGeneration(batch.writes, generation -> flushBatch(batch, generation));
         }
     }
@@ -268,9 +268,9 @@ private static final long NO_GENERATION = 0;
     private void flushBatch(Batch batch, long generation) {
         lastCommittedBatch = batch.number;
         batch.switchChanges.forEach(Runnable::run);
-if (generation != NO_GENERATION) {
-dataPlane.setGeneration(generation);
-}
+        if (generation != NO_GENERATION) {
+            dataPlane.setGeneration(generation);
+        }
         dataPlane.flush(() -> {
             lastConfirmedBatch = batch.number;
             batch.confirmationActions.forEach(Runnable::run);

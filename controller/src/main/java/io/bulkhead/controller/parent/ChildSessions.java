@@ -1,8 +1,5 @@
 package io.bulkhead.controller.parent;
 
-import io.bulkhead.controller.parent.update.ChildSurveys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
@@ -15,6 +12,7 @@ import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.contingency.Contingencies;
 import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.ChildSurveys;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.protocol.ChildMessage;
@@ -26,7 +24,9 @@ import io.bulkhead.protocol.Welcome;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +38,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private static final long MAX_LAG_NS = 10_000 * Timing.MS;
 
     /** How long a restored group waits for its last child, before it gives up the paths through that child. */
-private static final long SURVEY_TIMEOUT_NS = 10_000 * Timing.MS;
+    private static final long SURVEY_TIMEOUT_NS = 10_000 * Timing.MS;
 
-private static final class Peer {
+    private static final class Peer {
         final Child child;
         boolean isWelcomed;
         long welcomedNs;
@@ -69,8 +69,8 @@ private static final class Peer {
     private long warmUpEndNs;
     private boolean hasUnwelcomedPeers;
 
-/** Set from the restore of a backup until the children have described their paths. No session opens meanwhile. */
-private @Nullable ChildSurveys surveys;
+    /** Set from the restore of a backup until the children have described their paths. No session opens meanwhile. */
+    private @Nullable ChildSurveys surveys;
 
     ChildSessions(
             ParentContext context,
@@ -191,11 +191,11 @@ private @Nullable ChildSurveys surveys;
             return;
         }
         if (surveys != null) {
-peer.hasSaidHello = true;
-surveys.addHello(child, hello);
-return;
-}
-endSession(child, "term " + hello.getChildTerm() + " replaces it");
+            peer.hasSaidHello = true;
+            surveys.addHello(child, hello);
+            return;
+        }
+        endSession(child, "term " + hello.getChildTerm() + " replaces it");
         long nowNs = environment.getTimeNs();
         Session session = new Session(connection, hello.getChildTerm(), peer.welcomedNs, nowNs);
         peer.hasSaidHello = true;
@@ -239,7 +239,8 @@ endSession(child, "term " + hello.getChildTerm() + " replaces it");
 
     /** Returns whether a new leader should still wait for its children, rather than plan around them. */
     boolean isWarmingUp(long nowNs) {
-        return surveys != null || (nowNs < warmUpEndNs && children.getAll().stream().anyMatch(child -> child.getSession() == null));
+        return surveys != null
+                || (nowNs < warmUpEndNs && children.getAll().stream().anyMatch(child -> child.getSession() == null));
     }
 
     void checkLags(Deadlines deadlines, long nowNs) {
@@ -271,7 +272,8 @@ endSession(child, "term " + hello.getChildTerm() + " replaces it");
         if (!peer.isWelcomed && peer.child.welcomeLimit.tryAcquire(nowNs)) {
             peer.isWelcomed = true;
             peer.welcomedNs = nowNs;
-            Welcome welcome = Welcome.newBuilder().setRequestsSurvey(surveys != null)
+            Welcome welcome = Welcome.newBuilder()
+                    .setRequestsSurvey(surveys != null)
                     .setParentTerm(environment.getLog().getTerm())
                     .build();
             connection.send(ParentMessage.newBuilder().setWelcome(welcome).build());

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent;
 
-import io.bulkhead.controller.parent.update.ChildSurveys;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
@@ -28,6 +27,7 @@ import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.ChildSurveys;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.controller.region.Region;
 import io.bulkhead.controller.region.RegionContext;
@@ -220,7 +220,7 @@ public final class ParentController implements Controller {
             checkTimeouts(nowNs);
         }
         adoptSurveyedPaths(nowNs);
-context.network().applyClaims(nowNs);
+        context.network().applyClaims(nowNs);
         if (region != null) {
             region.applyCommands(nowNs);
         }

@@ -2,12 +2,6 @@ package io.bulkhead.controller.region;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.bulkhead.controller.parent.update.ChildSurveys;
-import io.bulkhead.model.FlowSpec;
-import java.util.LinkedHashSet;
-import io.bulkhead.protocol.PathSurvey;
-import java.util.Set;
-import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -15,7 +9,9 @@ import io.bulkhead.controller.parent.state.InheritedFlow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.update.ChildSurveys;
 import io.bulkhead.controller.parent.update.UpdateEngine;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Ingress;
@@ -24,9 +20,13 @@ import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Inheritance;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.PathSurvey;
+import io.bulkhead.protocol.SurveyedFlow;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -266,9 +266,18 @@ final class InheritedFlows implements RouteTable.Listener {
         for (Child child : context.children().getAll()) {
             for (Flow flow : child.ingressFlows) {
                 SurveyedFlow.Builder surveyed = survey.addFlowsBuilder().setPathsRevision(flow.getPathsRevision());
-                surveyed.getRequestBuilder().setFlowKey(flow.key).setRevision(flow.getRevision()).setSpec(flow.getSpec()).setDestinationIp(flow.destination.getIp()).setReverse(flow.isReverse());
+                surveyed.getRequestBuilder()
+                        .setFlowKey(flow.key)
+                        .setRevision(flow.getRevision())
+                        .setSpec(flow.getSpec())
+                        .setDestinationIp(flow.destination.getIp())
+                        .setReverse(flow.isReverse());
                 for (Path path : flow.getPaths()) {
-                    surveyed.addPathsBuilder().setVersion(path.version).setFirstLegId(path.getRecord().getFirstLegId()).setRouteLabel(path.getRecord().getRoute().getLabel()).setBandwidthKbps(path.bandwidthKbps);
+                    surveyed.addPathsBuilder()
+                            .setVersion(path.version)
+                            .setFirstLegId(path.getRecord().getFirstLegId())
+                            .setRouteLabel(path.getRecord().getRoute().getLabel())
+                            .setBandwidthKbps(path.bandwidthKbps);
                 }
             }
         }
@@ -278,20 +287,36 @@ final class InheritedFlows implements RouteTable.Listener {
     void adoptRequests(ChildSurveys surveys) {
         // A lying child could otherwise take the key of another child's flow.
         Multiset<Long> claimedKeys = HashMultiset.create();
-        context.children().getAll().forEach(child -> surveys.listFlows(child).forEach(flow -> claimedKeys.add(flow.getRequest().getFlowKey())));
+        context.children()
+                .getAll()
+                .forEach(child -> surveys.listFlows(child)
+                        .forEach(flow -> claimedKeys.add(flow.getRequest().getFlowKey())));
         for (Child child : context.children().getAll()) {
             Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
             for (SurveyedFlow surveyed : surveys.listFlows(child)) {
                 Ingress request = surveyed.getRequest();
-                Flow flow = claimedKeys.count(request.getFlowKey()) == 1 ? findOrCreateFlow(request) : flows.findByKey(request.getFlowKey());
+                Flow flow = claimedKeys.count(request.getFlowKey()) == 1
+                        ? findOrCreateFlow(request)
+                        : flows.findByKey(request.getFlowKey());
                 absentFlows.remove(flow);
-                if (flow != null && flow.source.getDomain() == child.number && !flow.isDeleteRequested() && request.getRevision() > flow.getRevision()) {
+                if (flow != null
+                        && flow.source.getDomain() == child.number
+                        && !flow.isDeleteRequested()
+                        && request.getRevision() > flow.getRevision()) {
                     FlowSpec spec = request.getSpec();
-                    adoptRequest(flow, request.toBuilder().setEpoch(0).setDelegated(!spec.getBidirectional() && spec.getDiversityGroup().isEmpty()).build());
+                    adoptRequest(
+                            flow,
+                            request.toBuilder()
+                                    .setEpoch(0)
+                                    .setDelegated(!spec.getBidirectional()
+                                            && spec.getDiversityGroup().isEmpty())
+                                    .build());
                 }
             }
             if (surveys.hasAllFlows(child)) {
-                absentFlows.stream().filter(flow -> flow.getPathsRevision() != 0).forEach(flow -> removeFlow(flow.key));
+                absentFlows.stream()
+                        .filter(flow -> flow.getPathsRevision() != 0)
+                        .forEach(flow -> removeFlow(flow.key));
             }
         }
     }

@@ -1,7 +1,6 @@
 package io.bulkhead.controller.region;
 
 import com.google.common.collect.Iterables;
-import java.util.function.ObjIntConsumer;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
@@ -17,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +83,7 @@ final class InheritedRoutes implements RouteTable.Listener {
             Route route = applyRoute(hops.subList(start, end), nowNs);
             if (route != null) {
                 logRoute(route);
-changedRoutes.add(route);
+                changedRoutes.add(route);
             }
         }
         return changedRoutes;
@@ -93,7 +93,8 @@ changedRoutes.add(route);
         RouteRecord record = traced.getRoute();
         Route route = findRoute(record.getLabel());
         if (route == null) {
-            route = addRoute(record, RegionLeg.splitRoute(context.topology(), record), traced.getRateKbps(), false, nowNs);
+            route = addRoute(
+                    record, RegionLeg.splitRoute(context.topology(), record), traced.getRateKbps(), false, nowNs);
         } else {
             context.engine().requests.setInheritedRate(route, traced.getRateKbps(), false);
         }
@@ -101,7 +102,14 @@ changedRoutes.add(route);
     }
 
     private void logRoute(Route route) {
-        context.batch().put(LogBatch.INHERITED_ROUTE_TABLE, route.label, InheritedRouteRecord.newBuilder().setRoute(route.record).setRateKbps(route.getRateKbps()).build());
+        context.batch()
+                .put(
+                        LogBatch.INHERITED_ROUTE_TABLE,
+                        route.label,
+                        InheritedRouteRecord.newBuilder()
+                                .setRoute(route.record)
+                                .setRateKbps(route.getRateKbps())
+                                .build());
     }
 
     private static boolean continuesRoute(Hop first, Hop next) {
@@ -195,7 +203,10 @@ changedRoutes.add(route);
 
     void addHops(Hello.Builder hello) {
         visitHops((hop, exitPort) -> hello.addHops(hop));
-        entries.values().stream().map(Entry::route).filter(Route::isFailed).forEach(route -> report.addFailedRoute(route.label));
+        entries.values().stream()
+                .map(Entry::route)
+                .filter(Route::isFailed)
+                .forEach(route -> report.addFailedRoute(route.label));
     }
 
     /** Passes on each hop with its exit port. */
@@ -212,9 +223,13 @@ changedRoutes.add(route);
                         .setRateKbps(route.getRateKbps());
                 if (endsAtEndpoint(leg)) {
                     hop.setEndpoint(route.record.getEndpoint());
-}
-visitor.accept(hop, endsAtEndpoint(leg) ? Route.NO_PORT : Iterables.getLast(leg.route().getLinksList()) >> 1);
-}
+                }
+                visitor.accept(
+                        hop,
+                        endsAtEndpoint(leg)
+                                ? Route.NO_PORT
+                                : Iterables.getLast(leg.route().getLinksList()) >> 1);
+            }
         }
     }
 }

@@ -1,7 +1,5 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.controller.parent.update.ChildSurveys;
-import io.bulkhead.protocol.PathSurvey;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
@@ -16,6 +14,7 @@ import io.bulkhead.controller.parent.inspection.PathInspector;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.ChildSurveys;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.protocol.ChildMessage;
@@ -23,6 +22,7 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;

@@ -1,10 +1,10 @@
 package io.bulkhead.controller.uplink;
 
-import io.bulkhead.protocol.Welcome;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Welcome;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -37,7 +37,7 @@ public final class ParentSession {
 
     final Connection<ChildMessage> connection;
     final long parentTerm;
-final boolean requestsSurvey;
+    final boolean requestsSurvey;
     State state = State.WELCOMED;
     long reportedAtNs;
     long receivedSequence;
@@ -51,7 +51,7 @@ final boolean requestsSurvey;
     ParentSession(Connection<ChildMessage> connection, Welcome welcome) {
         this.connection = connection;
         parentTerm = welcome.getParentTerm();
-requestsSurvey = welcome.getRequestsSurvey();
+        requestsSurvey = welcome.getRequestsSurvey();
     }
 
     /** Returns the Commands to apply. The caller removes each, and passes it to {@link #addPending}. */

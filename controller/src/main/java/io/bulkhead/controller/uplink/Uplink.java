@@ -1,7 +1,5 @@
 package io.bulkhead.controller.uplink;
 
-import io.bulkhead.protocol.PathSurvey;
-import io.bulkhead.protocol.Welcome;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.uplink.ParentSession.State;
@@ -10,6 +8,8 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.PathSurvey;
+import io.bulkhead.protocol.Welcome;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +30,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
 
         void describePaths(PathSurvey.Builder survey);
 
-default void onCommandsReceived(Commands commands) {}
+        default void onCommandsReceived(Commands commands) {}
 
         /** The session's holds end with it. */
         void onSessionEnded();
@@ -78,7 +78,7 @@ default void onCommandsReceived(Commands commands) {}
     }
 
     private void startSession(Connection<ChildMessage> connection, Welcome welcome) {
-long parentTerm = welcome.getParentTerm();
+        long parentTerm = welcome.getParentTerm();
         if (parentTerm < highestParentTerm) {
             LOGGER.info("Ignoring a Welcome with parent_term {}, below {}", parentTerm, highestParentTerm);
             return;
@@ -137,9 +137,9 @@ long parentTerm = welcome.getParentTerm();
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());
         child.describeState(hello, nowNs);
-if (current.requestsSurvey) {
-child.describePaths(hello.getSurveyBuilder());
-}
+        if (current.requestsSurvey) {
+            child.describePaths(hello.getSurveyBuilder());
+        }
         hello.getReportBuilder().setReceivedSequence(0);
         current.connection.send(ChildMessage.newBuilder().setHello(hello).build());
         LOGGER.info("Opened a session with parent term {}", current.parentTerm);

@@ -59,10 +59,10 @@ public final class ReplicatedStore {
     }
 
     public void raiseTermForRestore() {
-lastTerm += LeaderLog.RESTORE_TERM_INCREMENT;
-}
+        lastTerm += LeaderLog.RESTORE_TERM_INCREMENT;
+    }
 
-public StoreContents copyContents() {
+    public StoreContents copyContents() {
         ReplicatedStore copy = copyDisk();
         return table -> copy.tables.getOrDefault(table, Long2ObjectMaps.emptyMap());
     }

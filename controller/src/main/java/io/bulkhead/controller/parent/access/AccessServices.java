@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.access;
 
-import io.bulkhead.replication.LeaderLog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import io.bulkhead.controller.Environment;
@@ -14,6 +13,7 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.TokenSet;
+import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import java.util.List;
@@ -45,7 +45,6 @@ public final class AccessServices {
             .setDetail("the replies to the changes of the last " + ReplyCache.RETENTION_MS / 60_000
                     + " minutes have reached their size limit")
             .build();
-
 
     private final Environment environment;
     private final Supplier<List<Alarm>> conditionSupplier;

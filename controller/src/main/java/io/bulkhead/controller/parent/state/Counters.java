@@ -1,19 +1,19 @@
 package io.bulkhead.controller.parent.state;
 
-import io.bulkhead.replication.LeaderLog;
 import com.google.common.primitives.Longs;
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ParentCounters;
+import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
 
 /** Issues the parent's identifiers. A value must not leave the parent before the step that issued it is committed. */
 public final class Counters {
     private static final long MAX_LOST_COUNT = 1L << 36;
+    private static final long MAX_KEYS_PER_MS = 1_000;
 
-private final ParentCounters.Builder values;
+    private final ParentCounters.Builder values;
     private ParentCounters logged;
     private final long versionBits;
     private final int minLabel;
@@ -47,12 +47,13 @@ private final ParentCounters.Builder values;
 
     /** Skips the keys and versions that were issued after a backup, also after an earlier restore of it. */
     public void skipLostKeys(long wallTimeMs) {
-        values.setKey(Math.max(values.getKey() + MAX_LOST_COUNT, TimeUnit.MILLISECONDS.toMicros(wallTimeMs)));
+        values.setKey(Math.max(values.getKey() + MAX_LOST_COUNT, wallTimeMs * MAX_KEYS_PER_MS));
     }
 
     /** Skips the revisions up to {@code claimedRevision}, which a lying child may have chosen. */
     public void skipLostRevisions(long claimedRevision) {
-        values.setRevision(Longs.constrainToRange(claimedRevision, values.getRevision(), values.getRevision() + MAX_LOST_COUNT));
+        values.setRevision(
+                Longs.constrainToRange(claimedRevision, values.getRevision(), values.getRevision() + MAX_LOST_COUNT));
     }
 
     int getLabelCount() {

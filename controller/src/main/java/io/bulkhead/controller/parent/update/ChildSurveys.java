@@ -1,33 +1,33 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowSpecs;
-import io.bulkhead.model.InvalidFieldException;
-import io.bulkhead.protocol.SurveyedFlow;
-import io.bulkhead.protocol.SurveyedHop;
-import io.bulkhead.protocol.SurveyedPath;
-import java.util.ArrayList;
-import io.bulkhead.routing.BoundaryTopology;
-import java.util.Comparator;
-import io.bulkhead.openflow.DataPlane;
-import io.bulkhead.model.EndpointEntry;
-import io.bulkhead.protocol.InheritedRouteRecord;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import com.google.common.collect.Iterables;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.model.QueueClasses;
-import io.bulkhead.protocol.RouteRecord;
-import java.util.TreeMap;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.InvalidFieldException;
+import io.bulkhead.model.QueueClasses;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.InheritedRouteRecord;
+import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.protocol.SurveyedFlow;
+import io.bulkhead.protocol.SurveyedHop;
+import io.bulkhead.protocol.SurveyedPath;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the children of a restored group say that they forward. A route is traced from exit port to exit port, so a child's
@@ -46,7 +46,10 @@ public final class ChildSurveys {
     /** The parts of one route of a region's parent. */
     private static final class Visits {
         final List<RouteRecord> entering = new ArrayList<>();
-        @Nullable RouteRecord prefix;
+
+        @Nullable
+        RouteRecord prefix;
+
         long hopRateKbps;
         long pathsKbps;
     }
@@ -62,7 +65,9 @@ public final class ChildSurveys {
         table.clear();
         for (SurveyedHop surveyed : hello.getSurvey().getHopsList()) {
             Hop hop = surveyed.getHop();
-            if (isRouteLabel(hop.getRouteLabel()) && hop.getRateKbps() > 0 && Integer.compareUnsigned(hop.getQueueClass(), QueueClasses.COUNT) < 0) {
+            if (isRouteLabel(hop.getRouteLabel())
+                    && hop.getRateKbps() > 0
+                    && Integer.compareUnsigned(hop.getQueueClass(), QueueClasses.COUNT) < 0) {
                 table.put(hop.getRouteLabel(), hop.getEntryPort(), surveyed);
             }
         }
@@ -89,8 +94,12 @@ public final class ChildSurveys {
     /** Returns the well-formed flows that start in {@code child}. */
     public List<SurveyedFlow> listFlows(Child child) {
         return hellos.getOrDefault(child.number, Hello.getDefaultInstance()).getSurvey().getFlowsList().stream()
-                .filter(flow -> isEndpointOf(topology.findEndpoint(flow.getRequest().getSpec().getSource()), child.number)
-                        && isValid(flow.getRequest().getSpec()) && flow.getPathsCount() <= MAX_PATH_COUNT
+                .filter(flow -> isEndpointOf(
+                                topology.findEndpoint(
+                                        flow.getRequest().getSpec().getSource()),
+                                child.number)
+                        && isValid(flow.getRequest().getSpec())
+                        && flow.getPathsCount() <= MAX_PATH_COUNT
                         && flow.getPathsList().stream().allMatch(path -> path.getBandwidthKbps() > 0))
                 .toList();
     }
@@ -116,7 +125,9 @@ public final class ChildSurveys {
             return followExit(route, source.number, path.getExitPort());
         }
         SurveyedHop prefix = getHops(source.number).get(route.getLabel(), Route.NO_PORT);
-        return prefix == null ? null : followHop(route.setPrefixId(prefix.getHop().getLegId()), source.number, prefix);
+        return prefix == null
+                ? null
+                : followHop(route.setPrefixId(prefix.getHop().getLegId()), source.number, prefix);
     }
 
     private @Nullable RouteRecord followExit(RouteRecord.Builder route, int domain, int exitPort) {
@@ -129,7 +140,9 @@ public final class ChildSurveys {
             return route.addLinks(link).addLegIds(0).build();
         }
         SurveyedHop hop = getHops(next).get(route.getLabel(), exitPort);
-        return hop == null ? null : followHop(route.addLinks(link).addLegIds(hop.getHop().getLegId()), next, hop);
+        return hop == null
+                ? null
+                : followHop(route.addLinks(link).addLegIds(hop.getHop().getLegId()), next, hop);
     }
 
     private @Nullable RouteRecord followHop(RouteRecord.Builder route, int domain, SurveyedHop surveyed) {
@@ -138,7 +151,9 @@ public final class ChildSurveys {
         if (!hop.hasEndpoint()) {
             return followExit(route, domain, surveyed.getExitPort());
         }
-        return isEndpointOf(topology.findEndpoint(hop.getEndpoint()), domain) ? route.setEndpoint(hop.getEndpoint()).build() : null;
+        return isEndpointOf(topology.findEndpoint(hop.getEndpoint()), domain)
+                ? route.setEndpoint(hop.getEndpoint()).build()
+                : null;
     }
 
     /** Returns the routes of a region's parent, each with all its visits that can be traced. */
@@ -148,11 +163,15 @@ public final class ChildSurveys {
         List<InheritedRouteRecord> routes = new ArrayList<>();
         visitsByLabel.forEach((label, visits) -> {
             if (context.counters().isLabelOfAncestor(label)) {
-                RouteRecord.Builder route = visits.prefix == null ? RouteRecord.newBuilder() : visits.prefix.toBuilder();
+                RouteRecord.Builder route =
+                        visits.prefix == null ? RouteRecord.newBuilder() : visits.prefix.toBuilder();
                 // The visit that ends at the endpoint is the last, and the order of the others is unknown.
                 visits.entering.sort(Comparator.comparing(visit -> Iterables.getLast(visit.getLegIdsList()) != 0));
                 visits.entering.forEach(route::mergeFrom);
-                routes.add(InheritedRouteRecord.newBuilder().setRoute(route).setRateKbps(Math.max(visits.hopRateKbps, visits.pathsKbps)).build());
+                routes.add(InheritedRouteRecord.newBuilder()
+                        .setRoute(route)
+                        .setRateKbps(Math.max(visits.hopRateKbps, visits.pathsKbps))
+                        .build());
             }
         });
         return routes;
@@ -173,7 +192,10 @@ public final class ChildSurveys {
             Hop hop = surveyed.getHop();
             RouteRecord visit = topology.findExit(child.number, hop.getEntryPort()) < 0
                     ? null
-                    : followExit(RouteRecord.newBuilder().setLabel(hop.getRouteLabel()), topology.getOutsideDomain(), hop.getEntryPort());
+                    : followExit(
+                            RouteRecord.newBuilder().setLabel(hop.getRouteLabel()),
+                            topology.getOutsideDomain(),
+                            hop.getEntryPort());
             if (visit != null) {
                 Visits visits = visitsByLabel.computeIfAbsent(visit.getLabel(), unused -> new Visits());
                 visits.entering.add(visit);

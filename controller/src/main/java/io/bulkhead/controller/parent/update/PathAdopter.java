@@ -1,21 +1,21 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.primitives.Ints;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
 import java.util.ArrayList;
-import io.bulkhead.openflow.DataPlane;
-import com.google.common.primitives.Ints;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.bulkhead.protocol.PathRecord;
-import io.bulkhead.controller.parent.state.PathState;
-import io.bulkhead.protocol.RouteRecord;
-import io.bulkhead.controller.parent.child.Child;
-import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.Path;
-import io.bulkhead.controller.parent.state.Route;
 
 /**
  * Replaces the paths of a restored backup with those that the children forward. A path that was placed for a later request
@@ -36,8 +36,11 @@ final class PathAdopter {
         for (Child child : context.children.getAll()) {
             for (SurveyedFlow surveyed : surveys.listFlows(child)) {
                 maxRevision = Math.max(maxRevision, surveyed.getRequest().getRevision());
-                Flow direction = context.parent.flows().findByKey(surveyed.getRequest().getFlowKey());
-                if (direction != null && direction.source.getDomain() == child.number && !direction.isDeleteRequested()) {
+                Flow direction =
+                        context.parent.flows().findByKey(surveyed.getRequest().getFlowKey());
+                if (direction != null
+                        && direction.source.getDomain() == child.number
+                        && !direction.isDeleteRequested()) {
                     surveyedFlows.put(direction, surveyed);
                 }
             }
@@ -101,7 +104,9 @@ final class PathAdopter {
         }
         boolean isValid = traced.getEndpoint() == direction.destination.getNumber()
                 && !traced.getLegIdsList().contains(0L)
-                && context.parent.ledger().canAdmit(direction, Ints.toArray(traced.getLinksList()), listed.getBandwidthKbps());
+                && context.parent
+                        .ledger()
+                        .canAdmit(direction, Ints.toArray(traced.getLinksList()), listed.getBandwidthKbps());
         return isValid ? traced : null;
     }
 }

@@ -99,7 +99,9 @@ final class Retirer {
             FlowTask.of(direction).hasUnknownPath =
                     (!isAnswer || keptPaths == null) && hasUnknownInteriorPath(status, listedPaths);
         }
-        if (!isReplaced && livePaths.size() < previousPaths.size()) {
+        // One status can show both the loss of a delegated flow's paths and their partial repair.
+        boolean isPartlyRepaired = direction.isRefusedByDomain() && flow.getState() == FlowState.INSTALLED;
+        if ((!isReplaced || isPartlyRepaired) && livePaths.size() < previousPaths.size()) {
             failures.onPathLost(flow, nowNs);
         } else if (isChanged) {
             context.schedule.invalidateFlow(flow);
