@@ -13,7 +13,7 @@ package io.bulkhead.controller;
  * @param busyUpdateCount with more updates than this, the parent sends fewer and larger messages
  * @param maxStartsPerStep keeps steps short, so that the first flows of a storm are installed while the last still wait
  * @param maxRetryCount most retries fail again, so only this many are in progress at a time
- * @param planEntriesPerFlow the budget of all contingency plans together; 0 turns them off
+ * @param planEntriesPerFlow the budget of all contingency plans together, unless the inventory has one
  * @param minPlannedFlowCount a risk with fewer flows is negotiated in a few rounds, and gets no plan
  */
 public record Settings(
@@ -32,4 +32,19 @@ public record Settings(
 
     public static final Settings DEFAULTS =
             new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 2_000, 4_096, 512, 0, 50);
+
+    public Settings withPlans(int entriesPerFlow, int minFlowCount) {
+        return new Settings(
+                drainNs,
+                coalesceNs,
+                deadlineNs,
+                endpointTimeoutNs,
+                failoverGraceNs,
+                pendingDelayNs,
+                busyUpdateCount,
+                maxStartsPerStep,
+                maxRetryCount,
+                entriesPerFlow,
+                minFlowCount);
+    }
 }

@@ -76,6 +76,15 @@ final class InventoryUpdateTest {
     }
 
     @Test
+    void planBudgetOfZeroReachesTheParent() throws IOException {
+        Update update = renumber(TWO_DOMAINS.replace("\"domains\": [", "\"plan_budget\": 0, \"domains\": ["));
+
+        assertThat(InventoryDiff.compare(parent, update.parent))
+                .singleElement()
+                .hasToString("modify setting plan_budget (default -> 0)");
+    }
+
+    @Test
     void lessCapacityIsDisruptiveAndMoreIsNot() throws IOException {
         Update more = renumber(TWO_DOMAINS.replace("\"capacity_mbps\": 100", "\"capacity_mbps\": 200"));
 

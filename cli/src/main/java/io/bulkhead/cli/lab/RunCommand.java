@@ -9,6 +9,7 @@ import io.bulkhead.lab.run.OutputDirectory;
 import io.bulkhead.lab.workload.Scenario;
 import io.bulkhead.lab.workload.Workload;
 import io.bulkhead.lab.workload.WorkloadFiles;
+import io.bulkhead.model.network.Network;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -44,6 +45,12 @@ final class RunCommand implements Callable<Integer> {
             description = "Runs as the first host of an unused deployment from 'lab init'.")
     private @Nullable Path labDirectory;
 
+    @Option(
+            names = "--plan-budget",
+            paramLabel = "N",
+            description = "Overrides the network's plan_budget. 0 turns contingency plans off.")
+    private @Nullable Integer planBudget;
+
     @Mixin
     private SwitchOption switchOption;
 
@@ -53,7 +60,7 @@ final class RunCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Progress progress = new Progress(spec.commandLine().getErr());
-        Workload workload = WorkloadFiles.read(workloadDirectory);
+        Workload workload = readWorkload();
         Scenario scenario = WorkloadFiles.readScenario(workloadDirectory, scenarioName, workload.network());
         SwitchKind switchKind = switchOption.getCheckedKind();
         Slowdown slowdown = slowdownOptions.getSlowdown();
@@ -66,6 +73,22 @@ final class RunCommand implements Callable<Integer> {
                         ? run.execute(slowdown, switchKind)
                         : run.execute(new LabDirectory(labDirectory), switchKind),
                 spec);
+    }
+
+    private Workload readWorkload() throws IOException {
+        Workload workload = WorkloadFiles.read(workloadDirectory);
+        if (planBudget == null) {
+            return workload;
+        }
+        if (planBudget < 0 || planBudget > Network.MAX_PLAN_BUDGET) {
+            throw new IllegalArgumentException(
+                    "--plan-budget=" + planBudget + "; expected 0 to " + Network.MAX_PLAN_BUDGET);
+        }
+        if (labDirectory != null) {
+            throw new IllegalArgumentException(
+                    "--directory=" + labDirectory + " cannot be combined with --plan-budget");
+        }
+        return new Workload(workload.network().withPlanBudget(planBudget), workload.flows());
     }
 
     /** Returns the exit code. */

@@ -28,15 +28,8 @@ public final class InventoryDiff {
 
     public static List<InventoryChange> compare(ParentInventory previous, ParentInventory next) {
         List<InventoryChange> changes = compare(indexElements(previous), indexElements(next));
-        if (previous.getAuditLogMib() != next.getAuditLogMib()) {
-            changes.add(new InventoryChange(
-                    Operation.MODIFY,
-                    Kind.SETTING,
-                    "audit_log_mib",
-                    0,
-                    formatSetting(previous.getAuditLogMib()) + " -> " + formatSetting(next.getAuditLogMib()),
-                    false));
-        }
+        compareSetting("audit_log_mib", formatAuditLogLimit(previous), formatAuditLogLimit(next), changes);
+        compareSetting("plan_budget", formatPlanBudget(previous), formatPlanBudget(next), changes);
         return changes;
     }
 
@@ -62,8 +55,18 @@ public final class InventoryDiff {
         return changes;
     }
 
-    private static String formatSetting(int value) {
-        return value == 0 ? "default" : Integer.toString(value);
+    private static void compareSetting(String name, String previous, String next, List<InventoryChange> changes) {
+        if (!previous.equals(next)) {
+            changes.add(new InventoryChange(Operation.MODIFY, Kind.SETTING, name, 0, previous + " -> " + next, false));
+        }
+    }
+
+    private static String formatAuditLogLimit(ParentInventory inventory) {
+        return inventory.getAuditLogMib() == 0 ? "default" : Integer.toString(inventory.getAuditLogMib());
+    }
+
+    private static String formatPlanBudget(ParentInventory inventory) {
+        return inventory.hasPlanBudget() ? Integer.toString(inventory.getPlanBudget()) : "default";
     }
 
     private static InventoryChange describeModification(Key key, Element before, Element after) {

@@ -11,6 +11,7 @@ import io.bulkhead.model.InteriorLink;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.SwitchEntry;
+import io.bulkhead.model.network.Inventories;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -61,12 +62,11 @@ public final class InventoryNumbers {
                         .setNumber(endpoints.assignNumber(endpoint.getId()))
                         .setDomain(newDomains.get(endpoint.getDomain()).getNumber())
                         .build());
-        return ParentInventory.newBuilder()
+        return Inventories.copySettings(split)
                 .addAllDomains(sortByNumber(newDomains.stream(), DomainEntry::getNumber))
                 .addAllBoundaryLinks(sortByNumber(newLinks, BoundaryLink::getNumber))
                 .addAllEndpoints(sortByNumber(newEndpoints, EndpointEntry::getNumber))
                 .addAllSharedSrlgs(sortByNumber(newSrlgs.stream(), SharedSrlg::getNumber))
-                .setAuditLogMib(split.getAuditLogMib())
                 .build();
     }
 

@@ -26,4 +26,10 @@ public record Inventories(ParentInventory parent, List<DomainInventory> domains)
     public static Inventories split(Network network, RandomGenerator keyGenerator) {
         return new InventorySplitter(network).split(keyGenerator);
     }
+
+    /** Returns an inventory without elements that has the settings of {@code source}. */
+    public static ParentInventory.Builder copySettings(ParentInventory source) {
+        ParentInventory.Builder copy = ParentInventory.newBuilder().setAuditLogMib(source.getAuditLogMib());
+        return source.hasPlanBudget() ? copy.setPlanBudget(source.getPlanBudget()) : copy;
+    }
 }

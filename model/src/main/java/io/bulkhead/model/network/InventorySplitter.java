@@ -35,6 +35,7 @@ final class InventorySplitter {
     InventorySplitter(Network network) {
         this.network = network;
         parent.setAuditLogMib(network.auditLogMib());
+        network.planBudget().ifPresent(parent::setPlanBudget);
     }
 
     Inventories split(RandomGenerator keyGenerator) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /**
@@ -20,6 +21,9 @@ public final class Network {
     /** The name of the top controller group, which no domain or region may have. */
     public static final String PARENT_GROUP = "parent";
 
+    /** A parent has at most this many plans, each with at most one entry for a flow. */
+    public static final int MAX_PLAN_BUDGET = 64;
+
     /** A locally administered unicast prefix. The IPv4 address fills the other 32 bits. */
     private static final long MAC_PREFIX = 0x0200L << 32;
 
@@ -28,6 +32,7 @@ public final class Network {
     private final List<Link> links;
     private final List<Endpoint> endpoints;
     private final int auditLogMib;
+    private final OptionalInt planBudget;
     private final IdIndex domainIndex;
     private final IdIndex switchIndex;
     private final IdIndex linkIndex;
@@ -36,11 +41,17 @@ public final class Network {
 
     /** Throws an {@link IllegalArgumentException} that names the invalid elements, fields and values. */
     public Network(List<Domain> domains, List<Switch> switches, List<Link> links, List<Endpoint> endpoints) {
-        this(domains, switches, links, endpoints, 0);
+        this(domains, switches, links, endpoints, 0, OptionalInt.empty());
     }
 
     private Network(
-            List<Domain> domains, List<Switch> switches, List<Link> links, List<Endpoint> endpoints, int auditLogMib) {
+            List<Domain> domains,
+            List<Switch> switches,
+            List<Link> links,
+            List<Endpoint> endpoints,
+            int auditLogMib,
+            OptionalInt planBudget) {
+        this.planBudget = planBudget;
         this.auditLogMib = auditLogMib;
         domainIndex = new IdIndex("domain", domains, Domain::id);
         switchIndex = new IdIndex("switch", switches, Switch::id);
@@ -87,7 +98,16 @@ public final class Network {
     }
 
     public Network withAuditLogMib(int sizeMib) {
-        return new Network(domains, switches, links, endpoints, sizeMib);
+        return new Network(domains, switches, links, endpoints, sizeMib, planBudget);
+    }
+
+    /** Returns the number of contingency plan entries for each flow, if it is not the default. */
+    public OptionalInt planBudget() {
+        return planBudget;
+    }
+
+    public Network withPlanBudget(int entriesPerFlow) {
+        return new Network(domains, switches, links, endpoints, auditLogMib, OptionalInt.of(entriesPerFlow));
     }
 
     /** Returns the SRLG IDs in order of first use. */

@@ -38,6 +38,9 @@ public final class NetworkFile {
     public static Network read(Path file) throws IOException {
         return JsonFiles.readObject(file, fields -> {
             Network network = parseElements(fields);
+            if (fields.has("plan_budget")) {
+                network = network.withPlanBudget(fields.getInt("plan_budget", 0, Network.MAX_PLAN_BUDGET));
+            }
             return fields.has("audit_log_mib")
                     ? network.withAuditLogMib(fields.getInt("audit_log_mib", 1, MAX_AUDIT_LOG_MIB))
                     : network;
@@ -54,6 +57,7 @@ public final class NetworkFile {
         if (network.auditLogMib() != 0) {
             root.put("audit_log_mib", network.auditLogMib());
         }
+        network.planBudget().ifPresent(budget -> root.put("plan_budget", budget));
         JsonFiles.writeObject(file, root);
     }
 

@@ -45,10 +45,8 @@ public final class RegionSplitter {
                     .computeIfAbsent(findChildId(groupId, member.getId()), unused -> new ArrayList<>())
                     .add(member);
         }
-        ParentInventory.Builder inventory = ParentInventory.newBuilder()
-                .setDepth(depth)
-                .setAuditLogMib(flat.getAuditLogMib())
-                .addAllSharedSrlgs(flat.getSharedSrlgsList());
+        ParentInventory.Builder inventory =
+                Inventories.copySettings(flat).setDepth(depth).addAllSharedSrlgs(flat.getSharedSrlgsList());
         Map<Integer, Integer> childNumbers = new HashMap<>();
         membersByChild.forEach((childId, childMembers) -> {
             DomainEntry child = createChild(childId, childMembers);

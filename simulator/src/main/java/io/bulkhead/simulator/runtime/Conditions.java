@@ -33,4 +33,15 @@ public record Conditions(
     public long getMaxStepNs() {
         return maxDelaySpikeNs + 2 * (maxMessageDelayNs + maxWorkerDelayNs) + getMaxSlowCommitNs() + switchRoundTripNs;
     }
+
+    public Conditions withSettings(Settings newSettings) {
+        return new Conditions(
+                maxMessageDelayNs,
+                maxDelaySpikeNs,
+                maxCommitNs,
+                maxWorkerDelayNs,
+                switchRoundTripNs,
+                counterAgeMs,
+                newSettings);
+    }
 }

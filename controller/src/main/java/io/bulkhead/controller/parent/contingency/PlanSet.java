@@ -11,6 +11,7 @@ import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.Risk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -174,7 +175,9 @@ final class PlanSet implements RouteTable.Listener {
         int minFlowCount = Math.max(settings.minPlannedFlowCount(), flowCount / FLOWS_PER_AFFECTED_FLOW);
         Map<Risk, Plan> unselectedPlans = new LinkedHashMap<>();
         builders.values().forEach(builder -> unselectedPlans.put(builder.plan.overlay.risk, builder.plan));
-        long budget = (long) settings.planEntriesPerFlow() * flowCount;
+        ParentInventory inventory = parent.topology().getInventory();
+        long budget = (long) flowCount
+                * (inventory.hasPlanBudget() ? inventory.getPlanBudget() : settings.planEntriesPerFlow());
         Risk missing = null;
         // The lower threshold keeps a plan from coming and going with a few flows.
         for (RiskRanking.RankedRisk ranked :

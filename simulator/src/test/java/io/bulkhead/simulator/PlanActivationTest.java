@@ -1,0 +1,210 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
+import static io.bulkhead.simulator.PlanFixture.FLOW_KBPS;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.simulator.PlanFixture.Step;
+import io.bulkhead.simulator.cluster.Operator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cuts that have a contingency plan. Packets flow, and the checker tests every invariant. */
+class PlanActivationTest {
+    private static final long SEED = Long.getLong("bulkhead.simulator.planSeed", 1);
+
+    /** Before the step has any effect, while its record is being logged, and after that. */
+    private static final List<Long> DELAYS_NS = List.of(0L, 400_000L, 2 * MILLISECOND_NS, 6 * MILLISECOND_NS);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a-b f-b", "b-e", "b"})
+    void plannedCutNeedsNoLegRequest(String links) {
+        PlanFixture fixture = new PlanFixture(1);
+        fixture.installPlannedFlows();
+
+        fixture.cutLinks(links.split(" ", -1));
+
+        assertReroutedByPlan(fixture);
+        fixture.deleteFlows();
+    }
+
+    @Test
+    void partialCutMovesOnlyTheBrokenFlows() {
+        PlanFixture fixture = new PlanFixture(1);
+        fixture.installPlannedFlows();
+
+        fixture.cutLinks("a-b");
+        fixture.waitUntilResolved();
+
+        assertThat(fixture.flows).map(fixture::findTransitDomain).containsExactly("c", "c", "c", "b", "b", "b");
+        assertThat(fixture.getParentMetric("plan_commits_total")).isEqualTo(3);
+        assertThat(fixture.getLegRequestCount()).isZero();
+        fixture.deleteFlows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"c", "c-e", "a-c", "b-e", "d"})
+    void doubleCutLeavesEveryFlowAPath(String secondLink) {
+        PlanFixture fixture = new PlanFixture(1);
+        fixture.installPlannedFlows();
+
+        fixture.cutLinks("a-b", "f-b", secondLink);
+        fixture.waitUntilResolved();
+
+        assertThat(fixture.flows).allMatch(flow -> fixture.getRecord(flow).getPathsCount() > 0);
+        fixture.deleteFlows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void budgetLimitsTheEntries(int planBudget) {
+        PlanFixture fixture = new PlanFixture(1, 6 * FLOW_KBPS, planBudget);
+        fixture.installPlannedFlows();
+        assertThat(fixture.getParentMetric("plan_entries")).isEqualTo((long) planBudget * fixture.flows.size());
+
+        fixture.cutLinks("b");
+
+        assertAllInstalled(fixture);
+    }
+
+    @Test
+    void secondCutHasANewPlan() {
+        PlanFixture fixture = new PlanFixture(1);
+        FlowSpec flow = fixture.addFlow(fixture.createFlow("a"));
+        fixture.waitUntilPlanned();
+        fixture.cutLinks("b-e");
+        fixture.waitUntilPlanned();
+
+        fixture.cutLinks("c-e");
+        fixture.waitUntilResolved();
+
+        assertThat(fixture.findTransitDomain(flow)).isEqualTo("d");
+        assertThat(fixture.getLegRequestCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 5, 10, 20, 50, 100, 200, 2_000})
+    void requestsBeforeTheCutOverrideThePlan(int intervalMs) {
+        PlanFixture fixture = new PlanFixture(intervalMs, 6 * FLOW_KBPS, 20);
+        fixture.installPlannedFlows();
+        sendRequests(fixture);
+        fixture.simulation.scheduler().runFor(intervalMs * MILLISECOND_NS);
+
+        fixture.cutLinks("a-b", "f-b");
+
+        assertAllInstalled(fixture);
+        fixture.deleteFlows();
+    }
+
+    @Test
+    void planFollowsRequests() {
+        PlanFixture fixture = new PlanFixture(1);
+        fixture.installPlannedFlows();
+        sendRequests(fixture);
+        fixture.waitUntilPlanned();
+
+        fixture.cutLinks("a-b", "f-b");
+
+        assertReroutedByPlan(fixture);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parent", "a", "b", "c", "e"})
+    void planIsReadyAgainAfterAChangeOfLeader(String groupId) {
+        PlanFixture fixture = new PlanFixture(1);
+        fixture.installPlannedFlows();
+        fixture.killLeader(groupId);
+        fixture.waitUntilPlanned();
+
+        fixture.cutLinks("a-b", "f-b");
+
+        assertReroutedByPlan(fixture);
+        fixture.deleteFlows();
+    }
+
+    static Stream<Arguments> listInstants() {
+        return Stream.of(Step.values()).flatMap(step -> DELAYS_NS.stream().map(delayNs -> Arguments.of(step, delayNs)));
+    }
+
+    static Stream<Arguments> listCrashes() {
+        return Stream.of("parent", "a", "c", "e", "parent a")
+                .flatMap(groupIds ->
+                        listInstants().map(instant -> Arguments.of(instant.get()[0], instant.get()[1], groupIds)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCrashes")
+    void activationSurvivesACrash(Step step, long delayNs, String groupIds) {
+        PlanFixture fixture =
+                cutDuct(step, delayNs, cut -> List.of(groupIds.split(" ", -1)).forEach(cut::killLeader));
+
+        assertAllInstalled(fixture);
+        fixture.deleteFlows();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInstants")
+    void requestsDuringAnActivationTakeEffect(Step step, long delayNs) {
+        PlanFixture fixture = cutDuct(step, delayNs, PlanActivationTest::sendRequests);
+
+        assertAllInstalled(fixture);
+        fixture.deleteFlows();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInstants")
+    void plannedPathMayFailDuringTheActivation(Step step, long delayNs) {
+        PlanFixture fixture = cutDuct(step, delayNs, cut -> cut.cutLinks("c"));
+
+        fixture.waitUntilResolved();
+
+        assertThat(fixture.flows).map(fixture::findTransitDomain).containsOnly("d");
+        fixture.deleteFlows();
+    }
+
+    /** The planned paths fill domain c. */
+    private static PlanFixture cutDuct(Step step, long delayNs, Consumer<PlanFixture> action) {
+        PlanFixture fixture = new PlanFixture(SEED + delayNs, 6 * FLOW_KBPS, 20);
+        fixture.installPlannedFlows();
+        fixture.scheduleAction(step, delayNs, () -> action.accept(fixture));
+        fixture.cutLinks("a-b", "f-b");
+        return fixture;
+    }
+
+    /** Changes one flow's bandwidth and another's destination, adds a flow that needs domain c or d, and deletes one. */
+    private static void sendRequests(PlanFixture fixture) {
+        Operator operator = fixture.simulation.getOperator();
+        List<FlowSpec> flows = fixture.flows;
+        flows.set(0, flows.get(0).toBuilder().setBandwidthKbps(2 * FLOW_KBPS).build());
+        flows.set(
+                3,
+                flows.get(3).toBuilder().setDestination(getEndpointId("e", 1)).build());
+        operator.putFlow(flows.get(0));
+        operator.putFlow(flows.get(3));
+        fixture.addFlow(fixture.createFlow("a").addExcludeDomains("b"));
+        operator.deleteFlow(flows.remove(1).getId());
+    }
+
+    private static void assertAllInstalled(PlanFixture fixture) {
+        fixture.waitUntilResolved();
+        assertThat(fixture.flows)
+                .map(flow -> fixture.getRecord(flow).getState())
+                .containsOnly(FlowState.INSTALLED);
+    }
+
+    private static void assertReroutedByPlan(PlanFixture fixture) {
+        assertAllInstalled(fixture);
+        assertThat(fixture.flows).map(fixture::findTransitDomain).containsOnly("c");
+        assertThat(fixture.getParentMetric("plan_activations_total")).isEqualTo(1);
+        assertThat(fixture.getLegRequestCount()).isZero();
+    }
+}
