@@ -2,6 +2,7 @@ package io.bulkhead.cli;
 
 import io.bulkhead.cli.api.AlarmCommand;
 import io.bulkhead.cli.api.AuditCommand;
+import io.bulkhead.cli.api.ContingencyCommand;
 import io.bulkhead.cli.api.DomainCommand;
 import io.bulkhead.cli.api.DrainCommand;
 import io.bulkhead.cli.api.FlowCommand;
@@ -41,6 +42,7 @@ public final class Main {
             DomainCommand.class,
             DrainCommand.class,
             WhatIfCommand.class,
+            ContingencyCommand.class,
             AlarmCommand.class,
             TokenCommand.class,
             AuditCommand.class,

@@ -141,6 +141,10 @@ final class ApiCommandsIT {
         assertThat(runApiCommand(0, "what-if cut link lease-w1"))
                 .contains("degraded  phasors")
                 .doesNotContain("  ring");
+        assertThat(runApiCommand(0, "contingency list"))
+                .containsPattern("link +lease-w1 +- +\\d+ +none +0 +[1-9] +1 +\\d");
+        assertThat(runApiCommand(0, "contingency list --plans-only --largest 1"))
+                .hasLineCount(2);
         assertThat(runApiCommand(3, "what-if flow f3 --port 8 --max-latency-us 900" + SPEC_OPTIONS))
                 .contains("least latency is 1 ms");
 

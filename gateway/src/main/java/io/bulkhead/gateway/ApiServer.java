@@ -16,6 +16,7 @@ import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.gateway.resource.AlarmResource;
 import io.bulkhead.gateway.resource.AuditResource;
 import io.bulkhead.gateway.resource.ConsoleResource;
+import io.bulkhead.gateway.resource.ContingencyResource;
 import io.bulkhead.gateway.resource.DrainResource;
 import io.bulkhead.gateway.resource.EventStreams;
 import io.bulkhead.gateway.resource.FlowChanges;
@@ -121,6 +122,7 @@ final class ApiServer extends VerticleBase {
         new DrainResource(parent, sender, domains, clock).bindOperations(api);
         new ReoptimizationResource(parent, sender).bindOperations(api);
         new WhatIfResource(parent, sender, domains).bindOperations(api);
+        new ContingencyResource(parent, sender, domains).bindOperations(api);
         new TraceResource(parent, sender, domains).bindOperations(api);
         new AlarmResource(parent, sender, domains).bindOperations(api);
         new TokenResource(parent, sender, tokens, clock).bindOperations(api);

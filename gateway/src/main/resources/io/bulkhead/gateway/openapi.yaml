@@ -263,7 +263,7 @@ paths:
       operationId: assessCut
       tags: [operations]
       x-role: viewer
-      summary: Estimate what the loss of an element would do to its flows
+      summary: Show what the loss of an element would do to its flows
       parameters:
         - $ref: "#/components/parameters/ElementKind"
         - $ref: "#/components/parameters/Id"
@@ -272,6 +272,23 @@ paths:
         "200":
           description: The flows with a path on the element.
           content: {application/json: {schema: {$ref: "#/components/schemas/CutAssessment"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/contingencies:
+    get:
+      operationId: listContingencies
+      tags: [operations]
+      x-role: viewer
+      summary: List the largest risks, their plans, and what each cut would do
+      description: A page ends after about a second of assessments. Risks are in order of size only within a page.
+      parameters:
+        - {name: largest, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 20}, description: The number of risks in all pages together.}
+        - {name: plans_only, in: query, schema: {type: boolean, default: false}, description: "Assess no cut, and return one page."}
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ContingencyPage"}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/flows/{id}/trace:
@@ -980,13 +997,35 @@ components:
 
     CutAssessment:
       type: object
-      description: An estimate, which ignores the capacity inside domains.
       required: [rerouted_flows, degraded_flows, stranded_flows, unanswered_domains]
       properties:
         rerouted_flows: {type: array, items: {type: string}, description: Would get compliant paths.}
         degraded_flows: {type: array, items: {type: string}, description: Would forward without a standby.}
         stranded_flows: {type: array, items: {type: string}, description: Would have no path.}
-        unanswered_domains: {type: array, items: {type: string}, description: Their interior links are left out.}
+        unanswered_domains: {type: array, items: {type: string}, description: "They count as unreachable, and their interior links are left out."}
+
+    ContingencyPage:
+      type: object
+      required: [contingencies, unanswered_domains]
+      properties:
+        contingencies: {type: array, items: {$ref: "#/components/schemas/Contingency"}}
+        unanswered_domains: {type: array, items: {type: string}, description: As for a what-if.}
+        next_cursor: {type: string}
+
+    Contingency:
+      type: object
+      description: "`kind` and `id` are absent if the risk's domain declines or does not answer. The last three fields are absent with `plans_only`."
+      required: [path_count, plan, planned_flow_count]
+      properties:
+        kind: {$ref: "#/components/schemas/ElementKind"}
+        id: {type: string}
+        domain: {type: string, description: The domain that has the risk in its interior.}
+        path_count: {type: integer, description: Active and standby paths. A private SRLG counts a path once for each of its links.}
+        plan: {type: string, enum: [none, building, ready]}
+        planned_flow_count: {type: integer, description: The flows for which the plan has paths or a refusal ready.}
+        rerouted_flow_count: {type: integer}
+        degraded_flows: {type: array, items: {type: string}}
+        stranded_flows: {type: array, items: {type: string}}
 
     Trace:
       type: object

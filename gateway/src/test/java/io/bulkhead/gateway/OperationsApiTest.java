@@ -23,6 +23,17 @@ class OperationsApiTest extends GatewayTestBase {
     }
 
     @Test
+    void listsContingencies() throws Exception {
+        assertThat(cluster.send("GET", "/v1/contingencies", "")
+                        .getJson()
+                        .path("contingencies")
+                        .isArray())
+                .isTrue();
+        assertProblem(cluster.send("GET", "/v1/contingencies?largest=0", ""), 400, "largest", "0");
+        assertProblem(cluster.send("GET", "/v1/contingencies?cursor=xy", ""), 400, "cursor", "xy");
+    }
+
+    @Test
     void rejectsInvalidRequestsWithoutAuditingThem() throws Exception {
         assertProblem(cluster.send("PUT", "/v1/drains/switch/core-1", ""), 404, "id", "core-1");
         assertProblem(cluster.send("GET", "/v1/what-if/cuts/link/core-ring", ""), 404, "id", "core-ring");

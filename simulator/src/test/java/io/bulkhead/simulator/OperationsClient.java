@@ -4,6 +4,7 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.CutAssessment;
@@ -22,6 +23,7 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.RegionDrain;
 import io.bulkhead.protocol.ReoptimizationProgress;
 import io.bulkhead.protocol.Reoptimize;
+import io.bulkhead.protocol.Risk;
 import io.bulkhead.protocol.Scope;
 import io.bulkhead.protocol.SetDrain;
 import java.util.ArrayList;
@@ -96,8 +98,18 @@ record OperationsClient(Simulation simulation) {
     }
 
     CutAssessment assessCut(Target target) {
-        return sendQuery(OperationQuery.newBuilder().setAssessCut(createScope(target)))
-                .getCut();
+        String domain = target.domain();
+        if (domain == null) {
+            return sendQuery(OperationQuery.newBuilder().setAssessCut(target.toElement()))
+                    .getCut();
+        }
+        Risk.Builder risk = Risk.newBuilder()
+                .setDomain(Iterables.indexOf(
+                        simulation.fabric().getNetwork().domains(),
+                        entry -> entry.id().equals(domain)))
+                .setInteriorId(askDomain(domain, InteriorRequest.newBuilder().setIdentifyRisk(target.toElement()))
+                        .getRiskId());
+        return sendQuery(OperationQuery.newBuilder().setAssessRisk(risk)).getCut();
     }
 
     OperationReply sendQuery(OperationQuery.Builder query) {
@@ -116,7 +128,7 @@ record OperationsClient(Simulation simulation) {
             return Scope.newBuilder().setElement(target.toElement()).build();
         }
         Footprint footprint = askDomain(
-                        target.domain(), InteriorRequest.newBuilder().setAssessCut(target.toElement()))
+                        target.domain(), InteriorRequest.newBuilder().setGetFootprint(target.toElement()))
                 .getFootprint();
         return Scope.newBuilder()
                 .addFootprints(footprint.toBuilder().setDomain(target.domain()))

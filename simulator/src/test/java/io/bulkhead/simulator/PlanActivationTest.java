@@ -67,7 +67,7 @@ class PlanActivationTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void budgetLimitsTheEntries(int planBudget) {
-        PlanFixture fixture = new PlanFixture(1, 6 * FLOW_KBPS, planBudget);
+        PlanFixture fixture = new PlanFixture(1, 6 * FLOW_KBPS, 6 * FLOW_KBPS, planBudget);
         fixture.installPlannedFlows();
         assertThat(fixture.getParentMetric("plan_entries")).isEqualTo((long) planBudget * fixture.flows.size());
 
@@ -94,7 +94,7 @@ class PlanActivationTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 2, 5, 10, 20, 50, 100, 200, 2_000})
     void requestsBeforeTheCutOverrideThePlan(int intervalMs) {
-        PlanFixture fixture = new PlanFixture(intervalMs, 6 * FLOW_KBPS, 20);
+        PlanFixture fixture = new PlanFixture(intervalMs, 6 * FLOW_KBPS, 6 * FLOW_KBPS, 20);
         fixture.installPlannedFlows();
         sendRequests(fixture);
         fixture.simulation.scheduler().runFor(intervalMs * MILLISECOND_NS);
@@ -173,7 +173,7 @@ class PlanActivationTest {
 
     /** The planned paths fill domain c. */
     private static PlanFixture cutDuct(Step step, long delayNs, Consumer<PlanFixture> action) {
-        PlanFixture fixture = new PlanFixture(SEED + delayNs, 6 * FLOW_KBPS, 20);
+        PlanFixture fixture = new PlanFixture(SEED + delayNs, 6 * FLOW_KBPS, 6 * FLOW_KBPS, 20);
         fixture.installPlannedFlows();
         fixture.scheduleAction(step, delayNs, () -> action.accept(fixture));
         fixture.cutLinks("a-b", "f-b");

@@ -55,18 +55,18 @@ final class PlanFixture implements DomainWrapper {
     private int legRequestCount;
 
     PlanFixture(long seed) {
-        this(seed, WIDE_KBPS, 20);
+        this(seed, WIDE_KBPS, WIDE_KBPS, 20);
     }
 
-    /** {@code detourKbps} is the capacity of the link inside c, and of the link c-e. */
-    PlanFixture(long seed, int detourKbps, int planEntriesPerFlow) {
+    /** The capacities are those of the link inside c, and of the link c-e. */
+    PlanFixture(long seed, int interiorKbps, int boundaryKbps, int planEntriesPerFlow) {
         NetworkBuilder builder = new NetworkBuilder();
         Map<String, List<Switch>> domains = new HashMap<>();
         for (String id : List.of("a", "f", "e", "b", "c", "d")) {
             List<Switch> switches = builder.addDomain(id, 2);
             domains.put(id, switches);
             int latencyUs = 100 + 500 * ("bcd".indexOf(id) + 1);
-            int capacityKbps = id.equals("c") ? detourKbps : WIDE_KBPS;
+            int capacityKbps = id.equals("c") ? interiorKbps : WIDE_KBPS;
             linkIds.put(id, builder.addLink(switches.get(0), switches.get(1), latencyUs, capacityKbps, List.of()));
         }
         for (String name : List.of("a-b", "f-b", "b-e", "a-c", "f-c", "c-e", "a-d", "f-d", "d-e")) {
@@ -76,7 +76,7 @@ final class PlanFixture implements DomainWrapper {
                             domains.get(name.substring(0, 1)).get(1),
                             domains.get(name.substring(2)).get(0),
                             500,
-                            name.equals("c-e") ? detourKbps : WIDE_KBPS,
+                            name.equals("c-e") ? boundaryKbps : WIDE_KBPS,
                             name.endsWith("-b") ? List.of("duct") : List.of()));
         }
         Scheduler scheduler = new Scheduler(seed, null);

@@ -14,6 +14,10 @@ import picocli.CommandLine.Mixin;
         description = "Predict the result of a request or a cut, and change nothing.",
         subcommands = {WhatIfCommand.TryFlow.class, WhatIfCommand.AssessCut.class})
 public final class WhatIfCommand {
+    static String describeUnansweredDomain(String domain) {
+        return "Domain " + domain + " did not answer: it counts as unreachable, and the links inside it are left out";
+    }
+
     @Command(
             name = "flow",
             description = "Show the paths that 'flow put' would get. Exits with 3 if it would be refused.")
@@ -44,7 +48,7 @@ public final class WhatIfCommand {
 
     @Command(
             name = "cut",
-            description = "Estimate what the loss of an element would do. Exits with 3 if it would strand a flow.")
+            description = "Show what the loss of an element would do. Exits with 3 if it would strand a flow.")
     static final class AssessCut extends ApiCommand {
         @Mixin
         private ElementOptions element;
@@ -61,9 +65,7 @@ public final class WhatIfCommand {
                 stranded.forEach(id -> printLine("stranded  " + id.asText()));
                 degraded.forEach(id -> printLine("degraded  " + id.asText()));
             });
-            cut.path("unanswered_domains")
-                    .forEach(domain -> printMessage("The links inside domain " + domain.asText() + " are left out"));
-            printMessage("This is an estimate: it ignores the capacity inside domains");
+            cut.path("unanswered_domains").forEach(domain -> printMessage(describeUnansweredDomain(domain.asText())));
             return stranded.isEmpty() ? 0 : FlowPutCommand.REFUSED_EXIT_CODE;
         }
     }

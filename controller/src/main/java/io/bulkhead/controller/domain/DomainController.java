@@ -62,7 +62,7 @@ public final class DomainController implements Controller {
         notifiedAtNs = cleanedAtNs;
         failedAtNs = cleanedAtNs - STORM_DURATION_NS;
         shortagesCheckedNs = cleanedAtNs;
-        gateways = new GatewayService(context, flows);
+        gateways = new GatewayService(context, plans.risks);
         context.generations.restore(store);
         fences.restore(store);
         context.drains.restore(store);

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import com.google.common.collect.Maps;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Drain;
@@ -10,6 +11,7 @@ import io.bulkhead.protocol.LegDescription;
 import io.bulkhead.protocol.SetDrain;
 import io.bulkhead.routing.Leg;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,11 +20,11 @@ final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
 
     private final DomainContext context;
-    private final IngressTable flows;
+    private final RiskCatalog risks;
 
-    GatewayService(DomainContext context, IngressTable flows) {
+    GatewayService(DomainContext context, RiskCatalog risks) {
         this.context = context;
-        this.flows = flows;
+        this.risks = risks;
     }
 
     @Override
@@ -41,11 +43,14 @@ final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply
                 reply.addAllDrains(context.drains.getDrains().createList().getDrainsList());
             case GET_FOOTPRINT -> addFootprint(request.getGetFootprint(), reply);
             case DESCRIBE_LEGS -> request.getDescribeLegs().getIdsList().forEach(id -> reply.addLegs(describeLeg(id)));
-            case ASSESS_CUT -> {
-                InteriorCut cut = new InteriorCut(context.interior, flows, addFootprint(request.getAssessCut(), reply));
-                context.environment.runOnWorker(() -> cut.addConsequences(reply.getFootprintBuilder()), sendReply);
-                return;
+            case IDENTIFY_RISK -> {
+                long id = risks.identifyElement(request.getIdentifyRisk());
+                reply.setRiskId(id).setCode(id == 0 ? InteriorReply.Code.NOT_FOUND : InteriorReply.Code.OK);
             }
+            case DESCRIBE_RISKS ->
+                reply.putAllRisks(Maps.filterKeys(
+                        risks.getElements(),
+                        Set.copyOf(request.getDescribeRisks().getIdsList())::contains));
             case LIST_ALARMS -> reply.addAllAlarms(new DomainAlarms(context).listForOperators());
             case BODY_NOT_SET -> reply.setCode(InteriorReply.Code.DECLINED);
         }

@@ -69,25 +69,31 @@ final class HoldTable {
 
     /** As {@link #reserve}, in the overlay of a plan. */
     LegAnswer reserveForPlan(Reserve reserve, @Nullable PlanPart plan) {
-        release(reserve.getFlowKey());
+        releaseDirections(reserve);
         if (plan == null) {
             return createRejection(false).answer();
         }
         InteriorRouter router = plan.getRouter();
-        LegOffer offer = router.answerRequest(reserve.getRequest(), null, null, legFinder);
+        LegOffer offer = router.answerRequest(reserve.getRequest(), null, null, plan::findLeg);
         for (Leg leg : offer.legs()) {
-            if (!admission.hasRoomForPlans(leg)) {
+            if (!plan.isTrial && !admission.hasRoomForPlans(leg)) {
                 return LegAnswer.newBuilder()
                         .setCorrection(CostCorrection.newBuilder().setInconclusive(true))
                         .build();
             }
         }
         int bandwidthKbps = reserve.getRequest().getBandwidthKbps();
-        offer.legs().forEach(leg -> router.getLedger().reserve(leg, bandwidthKbps));
-        if (!offer.legs().isEmpty()) {
-            putHold(reserve.getFlowKey(), new Hold(offer.legs(), bandwidthKbps, false, router.getLedger()));
-        }
+        addOverlayHold(plan, reserve.getFlowKey(), offer.legs(), bandwidthKbps);
+        addOverlayHold(plan, reserve.getReverseFlowKey(), offer.reverseLegs(), bandwidthKbps);
         return offer.answer();
+    }
+
+    private void addOverlayHold(PlanPart plan, long flowKey, List<Leg> legs, long bandwidthKbps) {
+        if (!legs.isEmpty()) {
+            CapacityLedger ledger = plan.getLedger();
+            legs.forEach(leg -> ledger.reserve(leg, bandwidthKbps));
+            putHold(flowKey, new Hold(legs, bandwidthKbps, false, ledger), !plan.isTrial);
+        }
     }
 
     private void addHold(long flowKey, List<Leg> legs, long bandwidthKbps) {
@@ -96,10 +102,10 @@ final class HoldTable {
             interior.reserve(leg, bandwidthKbps);
             isOverbooked |= interior.isOverbooked(leg);
         }
-        putHold(flowKey, new Hold(legs, bandwidthKbps, isOverbooked, null));
+        putHold(flowKey, new Hold(legs, bandwidthKbps, isOverbooked, null), true);
     }
 
-    private void putHold(long flowKey, Hold hold) {
+    private void putHold(long flowKey, Hold hold, boolean installsSegments) {
         holds.put(flowKey, hold);
         for (Leg leg : hold.legs()) {
             if (hold.isOverbooked()) {
@@ -107,7 +113,9 @@ final class HoldTable {
             }
             if (holdCounts.addTo(leg.getId(), 1) == 0) {
                 heldLegs.put(leg.getId(), leg);
-                scheduleSegments(leg);
+                if (installsSegments) {
+                    scheduleSegments(leg);
+                }
             }
         }
     }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Links and switches of this domain that are drained, or that a what-if cuts. */
+/** Links and switches of this domain that are drained, or that fail with a risk. */
 final class InteriorSelection {
     final BitSet links = new BitSet();
     final BitSet switches = new BitSet();
@@ -57,6 +57,10 @@ final class InteriorSelection {
             }
         }
         return false;
+    }
+
+    boolean isEmpty() {
+        return links.isEmpty() && switches.isEmpty();
     }
 
     boolean isCrossedBy(Leg leg) {

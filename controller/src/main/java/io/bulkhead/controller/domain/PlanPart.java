@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain;
 
 import com.google.common.primitives.Ints;
 import io.bulkhead.protocol.Overcommitment;
+import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.Report;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** This domain's side of one contingency plan: its part of the risk, its overlay of the ledger, and its planned ingresses. */
@@ -31,10 +33,12 @@ final class PlanPart {
     }
 
     final long id;
+    final boolean isTrial;
     final Int2ObjectMap<Entry> entries = new Int2ObjectOpenHashMap<>();
 
     private final DomainContext context;
     private final Interior interior;
+    private final InteriorSelection selection;
     private final BitSet failedLinks;
     private final int[] failedPorts;
     private final Long2ObjectMap<LegChange> legChanges = new Long2ObjectOpenHashMap<>();
@@ -46,18 +50,24 @@ final class PlanPart {
     private int downCount;
     private PlanReport.@Nullable Builder report;
 
-    PlanPart(DomainContext context, long id, BitSet failedLinks, List<Integer> failedPorts) {
+    PlanPart(DomainContext context, PlanCommand command, InteriorSelection selection) {
         this.context = context;
-        this.id = id;
-        this.failedLinks = failedLinks;
-        this.failedPorts = failedPorts.stream()
+        this.selection = selection;
+        id = command.getPlan();
+        isTrial = command.getIsTrial();
+        failedLinks = selection.links;
+        failedPorts = command.getFailedPortsList().stream()
                 .mapToInt(Integer::intValue)
                 .filter(port -> context.interior.graph.findPortSwitch(port) >= 0)
                 .toArray();
         interior = context.interior;
         downCount = countDownElements();
-        getReport().setState(getElementCount() == 0 ? PlanReport.State.NO_PART : PlanReport.State.INTACT);
-        if (!failedLinks.isEmpty()) {
+        getReport()
+                .setState(
+                        selection.isEmpty() && failedPorts.length == 0
+                                ? PlanReport.State.NO_PART
+                                : PlanReport.State.INTACT);
+        if (!selection.isEmpty()) {
             reportCosts();
             context.legs.streamLegs().forEach(this::reportIfBroken);
         }
@@ -88,9 +98,17 @@ final class PlanPart {
             for (int link = failedLinks.nextSetBit(0); link >= 0; link = failedLinks.nextSetBit(link + 1)) {
                 router.setLinkUsable(link, false);
             }
+            for (int switchNumber : selection.switches.stream().toArray()) {
+                router.setSwitchUsable(switchNumber, false);
+            }
         }
         router.getLedger().followBase(interior.router.getLedger());
         return router;
+    }
+
+    /** Returns the ledger of the router that {@link #getRouter} has returned. */
+    CapacityLedger getLedger() {
+        return Objects.requireNonNull(router).getLedger();
     }
 
     void chargeLeg(long legId, long changeKbps) {
@@ -110,12 +128,16 @@ final class PlanPart {
         }
     }
 
+    /** Returns a leg that is installed or held, or that the overlay has a reservation on. */
+    @Nullable
+    Leg findLeg(long legId) {
+        LegChange change = legChanges.get(legId);
+        return change == null ? context.holds.findLeg(legId) : change.leg;
+    }
+
     void reportIfBroken(Leg leg) {
-        for (int index = 0; !failedLinks.isEmpty() && index < leg.getLinkCount(); index++) {
-            if (failedLinks.get(leg.getLink(index) >> 1)) {
-                getReport().addBrokenLegIds(leg.getId());
-                return;
-            }
+        if (!selection.isEmpty() && selection.isCrossedBy(leg)) {
+            getReport().addBrokenLegIds(leg.getId());
         }
     }
 
@@ -131,7 +153,7 @@ final class PlanPart {
                                     ? PlanReport.State.INTACT
                                     : isFailed() ? PlanReport.State.FAILED : PlanReport.State.DAMAGED);
         }
-        return downCount > previousCount;
+        return downCount > previousCount && !isTrial;
     }
 
     private boolean isFailed() {
@@ -154,7 +176,7 @@ final class PlanPart {
     }
 
     void reportCosts() {
-        if (!failedLinks.isEmpty()) {
+        if (!selection.isEmpty()) {
             getReport().setCosts(getRouter().computeAdvertisement());
         }
     }

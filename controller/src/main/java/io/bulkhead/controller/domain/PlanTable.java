@@ -20,11 +20,13 @@ final class PlanTable {
 
     private static final long REVIEW_INTERVAL_NS = 500_000_000;
 
+    final RiskCatalog risks;
+
     private final DomainContext context;
     private final HopTable hops;
     private final IngressTable flows;
     private final PlanActivator activator;
-    private final RiskCatalog risks;
+
     private final Long2ObjectMap<PlanPart> plans = new Long2ObjectLinkedOpenHashMap<>();
 
     /** The plans whose part has just failed, until the parent has decided about them. */
@@ -57,13 +59,7 @@ final class PlanTable {
 
     void applyCommand(PlanCommand command, long nowNs) {
         if (command.hasRisk() && !plans.containsKey(command.getPlan())) {
-            plans.put(
-                    command.getPlan(),
-                    new PlanPart(
-                            context,
-                            command.getPlan(),
-                            risks.findLinks(command.getRisk()),
-                            command.getFailedPortsList()));
+            plans.put(command.getPlan(), new PlanPart(context, command, risks.findSelection(command.getRisk())));
             hasUrgentReport = true;
         }
         PlanPart plan = plans.get(command.getPlan());

@@ -1,6 +1,8 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
+import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.InteriorRisk;
 import io.bulkhead.protocol.InteriorRiskList;
 import io.bulkhead.protocol.Report;
@@ -11,9 +13,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 
 /** The risks that only this domain knows: its private SRLGs, and its links that are in no SRLG. */
 final class RiskCatalog {
@@ -26,6 +30,9 @@ final class RiskCatalog {
 
     /** By opaque ID. */
     private final Long2ObjectMap<BitSet> linksByRisk = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** Filled at an operator's first request. */
+    private final Map<Long, Element> elements = new LinkedHashMap<>();
 
     private InteriorRiskList ranking = InteriorRiskList.getDefaultInstance();
     private boolean isReported = true;
@@ -52,30 +59,59 @@ final class RiskCatalog {
         linksBySrlg.values().forEach(this::addRisk);
     }
 
-    /** Leg IDs are keyed hashes, so their sum is opaque, and the same for every leader. */
     private void addRisk(BitSet links) {
-        InteriorGraph graph = context.interior.graph;
-        linksByRisk.put(
-                links.stream()
-                        .mapToLong(link -> 3
-                                * graph.createLeg(
-                                                graph.getFromSwitch(2 * link),
-                                                new int[] {2 * link, 2 * link + 1},
-                                                Leg.NO_EXIT_PORT)
-                                        .getId())
-                        .sum(),
-                links);
+        linksByRisk.put(computeId(links, new BitSet()), links);
     }
 
-    /** Returns the interior links that fail with {@code risk}. The caller must not change them. */
-    BitSet findLinks(Risk risk) {
-        BitSet links = new BitSet();
-        for (InteriorLink link : context.interior.inventory.getLinksList()) {
-            links.set(
-                    link.getNumber(),
-                    risk.hasSharedSrlg() && link.getSharedSrlgsList().contains(risk.getSharedSrlg()));
+    /** Leg IDs are keyed hashes, so their sum is opaque, and the same for every leader. */
+    private long computeId(BitSet links, BitSet switches) {
+        InteriorGraph graph = context.interior.graph;
+        return Stream.concat(
+                        links.stream()
+                                .mapToObj(link -> graph.createLeg(
+                                        graph.getFromSwitch(2 * link),
+                                        new int[] {2 * link, 2 * link + 1},
+                                        Leg.NO_EXIT_PORT)),
+                        switches.stream().mapToObj(number -> graph.createLeg(number, new int[0], Leg.NO_EXIT_PORT)))
+                .mapToLong(leg -> 3 * leg.getId())
+                .sum();
+    }
+
+    /** Returns 0 if the inventory lacks {@code element}. */
+    long identifyElement(Element element) {
+        InteriorSelection selection = new InteriorSelection(context.interior);
+        selection.addElement(element);
+        return computeId(selection.links, selection.switches);
+    }
+
+    /** Returns every SRLG, link and switch by its ID. An SRLG of one link takes precedence over the link. */
+    Map<Long, Element> getElements() {
+        if (elements.isEmpty()) {
+            DomainInventory inventory = context.interior.inventory;
+            inventory.getPrivateSrlgsList().forEach(id -> addElement(Element.Kind.SRLG, id));
+            inventory.getSharedSrlgsList().forEach(srlg -> addElement(Element.Kind.SRLG, srlg.getId()));
+            inventory.getLinksList().forEach(link -> addElement(Element.Kind.LINK, link.getId()));
+            inventory.getSwitchesList().forEach(entry -> addElement(Element.Kind.SWITCH, entry.getId()));
         }
-        return risk.hasInteriorId() ? linksByRisk.getOrDefault(risk.getInteriorId(), links) : links;
+        return elements;
+    }
+
+    private void addElement(Element.Kind kind, String id) {
+        Element element = Element.newBuilder().setKind(kind).setId(id).build();
+        elements.putIfAbsent(identifyElement(element), element);
+    }
+
+    /** Returns the links and switches that fail with {@code risk}. */
+    InteriorSelection findSelection(Risk risk) {
+        InteriorSelection selection = new InteriorSelection(context.interior);
+        if (risk.hasSharedSrlg()) {
+            selection.addSharedSrlg(risk.getSharedSrlg());
+        } else if (linksByRisk.containsKey(risk.getInteriorId())) {
+            selection.links.or(linksByRisk.get(risk.getInteriorId()));
+        } else if (risk.hasInteriorId()) {
+            selection.addElement(getElements().getOrDefault(risk.getInteriorId(), Element.getDefaultInstance()));
+        }
+        return selection;
     }
 
     void rankRisks(long nowNs) {

@@ -107,13 +107,14 @@ public final class ParentController implements Controller {
         routes.addListener(monitor);
         auditor = new LatencyAuditor(environment, routes, children, engine.failures, trust);
         RequestHandler requests = new RequestHandler(context, engine);
-        operations = new Operations(context, store, engine, requests);
+        contingencies = new Contingencies(context, engine);
+        operations = new Operations(context, store, engine, requests, contingencies.reports);
         findings = new FindingTracker(context, engine);
         reports = new ReportHandler(context, engine, monitor, operations, findings, auditor);
         inspector = new PathInspector(context, engine);
         reports.addListener(inspector::handleReport);
         outsideCosts = new OutsideCostSender(context);
-        contingencies = new Contingencies(context, engine);
+
         reports.addListener((child, report) -> contingencies.handleReport(child, report, context.getTimeNs()));
         childSessions = new ChildSessions(context, engine, reports, inspector, contingencies, nowNs);
         quarantines = new Quarantines(topology, store, batch, counters, children, trust, childSessions, inspector);

@@ -135,7 +135,13 @@ public final class Region implements Uplink.Child {
         commands.getIngressesList().forEach(flows::receiveIngress);
         commands.getReleasedHoldsList().forEach(planner::releaseHold);
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
-        commands.getReservesList().forEach(reserve -> planner.addRequest(reserve, nowNs));
+        // A region has no overlays, so it answers a what-if from its real ledger.
+        commands.getReservesList()
+                .forEach(reserve -> planner.addRequest(
+                        reserve.getPlan() == 0
+                                ? reserve
+                                : reserve.toBuilder().setDryRun(true).build(),
+                        nowNs));
         commands.getProbesList().forEach(relay::sendProbe);
         commands.getClockMarkersList().forEach(relay::sendMarker);
 

@@ -10,17 +10,15 @@ import io.bulkhead.gateway.parent.ParentLink;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.Element;
-import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Placement;
-import io.bulkhead.protocol.Scope;
+import io.bulkhead.protocol.Risk;
 import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Predicts the result of a request or of a cut, and changes nothing. */
@@ -91,42 +89,36 @@ public final class WhatIfResource {
                     target.element().getId(),
                     "cannot be assessed in a network with regions; only a region or a link between regions can");
         }
-        InteriorRequest.Builder question = InteriorRequest.newBuilder().setAssessCut(target.element());
-        Scope.Builder scope = Scope.newBuilder();
-        String domain = target.domain();
-        if (domain != null) {
-            return domains.sendRequest(domain, question)
-                    .compose(reply -> sendAssessment(
-                            request, scope, Map.of(domain, target.requireFound(reply)), List.of(domain)));
-        }
-        target.requireInInventory(inventory);
-        // A shared SRLG can have interior links in any domain.
-        List<String> askedDomains =
-                target.element().getKind() == Element.Kind.SRLG ? inventory.listAllDomainIds() : List.of();
-        return domains.broadcastRequest(askedDomains, question)
-                .compose(replies -> sendAssessment(request, scope.setElement(target.element()), replies, askedDomains));
-    }
-
-    private Future<?> sendAssessment(
-            ApiRequest request, Scope.Builder scope, Map<String, InteriorReply> replies, List<String> askedDomains) {
-        replies.forEach((domain, reply) -> {
-            if (reply.getCode() == InteriorReply.Code.OK) {
-                scope.addFootprints(reply.getFootprint().toBuilder().setDomain(domain));
-            }
-        });
-        List<String> unanswered = askedDomains.stream()
-                .filter(domain -> !replies.containsKey(domain))
-                .toList();
-        return sender.sendQuery(OperationQuery.newBuilder().setAssessCut(scope))
+        return createQuery(target, inventory)
+                .compose(sender::sendQuery)
                 .map(OperationReply::getCut)
                 .compose(cut -> request.sendLargeJson(() -> new CutView(
                         sortIds(cut.getReroutedFlowsList()),
                         sortIds(cut.getDegradedFlowsList()),
                         sortIds(cut.getStrandedFlowsList()),
-                        unanswered)));
+                        cut.getUnansweredDomainsList())));
     }
 
-    private static List<String> sortIds(List<String> ids) {
+    /** The parent knows an interior element only by the opaque ID that its domain gives it. */
+    private Future<OperationQuery.Builder> createQuery(Target target, InventoryIndex inventory) {
+        String domain = target.domain();
+        if (domain == null) {
+            target.requireInInventory(inventory);
+            return Future.succeededFuture(OperationQuery.newBuilder().setAssessCut(target.element()));
+        }
+        int domainNumber = inventory.getInventory().getDomainsList().stream()
+                .filter(entry -> entry.getId().equals(domain))
+                .findAny()
+                .orElseThrow()
+                .getNumber();
+        return domains.sendRequest(domain, InteriorRequest.newBuilder().setIdentifyRisk(target.element()))
+                .map(reply -> OperationQuery.newBuilder()
+                        .setAssessRisk(Risk.newBuilder()
+                                .setDomain(domainNumber)
+                                .setInteriorId(target.requireFound(reply).getRiskId())));
+    }
+
+    static List<String> sortIds(List<String> ids) {
         return ids.stream().sorted().toList();
     }
 }

@@ -21,6 +21,8 @@ import java.util.function.ObjDoubleConsumer;
  * risk fails. A plan is a cache: whatever it does not cover is negotiated after the failure.
  */
 public final class Contingencies {
+    public final RiskReports reports;
+
     private final ParentContext parent;
     private final PlannedCommits commits;
     private final PlanSet plans;
@@ -35,6 +37,7 @@ public final class Contingencies {
         this.parent = parent;
         commits = engine.plannedCommits;
         plans = new PlanSet(parent, engine);
+        reports = new RiskReports(parent, engine, plans);
         auditor = new PlanAuditor(parent);
         trigger = new Trigger(parent, engine, plans);
         isEnabled = !parent.topology().hasRegions()
@@ -91,6 +94,7 @@ public final class Contingencies {
             plans.ranking.setInteriorRisks(child.number, report.getInteriorRisks());
         }
         for (PlanReport planReport : report.getPlansList()) {
+            reports.handleReport(child, planReport);
             PlanBuilder builder = plans.findBuilder(planReport.getPlan());
             if (builder != null && builder.plan.overlay.isAttached(child.number)) {
                 handlePlanReport(child, builder.plan, planReport, nowNs);
@@ -129,6 +133,7 @@ public final class Contingencies {
 
     /** The child's holds end with its session. Its entries stay, and fire again once it has a new one. */
     public void onSessionEnded(Child child) {
+        reports.onSessionEnded(child);
         plans.getBuilders().forEach(builder -> builder.abandonAttempts(attempt -> attempt.hasDomain(child.number)));
     }
 
@@ -150,6 +155,7 @@ public final class Contingencies {
     }
 
     public void advancePlans(long nowNs) {
+        reports.advanceTrials(nowNs);
         if (isEnabled) {
             plans.advancePlans(nowNs);
         }

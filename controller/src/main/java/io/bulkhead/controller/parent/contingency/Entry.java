@@ -95,6 +95,10 @@ final class Entry {
         return oldPaths.size() == brokenPaths.size() ? null : oldPaths.get(1 - oldPaths.indexOf(brokenPaths.get(0)));
     }
 
+    boolean movesSurvivor() {
+        return !keepsSurvivor && !newPaths.isEmpty();
+    }
+
     List<Path> getKeptPaths() {
         return keepsSurvivor ? List.of(Objects.requireNonNull(findSurvivor())) : List.of();
     }

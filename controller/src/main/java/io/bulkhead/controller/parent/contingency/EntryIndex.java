@@ -34,12 +34,13 @@ final class EntryIndex {
         unplannedFlows.put(entry.flow.key, entry.flow);
     }
 
-    boolean hasEntry(Flow flow, Plan plan) {
+    @Nullable
+    Entry findEntry(Flow flow, Plan plan) {
         Entry entry = firstEntries.get(flow.key);
         while (entry != null && entry.plan != plan) {
             entry = entry.next;
         }
-        return entry != null;
+        return entry;
     }
 
     void onFlowChanged(Flow flow) {

@@ -55,6 +55,10 @@ final class Overlay {
     }
 
     final Risk risk;
+
+    /** See {@link Trial}. */
+    final boolean isTrial;
+
     final BoundaryLedger ledger;
     final BitSet failedLinks = new BitSet();
 
@@ -68,7 +72,8 @@ final class Overlay {
     private @Nullable TopologyView view;
     private @Nullable TopologyView baseView;
 
-    Overlay(ParentContext parent, long planId, Risk risk) {
+    Overlay(ParentContext parent, long planId, Risk risk, boolean isTrial) {
+        this.isTrial = isTrial;
         this.parent = parent;
         this.planId = planId;
         this.risk = risk;
@@ -82,7 +87,15 @@ final class Overlay {
                     risk.hasSharedSrlg()
                             ? link.getSharedSrlgsList().contains(risk.getSharedSrlg())
                             : risk.hasBoundaryLink() && risk.getBoundaryLink() == link.getNumber());
+            if (isFailedDomain(topology.getFromDomain(2 * link.getNumber()))
+                    || isFailedDomain(topology.getToDomain(2 * link.getNumber()))) {
+                failedLinks.set(link.getNumber());
+            }
         }
+    }
+
+    boolean isFailedDomain(int domain) {
+        return risk.hasFailedDomain() && risk.getFailedDomain() == domain;
     }
 
     /** Returns whether the domain's present session has the overlay. */
@@ -98,9 +111,11 @@ final class Overlay {
     void attachDomain(int domain, Session session) {
         Part part = parts[domain];
         part.session = session;
-        part.hasAnswered = false;
+        // A region has no overlays. Only a trial includes one.
+        part.hasAnswered = parent.children().getChild(domain).isRegion;
         part.outbox = null;
         PlanCommand.Builder command = getOutbox(domain)
+                .setIsTrial(isTrial)
                 .setRisk(risk.hasInteriorId() && risk.getDomain() != domain ? Risk.getDefaultInstance() : risk);
         failedLinks.stream()
                 .filter(link -> topology.findExit(domain, link) >= 0)
@@ -194,19 +209,24 @@ final class Overlay {
         for (int index = 0; index < route.links.length; index++) {
             witnesses |= findWitness(route.domains[index + 1], route.getLegId(index));
             if (failedLinks.get(route.getPort(index))) {
-                witnesses |= parts[route.domains[index]].witness | parts[route.domains[index + 1]].witness;
+                witnesses |= parts[route.domains[index]].witness
+                        | parts[route.domains[index + 1]].witness
+                        | (isTrial ? UNCOUNTED_WITNESS : 0);
             }
         }
         return witnesses;
     }
 
     private long findWitness(int domain, long legId) {
+        if (isFailedDomain(domain)) {
+            return UNCOUNTED_WITNESS;
+        }
         Part part = parts[domain];
         return part.witness != 0 && part.brokenLegIds.contains(legId) ? part.witness : 0;
     }
 
     boolean isWitness(int domain) {
-        return parts[domain].witness != 0;
+        return parts[domain].witness != 0 || isFailedDomain(domain);
     }
 
     /** Forgets what the domain has reported down, and tells it that no activation follows. */

@@ -1,7 +1,9 @@
 package io.bulkhead.controller.parent.contingency;
 
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.DiversityGroup;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Path;
@@ -11,6 +13,7 @@ import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.Risk;
+import io.bulkhead.routing.RelatedPaths;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,12 +37,17 @@ final class Plan {
     private int refusalCursor;
     private boolean isClosed;
 
-    Plan(ParentContext parent, PlannedCommits commits, EntryIndex index, Risk risk) {
+    Plan(ParentContext parent, PlannedCommits commits, EntryIndex index, Risk risk, boolean isTrial) {
         this.parent = parent;
         this.commits = commits;
         this.index = index;
         id = parent.counters().issueKey();
-        overlay = new Overlay(parent, id, risk);
+        overlay = new Overlay(parent, id, risk, isTrial);
+    }
+
+    @Nullable
+    Entry findEntry(Flow flow) {
+        return index.findEntry(flow, this);
     }
 
     /** Returns a new entry that needs a negotiation, or null if the plannable {@code flow} needs none. */
@@ -48,14 +56,69 @@ final class Plan {
         List<Path> paths = flow.getPaths();
         boolean isFirstBroken = overlay.findWitnesses(paths.get(0)) != 0;
         boolean isLastBroken = paths.size() == 1 ? isFirstBroken : overlay.findWitnesses(paths.get(1)) != 0;
-        if (!(isFirstBroken || isLastBroken) || index.hasEntry(flow, this)) {
+        if (!(isFirstBroken || isLastBroken) || findEntry(flow) != null) {
             return null;
         }
         Entry entry = entries.addEntry(
                 this, flow, isFirstBroken == isLastBroken ? paths : List.of(paths.get(isFirstBroken ? 0 : 1)));
         index.addEntry(entry);
-        entry.brokenPaths.forEach(path -> overlay.chargePath(flow, path.getRecord(), -entry.bandwidthKbps));
+        entry.brokenPaths.forEach(path -> chargeOldPath(path, -1));
         return entry;
+    }
+
+    /** Charges both directions of {@code path}. */
+    private void chargeOldPath(Path path, long sign) {
+        overlay.chargePath(path.flow, path.getRecord(), sign * path.bandwidthKbps);
+        Path reversed = overlay.isTrial ? findReversedPath(path) : null;
+        if (reversed != null) {
+            overlay.chargePath(reversed.direction, reversed.getRecord(), sign * reversed.bandwidthKbps);
+        }
+    }
+
+    private static @Nullable Path findReversedPath(Path path) {
+        Flow reverse = path.flow.getReverse();
+        return reverse == null ? null : Path.findVersion(reverse.getPaths(), path.version);
+    }
+
+    /** Returns the survivor's reverse direction, and the paths that the flow's diversity group has after the failure. */
+    RelatedPaths getRelatedPaths(Entry entry) {
+        Path survivor = entry.findSurvivor();
+        Path reversed = survivor == null ? null : findReversedPath(survivor);
+        DiversityGroup group = entry.flow.getGroup();
+        List<RelatedPaths.GroupPath> groupPaths = new ArrayList<>();
+        for (Flow member : group == null ? List.<Flow>of() : group.getMembers()) {
+            if (member != entry.flow) {
+                listPathsAfterFailure(member)
+                        .forEach(path -> groupPaths.add(new RelatedPaths.GroupPath(
+                                member.source.getDomain(), member.source.getNumber(), path)));
+            }
+        }
+        return new RelatedPaths(reversed == null ? List.of() : List.of(reversed.getRecord()), groupPaths);
+    }
+
+    private List<PathRecord> listPathsAfterFailure(Flow flow) {
+        Entry entry = findEntry(flow);
+        List<PathRecord> paths = new ArrayList<>(entry == null ? List.of() : entry.newPaths);
+        for (Path path : flow.getPaths()) {
+            if (entry == null || (path == entry.findSurvivor() && !entry.movesSurvivor())) {
+                paths.add(path.getRecord());
+            }
+        }
+        return paths;
+    }
+
+    /** Reserves the paths of a trial's entry in the overlay. */
+    void setTrialPaths(Entry entry, List<PathRecord> paths, List<PathRecord> reversePaths) {
+        entry.newPaths = paths;
+        paths.forEach(path -> overlay.chargePath(entry.flow, path, entry.bandwidthKbps));
+        Flow reverse = entry.flow.getReverse();
+        if (reverse != null) {
+            reversePaths.forEach(path -> overlay.chargePath(reverse, path, entry.bandwidthKbps));
+        }
+        Path survivor = entry.findSurvivor();
+        if (survivor != null && entry.movesSurvivor()) {
+            chargeOldPath(survivor, -1);
+        }
     }
 
     /** Installs the agreed paths as dormant routes, and logs them. */
@@ -82,6 +145,14 @@ final class Plan {
         if (!paths.isEmpty()) {
             parent.batch().put(LogBatch.PLAN_ENTRY_TABLE, paths.get(0).getVersion(), entry.createRecord());
             overlay.getOutbox(entry.flow.source.getDomain()).addIngresses(entry.createIngress());
+        }
+    }
+
+    void attachDomains() {
+        for (Child child : parent.children().getAll()) {
+            if (child.getSession() != null) {
+                attachDomain(child.number, child.getSession());
+            }
         }
     }
 
@@ -178,7 +249,7 @@ final class Plan {
 
     private void removeEntry(Entry entry) {
         if (!isClosed) {
-            entry.brokenPaths.forEach(path -> overlay.chargePath(entry.flow, path.getRecord(), entry.bandwidthKbps));
+            entry.brokenPaths.forEach(path -> chargeOldPath(path, 1));
             entry.newPaths.forEach(path -> overlay.chargePath(entry.flow, path, -entry.bandwidthKbps));
             overlay.getOutbox(entry.flow.source.getDomain()).addRemovedSlots(entry.slot);
         }

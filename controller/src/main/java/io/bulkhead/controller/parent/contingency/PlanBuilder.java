@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.contingency;
 
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
@@ -15,6 +16,7 @@ import io.bulkhead.controller.parent.update.RouteVerifier;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Negotiation;
+import io.bulkhead.routing.RelatedPaths;
 import io.bulkhead.routing.Step;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
@@ -23,12 +25,16 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Negotiates and probes the entries of one plan, by the ordinary negotiation inside its overlay. */
 final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>, RouteVerifier.Listener<Entry> {
     /** Above every flow's key, so that a domain releases and credits nothing of a real flow. */
     private static final long HOLD_KEY_BIT = 1L << 61;
+
+    private static final long REVERSE_KEY_BIT = 1L << 60;
 
     /** No update awaits a dormant hop, so a domain installs it with its next background batch. */
     private static final long INSTALL_DELAY_NS = 120 * Timing.MS;
@@ -46,9 +52,10 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
         boolean isSinglePath;
         boolean hasEnded;
+        RelatedPaths relatedPaths = RelatedPaths.NONE;
 
         EntryAttempt(Entry entry, long holdKey) {
-            super(holdKey, 0, entry.bandwidthKbps);
+            super(holdKey, entry.flow.getReverse() == null ? 0 : REVERSE_KEY_BIT | holdKey, entry.bandwidthKbps);
             this.entry = entry;
             planId = entry.plan.id;
             staysInterior = entry.flow.isLocal();
@@ -58,6 +65,26 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         protected boolean isNegotiating() {
             return !hasEnded;
         }
+
+        /** A survivor that a plan moves still forwards at the commit, so only a trial may use its capacity. */
+        @Nullable
+        Path findCreditedPath() {
+            return entry.plan.overlay.isTrial ? entry.findSurvivor() : null;
+        }
+
+        @Override
+        protected boolean canAdmit(BoundaryLedger ledger, int[] links, boolean isReverse) {
+            Path credited = findCreditedPath();
+            Route route = credited == null ? null : credited.route;
+            return super.canAdmit(
+                    ledger,
+                    route == null
+                            ? links
+                            : Arrays.stream(links)
+                                    .filter(link -> !route.usesLink(isReverse ? link ^ 1 : link))
+                                    .toArray(),
+                    isReverse);
+        }
     }
 
     final Plan plan;
@@ -66,6 +93,11 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     private final ParentContext parent;
     private final PlannedCommits commits;
     private final Negotiator<EntryAttempt> negotiator;
+    private final boolean isTrial;
+
+    /** For a trial: the entries whose paths it takes over. */
+    private final Function<Flow, @Nullable Entry> plannedEntries;
+
     private final long createdNs;
     private final ArrayDeque<Entry> queue = new ArrayDeque<>();
     private final Set<EntryAttempt> attempts = new ObjectLinkedOpenHashSet<>();
@@ -79,7 +111,10 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     private boolean isPopulated;
 
-    PlanBuilder(ParentContext parent, PlannedCommits commits, Plan plan) {
+    PlanBuilder(
+            ParentContext parent, PlannedCommits commits, Plan plan, Function<Flow, @Nullable Entry> plannedEntries) {
+        this.plannedEntries = plannedEntries;
+        isTrial = plan.overlay.isTrial;
         this.parent = parent;
         this.commits = commits;
         this.plan = plan;
@@ -93,6 +128,10 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     private long getPostponementNs() {
         return 5 * parent.getSettings().deadlineNs();
+    }
+
+    boolean isPopulated() {
+        return isPopulated;
     }
 
     int getAttemptCount() {
@@ -120,7 +159,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         }
         for (Child child : parent.children().getAll()) {
             if (plan.overlay.isWitness(child.number)) {
-                child.ingressFlows.forEach(this::addFlow);
+                child.ingressFlows.forEach(flow -> addFlow(flow.owner));
             }
         }
         List<Entry> sorted = queue.stream().sorted(BY_URGENCY).toList();
@@ -129,10 +168,25 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     }
 
     void addFlow(Flow flow) {
-        Entry entry = isPopulated && Entry.isPlannable(flow) ? plan.addEntry(flow) : null;
-        if (entry != null) {
+        boolean isEligible =
+                isTrial ? !flow.getPaths().isEmpty() && !flow.isDeleteRequested() : Entry.isPlannable(flow);
+        Entry entry = isPopulated && isEligible ? plan.addEntry(flow) : null;
+        if (entry != null && (!isTrial || needsTrialNegotiation(entry))) {
             queue.add(entry);
         }
+    }
+
+    private boolean needsTrialNegotiation(Entry entry) {
+        Flow flow = entry.flow;
+        Entry planned = plannedEntries.apply(flow);
+        if (planned != null && planned.state == Entry.State.READY && planned.refusal == null && planned.isCurrent()) {
+            entry.keepsSurvivor = planned.keepsSurvivor;
+            plan.setTrialPaths(entry, planned.newPaths, List.of());
+            return false;
+        }
+        return !flow.getSpec().getPinned()
+                && !plan.overlay.isFailedDomain(flow.source.getDomain())
+                && !plan.overlay.isFailedDomain(flow.destination.getDomain());
     }
 
     /** Returns the number of negotiations that it has started. */
@@ -162,7 +216,9 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         BitSet avoidedDomains = (BitSet) parent.network()
                 .addDrainedDomains(parent.trust().getExcludedDomains())
                 .clone();
-        avoidedDomains.or(parent.trust().getLastResorts());
+        if (!isTrial) {
+            avoidedDomains.or(parent.trust().getLastResorts());
+        }
         for (Child child : parent.children().getAll()) {
             if (isAvoided(child.number, nowNs)) {
                 avoidedDomains.set(child.number);
@@ -171,14 +227,16 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         BitSet avoidedLinks = new BitSet(0);
         avoidedLinks.set(0, parent.topology().getLinkCount(), attempt.staysInterior);
         Path survivor = attempt.entry.findSurvivor();
-        // A survivor that moves still forwards at the commit, so its capacity is no credit.
+        Path credited = attempt.findCreditedPath();
+        attempt.relatedPaths = isTrial ? plan.getRelatedPaths(attempt.entry) : RelatedPaths.NONE;
         Negotiation.Options options = new Negotiation.Options(
-                List.of(),
+                credited == null ? List.of() : List.of(credited.getRecord()),
                 survivor == null ? null : survivor.getRecord(),
                 attempt.isSinglePath,
                 avoidedDomains,
                 avoidedLinks);
-        negotiator.beginNegotiation(attempt, new Negotiation(attempt.entry.flow.getSpec(), options));
+        negotiator.beginNegotiation(
+                attempt, new Negotiation(attempt.entry.flow.getSpec(), options, attempt.relatedPaths));
     }
 
     /** No hold may be released later in this step. */
@@ -195,9 +253,12 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         Entry entry = attempt.entry;
         if (!entry.isLive()) {
             endAttempt(attempt);
+        } else if (isTrial && !attempt.relatedPaths.equals(plan.getRelatedPaths(entry))) {
+            // Another member of its group has new paths.
+            beginNegotiation(attempt, nowNs);
         } else if (step instanceof Step.Agreed agreed) {
             entry.keepsSurvivor = agreed.keepsSurvivor();
-            completeEntry(attempt, agreed.newPaths(), nowNs);
+            completeEntry(attempt, agreed.newPaths(), agreed.reversePaths(), nowNs);
         } else if (step instanceof Step.Invalid invalid) {
             parent.trust().quarantine(invalid.domain(), invalid.kind(), invalid.detail());
             onDomainAbsent(attempt, invalid.domain(), nowNs);
@@ -211,15 +272,15 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         if (attempt.staysInterior) {
             attempt.staysInterior = false;
             beginNegotiation(attempt, nowNs);
-        } else if (refused.refusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE) {
+        } else if (!isTrial && refused.refusal().getReason() == RefusalReason.DOMAIN_UNAVAILABLE) {
             postponeAttempt(attempt, nowNs);
         } else if (refused.hasReachedLimit() && negotiator.extendLimits(attempt)) {
             return;
-        } else if (refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT) {
+        } else if (!isTrial && refused.refusal().getReason() == RefusalReason.SEARCH_LIMIT) {
             // It proves nothing, so the flow is negotiated after the failure.
             endAttempt(attempt);
         } else if (attempt.isSinglePath) {
-            completeEntry(attempt, List.of(), nowNs);
+            completeEntry(attempt, List.of(), List.of(), nowNs);
         } else if (entry.flow.isDiverse() && entry.findSurvivor() == null) {
             entry.refusal = refused.refusal();
             attempt.isSinglePath = true;
@@ -227,13 +288,18 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         } else {
             entry.refusal =
                     entry.findSurvivor() == null ? refused.refusal() : FlowRules.toDiversityRefusal(refused.refusal());
-            completeEntry(attempt, List.of(), nowNs);
+            completeEntry(attempt, List.of(), List.of(), nowNs);
         }
     }
 
     /** The overlay's changes travel in the same Commands as the release of the holds. */
-    private void completeEntry(EntryAttempt attempt, List<PathRecord> paths, long nowNs) {
+    private void completeEntry(
+            EntryAttempt attempt, List<PathRecord> paths, List<PathRecord> reversePaths, long nowNs) {
         endAttempt(attempt);
+        if (isTrial) {
+            plan.setTrialPaths(attempt.entry, paths, reversePaths);
+            return;
+        }
         plan.setPaths(attempt.entry, paths, nowNs);
         installingEntries.add(attempt.entry, nowNs);
     }

@@ -206,13 +206,9 @@ final class PlanSet implements RouteTable.Listener {
     }
 
     private void openPlan(Risk risk) {
-        Plan plan = new Plan(parent, engine.plannedCommits, index, risk);
-        builders.put(plan.id, new PlanBuilder(parent, engine.plannedCommits, plan));
-        for (Child child : parent.children().getAll()) {
-            if (child.getSession() != null) {
-                plan.attachDomain(child.number, child.getSession());
-            }
-        }
+        Plan plan = new Plan(parent, engine.plannedCommits, index, risk, false);
+        builders.put(plan.id, new PlanBuilder(parent, engine.plannedCommits, plan, flow -> null));
+        plan.attachDomains();
     }
 
     private void startAttempts(long nowNs) {

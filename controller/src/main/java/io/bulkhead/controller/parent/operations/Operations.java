@@ -7,7 +7,7 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
-import io.bulkhead.controller.parent.state.BoundaryLedger;
+import io.bulkhead.controller.parent.contingency.RiskReports;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.RouteTable;
@@ -16,8 +16,8 @@ import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
-import io.bulkhead.protocol.CutAssessment;
 import io.bulkhead.protocol.DrainedLegs;
+import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationCommand;
@@ -28,12 +28,11 @@ import io.bulkhead.protocol.Placement;
 import io.bulkhead.protocol.ProbeResults;
 import io.bulkhead.protocol.RegionDrain;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.protocol.Scope;
+import io.bulkhead.protocol.Risk;
 import io.bulkhead.protocol.SetDrain;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
-import io.bulkhead.routing.InvalidClaimException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,16 +43,14 @@ public final class Operations {
     /** Of dry runs and traces together. */
     private static final int MAX_QUERY_COUNT = 64;
 
-    private static final int MAX_ASSESSMENT_COUNT = 2;
-
     private final Environment environment;
     private final BoundaryTopology topology;
-    private final Children children;
+
     private final AbstractNetwork network;
-    private final BoundaryLedger ledger;
+
     private final TrustRegistry trust;
     private final FlowTable flows;
-    private final RouteTable routes;
+
     private final UpdateEngine engine;
     private final RequestHandler requests;
     private final DrainTable drains;
@@ -65,17 +62,23 @@ public final class Operations {
     private final RegionQueries regionQueries;
     private final RegionDrains regionDrains;
     private final PathExpander expander;
-    private int assessmentCount;
+    private final RiskReports risks;
 
-    public Operations(ParentContext context, StoreContents store, UpdateEngine engine, RequestHandler requests) {
+    public Operations(
+            ParentContext context,
+            StoreContents store,
+            UpdateEngine engine,
+            RequestHandler requests,
+            RiskReports risks) {
+        this.risks = risks;
         environment = context.environment();
         topology = context.topology();
-        children = context.children();
+        Children children = context.children();
         network = context.network();
-        ledger = context.ledger();
+
         trust = context.trust();
         flows = context.flows();
-        routes = context.routes();
+        RouteTable routes = context.routes();
         this.engine = engine;
         this.requests = requests;
         drains = new DrainTable(topology, store, context.batch(), children, network);
@@ -184,8 +187,9 @@ public final class Operations {
             case GET_REOPTIMIZATION -> onResult.accept(reply.setReoptimization(reoptimizer.getProgress()));
             case PLACE_FLOW ->
                 outcome = placeFlow(query.getPlaceFlow(), result -> onResult.accept(reply.setPlacement(result)));
-            case ASSESS_CUT ->
-                outcome = assessCut(query.getAssessCut(), result -> onResult.accept(reply.setCut(result)));
+            case ASSESS_CUT -> outcome = assessCut(query.getAssessCut(), onReply);
+            case ASSESS_RISK -> outcome = assessRisk(query.getAssessRisk(), onReply);
+            case LIST_CONTINGENCIES -> onResult.accept(reply.setContingencies(risks.listContingencies()));
             case PROBE_FLOW ->
                 outcome = probeFlow(
                         flows.findById(query.getProbeFlow()),
@@ -223,22 +227,33 @@ public final class Operations {
         return outcome;
     }
 
-    private Outcome assessCut(Scope scope, Consumer<CutAssessment> onResult) {
-        if (assessmentCount == MAX_ASSESSMENT_COUNT) {
-            return buildOverloadError(MAX_ASSESSMENT_COUNT + " assessments of cuts");
+    private Outcome assessCut(Element element, Consumer<LeaderMessage.Builder> onReply) {
+        Selection selection = new Selection(topology);
+        if (!selection.addElement(element)) {
+            return RequestHandler.buildError(Outcome.Code.NOT_FOUND, "id", element.getId(), "is not in the inventory");
         }
-        try {
-            CutAssessor assessor = new CutAssessor(environment, topology, network, ledger, getAvoidedDomains(), scope);
-            assessmentCount++;
-            assessor.assessFlows(routes, children, assessment -> {
-                assessmentCount--;
-                onResult.accept(assessment);
-            });
-            return Outcome.getDefaultInstance();
-        } catch (InvalidClaimException e) {
-            return RequestHandler.buildError(
-                    Outcome.Code.INVALID, "", "", "a domain gave invalid costs: " + e.getDetail());
-        }
+        Risk.Builder risk = switch (element.getKind()) {
+            case DOMAIN -> Risk.newBuilder().setFailedDomain(selection.domains.nextSetBit(0));
+            case LINK -> Risk.newBuilder().setBoundaryLink(selection.links.nextSetBit(0));
+            default -> Risk.newBuilder().setSharedSrlg(Selection.findSharedSrlg(topology, element));
+        };
+        return assessRisk(risk.build(), onReply);
+    }
+
+    private Outcome assessRisk(Risk risk, Consumer<LeaderMessage.Builder> onReply) {
+        boolean isStarted = risks.assessCut(
+                risk,
+                assessment -> onReply.accept(
+                        assessment == null
+                                ? LeaderMessage.newBuilder()
+                                        .setOutcome(RequestHandler.buildError(
+                                                Outcome.Code.OVERLOADED, "", "", "the assessment of the cut timed out"))
+                                : LeaderMessage.newBuilder()
+                                        .setOperationReply(
+                                                OperationReply.newBuilder().setCut(assessment))));
+        return isStarted
+                ? Outcome.getDefaultInstance()
+                : buildOverloadError(RiskReports.MAX_TRIAL_COUNT + " assessments of cuts");
     }
 
     private Outcome probeFlow(@Nullable Flow flow, String id, Consumer<ProbeResults> onResult) {

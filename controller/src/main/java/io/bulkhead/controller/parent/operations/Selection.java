@@ -31,7 +31,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 
-/** Boundary links, domains and legs that are drained, or that a what-if cuts. */
+/** Boundary links, domains and legs that are drained. */
 public final class Selection {
     final BitSet links = new BitSet();
     final BitSet domains = new BitSet();

@@ -176,7 +176,7 @@ public final class Route {
         return links[linkIndex] >> 1;
     }
 
-    boolean usesLink(int directedLink) {
+    public boolean usesLink(int directedLink) {
         return findIndex(links, directedLink) >= 0;
     }
 
