@@ -37,7 +37,7 @@ public final class DomainController implements Controller {
     private final RuleAdopter adopter;
     private final GatewayService gateways;
     private final SwitchListener switchListener;
-    private final StallDetector stalls;
+
     private long cleanedAtNs;
     private long failedAtNs;
     private long notifiedAtNs;
@@ -58,7 +58,7 @@ public final class DomainController implements Controller {
         parent = new ParentClient(
                 context, hops, flows, new CommandProcessor(context, hops, flows, updater, plans), plans);
         cleanedAtNs = environment.getTimeNs();
-        stalls = new StallDetector(cleanedAtNs);
+
         notifiedAtNs = cleanedAtNs;
         failedAtNs = cleanedAtNs - STORM_DURATION_NS;
         shortagesCheckedNs = cleanedAtNs;
@@ -95,10 +95,7 @@ public final class DomainController implements Controller {
     @Override
     public boolean step() {
         long nowNs = context.environment.getTimeNs();
-        if (stalls.isCatchingUp(nowNs) && context.interior.network.hasNewFailure()) {
-            return false;
-        }
-        stalls.recordStep(nowNs);
+
         if (adopter.adoptSwitches(nowNs)) {
             parent.getUplink().closeOpenSession("the domain has adopted the rules of a switch");
         }

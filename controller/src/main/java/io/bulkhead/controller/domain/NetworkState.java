@@ -312,10 +312,6 @@ final class NetworkState {
         return true;
     }
 
-    boolean hasNewFailure() {
-        return hasNewFailure;
-    }
-
     /** Returns whether a link, a port or a switch has gone down since the last call. */
     boolean takeNewFailure() {
         boolean result = hasNewFailure;

@@ -437,7 +437,7 @@ final class ManagedSwitch implements SessionHandler {
         if (currentRead != null) {
             currentRead.updatePort(port);
         }
-        monitor.reportPort(port);
+        monitor.reportPort(getSession(), port);
     }
 
     private void onError(OFErrorMsg error) {

@@ -9,6 +9,7 @@ import io.bulkhead.openflow.wire.PacketMessages;
 import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.PortStatistics;
 import io.bulkhead.openflow.wire.Wire;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 final class SwitchMonitor {
     private final SwitchLayout layout;
     private final DataPlane.Listener listener;
+    private final IntSet unconfirmedDownPorts = new IntOpenHashSet();
 
     SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener) {
         this.layout = layout;
@@ -32,9 +34,29 @@ final class SwitchMonitor {
         }
     }
 
-    void reportPort(PortState port) {
-        if (layout.getPorts().contains(port.number())) {
-            listener.onPortStatus(layout.getEntry().getNumber(), port.number(), port.isUp());
+    /**
+     * A stalled connection or process can deliver a loss of signal long after its repair. So a loss is reported only if no
+     * repair has arrived before the reply to an echo request.
+     */
+    void reportPort(SwitchSession session, PortState port) {
+        int number = port.number();
+        if (!layout.getPorts().contains(number)) {
+            return;
+        }
+        if (port.isUp()) {
+            unconfirmedDownPorts.remove(number);
+            listener.onPortStatus(layout.getEntry().getNumber(), number, true);
+        } else {
+            unconfirmedDownPorts.add(number);
+            if (!session.sendQuery(Requests.ECHO, reply -> confirmDownPort(number))) {
+                confirmDownPort(number);
+            }
+        }
+    }
+
+    private void confirmDownPort(int number) {
+        if (unconfirmedDownPorts.remove(number)) {
+            listener.onPortStatus(layout.getEntry().getNumber(), number, false);
         }
     }
 

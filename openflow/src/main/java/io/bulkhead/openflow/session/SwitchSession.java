@@ -185,11 +185,13 @@ public final class SwitchSession implements ControlLink {
         return awaitedXid;
     }
 
-    /** Sends a request whose reply parts, or error, go to {@code onReply} and not to the handler. */
-    void sendQuery(byte[] template, Consumer<byte[]> onReply) {
-        if (queriesByXid.size() < MAX_QUERY_COUNT) {
+    /** Sends a request whose reply parts, or error, go to {@code onReply} and not to the handler. Returns false if too many are open. */
+    boolean sendQuery(byte[] template, Consumer<byte[]> onReply) {
+        boolean hasRoom = queriesByXid.size() < MAX_QUERY_COUNT;
+        if (hasRoom) {
             queriesByXid.put(sendRequest(template), onReply);
         }
+        return hasRoom;
     }
 
     boolean isSilent() {

@@ -16,9 +16,9 @@ import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Operator;
 import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.SwitchNode;
 import io.bulkhead.simulator.network.Walk;
-import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,6 +130,13 @@ public final class ContainmentChecker {
 
     /** Returns a description unless the flow needs a liar, or capacity that the liars' flows may rightly hold. */
     private Optional<String> describeHonestPaths(FlowSpec spec, String symptom) {
+        long[] residualsKbps = quiescence.computeUsableResiduals(spec);
+        fabric.getWires().stream()
+                .filter(wire -> wire.to().wasCompromised())
+                .forEach(wire -> residualsKbps[wire.index()] = 0);
+        if (new PathRules(fabric, spec).findWitness(residualsKbps) == null) {
+            return Optional.empty();
+        }
         List<FlowMonitor> others = checker.getMonitors().stream()
                 .filter(monitor -> !monitor.history.flowId.equals(spec.getId()))
                 .toList();
@@ -141,25 +148,39 @@ public final class ContainmentChecker {
                                         other -> other.getDiversityGroup().equals(group)))) {
             return Optional.empty();
         }
-        long[] residualsKbps = quiescence.computeUsableResiduals(spec);
         long hiddenKbps = sumHiddenBandwidthKbps(others);
-        for (Wire wire : fabric.getWires()) {
-            residualsKbps[wire.index()] = wire.to().wasCompromised() ? 0 : residualsKbps[wire.index()] - hiddenKbps;
-        }
+        Arrays.setAll(residualsKbps, index -> residualsKbps[index] - hiddenKbps);
         return Optional.ofNullable(new PathRules(fabric, spec).findWitness(residualsKbps))
                 .map(paths -> "flow %s %s, but could avoid the liars on %s".formatted(spec.getId(), symptom, paths));
     }
 
-    /** The tables need not show what is reserved for a flow that a liar can withhold. */
+    /** The tables need not show what is reserved for a flow that a liar can withhold, or keep in preparation. */
     private boolean mayHaveHiddenPath(FlowMonitor monitor) {
         return (checker.hasEndpointInLiar(monitor.history) && !monitor.isRetired)
-                || monitor.getWalks().stream().anyMatch(walk -> !walk.isComplete() && walk.crossesCompromisedDomain());
+                || monitor.getWalks().stream().anyMatch(walk -> !walk.isComplete() && walk.crossesCompromisedDomain())
+                || mayBeInPreparation(monitor);
+    }
+
+    private boolean mayBeInPreparation(FlowMonitor monitor) {
+        FlowSpec spec = monitor.history.getLatestSpec();
+        return spec != null
+                && operator.findState(spec.getId()) != FlowState.INSTALLED
+                && FlowKey.listKeys(spec).contains(monitor.key)
+                && new PathRules(
+                                        fabric,
+                                        monitor.active == null
+                                                ? spec.toBuilder()
+                                                        .clearDiversity()
+                                                        .build()
+                                                : spec)
+                                .findWitness(quiescence.computeUsableResiduals(spec))
+                        != null;
     }
 
     private long sumHiddenBandwidthKbps(Collection<FlowMonitor> monitors) {
         return monitors.stream()
                 .filter(this::mayHaveHiddenPath)
-                .mapToLong(monitor -> monitor.history.getMaxBandwidthKbps())
+                .mapToLong(monitor -> monitor.history.getMaxBandwidthKbps(0))
                 .sum();
     }
 

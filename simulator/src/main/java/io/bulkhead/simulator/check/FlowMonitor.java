@@ -114,7 +114,8 @@ final class FlowMonitor {
         }
         PathVersion version = getVersion(walk);
 
-        if (!version.reference.isComplete() && startsWith(walk.wires(), version.reference.wires())) {
+        if (divergesInLiar(walk, version.reference)
+                || (!version.reference.isComplete() && startsWith(walk.wires(), version.reference.wires()))) {
             version.reference = walk;
         }
         if (walk.hasLoop() || !startsWith(version.reference.wires(), walk.wires())) {
@@ -130,6 +131,18 @@ final class FlowMonitor {
         if (version.isRemoved && !isExcused(walk)) {
             throw createViolation(WHOLE_PATH, walk + " was selected again after its removal");
         }
+    }
+
+    private static boolean divergesInLiar(Walk walk, Walk reference) {
+        for (int index = 0;
+                index < Math.min(walk.wires().size(), reference.wires().size());
+                index++) {
+            Wire wire = walk.wires().get(index);
+            if (!wire.equals(reference.wires().get(index))) {
+                return wire.from().wasCompromised();
+            }
+        }
+        return false;
     }
 
     private static boolean startsWith(List<Wire> wires, List<Wire> prefix) {

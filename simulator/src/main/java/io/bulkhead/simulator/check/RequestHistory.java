@@ -126,7 +126,11 @@ final class RequestHistory {
 
     /** Returns the most bandwidth that a present path of the flow can have. */
     int getMaxBandwidthKbps() {
-        return requests.subList(getOldestLiveIndex(), requests.size()).stream()
+        return getMaxBandwidthKbps(getOldestLiveIndex());
+    }
+
+    int getMaxBandwidthKbps(int fromIndex) {
+        return requests.subList(fromIndex, requests.size()).stream()
                 .mapToInt(request -> request.spec == null ? 0 : request.spec.getBandwidthKbps())
                 .max()
                 .orElse(0);

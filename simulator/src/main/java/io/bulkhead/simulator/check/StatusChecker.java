@@ -58,10 +58,12 @@ final class StatusChecker {
             return;
         }
         if (record.getState() == FlowState.DELETED) {
+            // A switch that is cut off may keep its entry, if the next switches have confirmed that they drop its
+            // packets.
             for (FlowMonitor monitor : checker.getMonitors()) {
                 if (monitor.history.equals(history)
                         && monitor.active != null
-                        && !isFenced(monitor.active)
+                        && monitor.active.isComplete()
                         && !history.hasPutAfter(record.getRevision(), monitor.key)) {
                     throw createViolation(record, "the tables still have " + monitor.active);
                 }
@@ -74,11 +76,6 @@ final class StatusChecker {
                 || (isInstalled && !directions.stream().allMatch(FlowMonitor::hasSeenPath))) {
             throw createViolation(record, "no switch has had these paths");
         }
-    }
-
-    /** The neighbours of a switch that is cut off have confirmed that they drop its packets. */
-    private static boolean isFenced(Walk walk) {
-        return !walk.isComplete() && walk.listDomains().size() == 1;
     }
 
     /** A record does not stay behind the switches while the parent can publish. {@code durationNs} has passed since the last call. */

@@ -51,6 +51,7 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
     private final Map<Long, String> flowIdsByRequest = new HashMap<>();
     private final Map<String, FlowRecord> records = new HashMap<>();
     private final Map<Long, Consumer<LeaderMessage>> replyHandlers = new HashMap<>();
+    private final List<GatewayMessage> pendingReleases = new ArrayList<>();
     private @Nullable Connection<GatewayMessage> leader;
     private @Nullable Overview overview;
     private long leaderTerm;
@@ -85,11 +86,14 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
         submitChange(flowId, FlowChange.newBuilder().setDelete(flowId));
     }
 
-    /** Lifts a domain's quarantine and suspicion. The request is not retried. */
+    /** Lifts a domain's quarantine and suspicion. */
     public void releaseDomain(String domainId) {
-        send(createRequest()
+        GatewayMessage request = createRequest()
                 .setSetQuarantine(SetQuarantine.newBuilder().setDomain(domainId))
-                .build());
+                .build();
+        pendingReleases.add(request);
+        replyHandlers.put(request.getRequestId(), reply -> pendingReleases.remove(request));
+        send(request);
     }
 
     /** Sends any request to the parent's leader. It is not retried. */
@@ -156,6 +160,7 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
             Subscribe.Builder subscribe = Subscribe.newBuilder().setAfterSequence(feedSequence);
             send(createRequest().setSubscribe(subscribe).build());
             requestsByFlow.values().forEach(queue -> send(queue.element()));
+            pendingReleases.forEach(this::send);
         } else if (message.hasSubmitReply()) {
             // An acknowledgement binds the system, even if it comes from a deposed leader.
             acknowledgeRequest(message.getRequestId(), message.getSubmitReply().getOutcomes(0));
@@ -176,7 +181,9 @@ public final class Operator implements PeerHandler<LeaderMessage, GatewayMessage
             // A liar can claim to have no room for its own flows. The parent stores that answer under the request's
             // key.
             GatewayMessage.Builder retry = queue.remove().toBuilder();
-            retry.getCallerBuilder().setIdempotencyKey(++lastRequestId);
+            retry.setRequestId(++lastRequestId).getCallerBuilder().setIdempotencyKey(lastRequestId);
+            flowIdsByRequest.remove(requestId);
+            flowIdsByRequest.put(lastRequestId, flowId);
             queue.addFirst(retry.build());
         }
         if (outcome.getCode() == Outcome.Code.OVERLOADED || outcome.getCode() == Outcome.Code.FLOW_LIMIT) {

@@ -195,7 +195,7 @@ public final class RouteTable {
         return route;
     }
 
-    private void closeRoute(Route route) {
+    public void closeRoute(Route route) {
         routesByKey.remove(route.key, route);
         if (route.plannedPathCount > 0) {
             listeners.forEach(listener -> listener.onPlannedRouteLost(route));

@@ -3,7 +3,9 @@ package io.bulkhead.controller.parent.update;
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.state.Flow;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -16,7 +18,7 @@ final class ActiveUpdates {
     private final List<Update> updates = new ArrayList<>();
 
     private int activeCount;
-    private int retryCount;
+    private final Set<Update> countedRetries = new LinkedHashSet<>();
 
     ActiveUpdates(EngineContext context, Consumer<Update> holdReleaser) {
         this.context = context;
@@ -28,7 +30,13 @@ final class ActiveUpdates {
     }
 
     int getRetryCount() {
-        return retryCount;
+        return countedRetries.size();
+    }
+
+    /** Stops counting the retries that have waited for a domain since {@code maxRoundStartNs}, so that a liar cannot occupy all slots. */
+    void releaseRetrySlots(long maxRoundStartNs) {
+        countedRetries.removeIf(
+                update -> (update.round != null || !update.isNegotiating()) && update.roundStartNs < maxRoundStartNs);
     }
 
     List<Update> findUpdates(Predicate<Update> predicate) {
@@ -44,7 +52,9 @@ final class ActiveUpdates {
         FlowTask.of(flow).update = update;
         updates.add(update);
         activeCount++;
-        retryCount += update.isRetry ? 1 : 0;
+        if (update.isRetry) {
+            countedRetries.add(update);
+        }
         return update;
     }
 
@@ -90,7 +100,9 @@ final class ActiveUpdates {
     private void endUpdate(Update update, Update.Phase phase) {
         update.enterPhase(phase);
         FlowTask.of(update.flow).update = null;
-        retryCount -= update.isRetry ? 1 : 0;
+        if (update.isRetry) {
+            countedRetries.remove(update);
+        }
         if (--activeCount < updates.size() / 2) {
             updates.removeIf(candidate -> candidate.getPhase().isFinal());
         }

@@ -7,6 +7,7 @@ import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.protocol.FlowHealth;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,11 +45,13 @@ public final class FailureReports {
 
     private final RouteTable routes;
     private final FailureHandler failures;
+    private final PathValidator validator;
     private final DelayQueue<Route> unansweredRoutes;
     private final Map<Route, Query> queriesByRoute = new LinkedHashMap<>();
     private @Nullable Query lastQuery;
 
-    FailureReports(ParentContext parent, FailureHandler failures) {
+    FailureReports(ParentContext parent, FailureHandler failures, PathValidator validator) {
+        this.validator = validator;
         this.failures = failures;
         routes = parent.routes();
         unansweredRoutes = new DelayQueue<>(parent.getSettings().deadlineNs() / 4);
@@ -87,8 +90,10 @@ public final class FailureReports {
         if (isCertain || !route.isVerified()) {
             failures.failReportedRoute(route, fromIndex, toIndex, nowNs);
         } else if (child.isRegion) {
-            // A region does not know whether the failure lasts.
+            // A region does not know whether the failure lasts, so the flows get a new route, even over the same legs.
             failures.impairRoute(route, LATE_REPORT);
+            routes.closeRoute(route);
+            List.copyOf(route.paths).forEach(path -> validator.invalidatePath(path, Validity.NONCOMPLIANT));
         } else if (route.isInUse()) {
             Query query = getQuery(child);
             Query previous = queriesByRoute.put(route, query);

@@ -42,7 +42,7 @@ public final class PathValidator {
         invalidatePath(path, Validity.OVERBOOKED);
     }
 
-    private void invalidatePath(Path path, Validity validity) {
+    void invalidatePath(Path path, Validity validity) {
         if (validity.compareTo(path.getValidity()) <= 0) {
             return;
         }

@@ -94,7 +94,12 @@ final class Refusals {
         // Only a retry searches with extended limits, and an unpublished refusal must not wait for a change.
         boolean isFinal = flow.getState() != FlowState.PENDING
                 && (flow.getCause() == ChangeCause.RETRY || !refused.hasReachedLimit());
-        if (isFinal && !update.avoidance.isTemporary) {
+        // Its next attempt aligns the directions, which needs no change of the network.
+        Flow reverse = flow.getReverse();
+        boolean canAlign = reverse != null
+                && !flow.isAligned()
+                && !FlowRules.findCommonPaths(flow, reverse).isEmpty();
+        if (isFinal && !canAlign && !update.avoidance.isTemporary) {
             retries.awaitChange(
                     flow,
                     refused.shortage(),
@@ -123,7 +128,8 @@ final class Refusals {
         Flow flow = update.flow;
         FlowTask task = FlowTask.of(flow);
         // A request that lost to the holds of concurrent updates gets another try before its client is told.
-        boolean isPremature = flow.getCause() == ChangeCause.REQUEST
+        boolean isPremature = flow.getState() != FlowState.INSTALLED
+                && flow.getCause() == ChangeCause.REQUEST
                 && task.failedUpdateCount == 0
                 && (mayBeTransient(refused) || update.avoidance.isTemporary);
         if (!isPremature) {
@@ -155,6 +161,7 @@ final class Refusals {
     /** Ends the updates that have waited too long for a domain. */
     void expireUpdates(long nowNs) {
         long congestionNs = context.parent.deadlines().getCongestionNs();
+        updates.releaseRetrySlots(nowNs - congestionNs - context.settings.deadlineNs() / 16);
         for (Update update : updates.findUpdates(candidate -> findLateDomain(candidate, congestionNs, nowNs) >= 0)) {
             int domain = findLateDomain(update, congestionNs, nowNs);
             if (nowNs - update.roundStartNs - congestionNs > context.settings.deadlineNs()) {
@@ -178,7 +185,8 @@ final class Refusals {
             return waitNs > context.settings.deadlineNs()
                     ? -1
                     : update.domains.stream()
-                            .filter(domain -> update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY
+                            .filter(domain -> !update.flow.hasEndpointIn(domain)
+                                    && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY
                                     && update.getPenalty(domain) + penalty > FailureHistory.DEADLINE_PENALTY)
                             .findFirst()
                             .orElse(-1);

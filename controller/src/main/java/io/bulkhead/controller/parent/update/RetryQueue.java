@@ -35,6 +35,8 @@ final class RetryQueue {
     /** Refused flows take turns, so that each is tested just before its attempt, and none waits for two passes over all. */
     private static final int MAX_REFUSALS_PER_STEP = 512;
 
+    private static final long MAX_BACKLOG_WAIT_NS = 1_000 * Timing.MS;
+
     private static final Comparator<Retry> BY_DUE_TIME = Comparator.comparingLong(retry -> retry.dueNs);
 
     private final Environment environment;
@@ -46,6 +48,7 @@ final class RetryQueue {
     private final PriorityQueue<Retry> refusals = new PriorityQueue<>(BY_DUE_TIME);
 
     private long retryCount;
+    private long lastPassNs;
 
     RetryQueue(ParentContext parent, FlowSchedule schedule, FlowLog log) {
         environment = parent.environment();
@@ -79,7 +82,9 @@ final class RetryQueue {
     /** With {@code hasBacklog}, earlier retries still wait. No flow is tried again before them, whatever its priority. */
     void scheduleDue(boolean hasBacklog, long nowNs) {
         scheduleDue(backoffs, Integer.MAX_VALUE, nowNs);
-        if (!hasBacklog) {
+        // A liar can fail the flows that cross it so fast that the backlog never ends.
+        if (!hasBacklog || nowNs - lastPassNs > MAX_BACKLOG_WAIT_NS) {
+            lastPassNs = nowNs;
             scheduleDue(refusals, MAX_REFUSALS_PER_STEP, nowNs);
         }
     }

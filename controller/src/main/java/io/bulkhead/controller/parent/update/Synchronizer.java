@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hello;
@@ -30,8 +31,10 @@ final class Synchronizer {
     private final RouteTable routes;
     private final Retirer retirer;
     private final FailureHandler failures;
+    private final PathValidator validator;
 
-    Synchronizer(EngineContext context, Retirer retirer, FailureHandler failures) {
+    Synchronizer(EngineContext context, Retirer retirer, FailureHandler failures, PathValidator validator) {
+        this.validator = validator;
         this.context = context;
         this.retirer = retirer;
         this.failures = failures;
@@ -164,6 +167,10 @@ final class Synchronizer {
                             .toList(),
                     direction.getPathsRevision());
             context.log.publishFlow(direction.owner);
+            if (direction.owner.getGroup() != null) {
+                // Other members may have been placed on its links meanwhile.
+                validator.invalidatePath(path, Validity.NONCOMPLIANT);
+            }
         }
     }
 }

@@ -54,7 +54,8 @@ public final class UpdateEngine {
         committer = new Committer(context);
         requests = new Requests(context, committer);
         failures = new FailureHandler(context, updates, lossListener);
-        failureReports = new FailureReports(parent, failures);
+        validator = new PathValidator(context);
+        failureReports = new FailureReports(parent, failures, validator);
         plannedCommits = new PlannedCommits(context, failures);
         refusals = new Refusals(context, updates);
         installer = new Installer(context, updates, committer, failures, refusals);
@@ -62,9 +63,9 @@ public final class UpdateEngine {
         retirer = new Retirer(context, failures);
         health = new HealthTracker(context);
         reconciler = new Reconciler(context, updates, committer, retirer, refusals, health);
-        synchronizer = new Synchronizer(context, retirer, failures);
+        synchronizer = new Synchronizer(context, retirer, failures, validator);
         damper = new FlowDamper(retirer, failures);
-        validator = new PathValidator(context);
+
         mover = new Mover(context, updates, committer);
         pendingFlows = new PendingFlows(parent, refusals);
         if (parent.topology().hasRegions() && !parent.topology().getInventory().hasOutsideDomain()) {
