@@ -6,6 +6,7 @@ import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -109,6 +110,24 @@ public final class InteriorRouter {
             return search.get();
         } finally {
             addToOutgoingLinks(switches, CapacityLedger.EXCLUSION_KBPS);
+        }
+    }
+
+    /** As {@link #searchWithoutTransit}, with every link full that has no direction in {@code directedLinks}. */
+    public <T> T searchWithin(BitSet directedLinks, Supplier<T> search) {
+        addToOtherLinks(directedLinks, -CapacityLedger.EXCLUSION_KBPS);
+        try {
+            return search.get();
+        } finally {
+            addToOtherLinks(directedLinks, CapacityLedger.EXCLUSION_KBPS);
+        }
+    }
+
+    private void addToOtherLinks(BitSet directedLinks, long residualKbps) {
+        for (int link = 0; link < ledger.residualsKbps.length; link++) {
+            if (!directedLinks.get(link) && !directedLinks.get(link ^ 1)) {
+                ledger.residualsKbps[link] += residualKbps;
+            }
         }
     }
 

@@ -32,7 +32,15 @@ final class RandomRequests {
     }
 
     void createFlow() {
-        putFlow(drawRules(drawMatch(FlowSpec.newBuilder().setId("flow-" + (lastPort + 1)))));
+        putFlow(drawFlow());
+    }
+
+    void createPinnedFlow() {
+        putFlow(drawFlow().setPinned(true));
+    }
+
+    private FlowSpec.Builder drawFlow() {
+        return drawRules(drawMatch(FlowSpec.newBuilder().setId("flow-" + (lastPort + 1))));
     }
 
     void sendRequest() {

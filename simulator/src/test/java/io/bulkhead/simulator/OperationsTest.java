@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -166,6 +167,32 @@ class OperationsTest {
         deleteFlows(local, diverse);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void drainActivatesTheStandbyOfAFlowThatCannotMove(boolean isPinned, boolean isBidirectional) {
+        FlowSpec remote = installSpec(createFlow(1, 1_000).toBuilder()
+                .setMaxLatencyUs(2_100)
+                .addDiversity(Diversity.LINK)
+                .setPinned(isPinned)
+                .setBidirectional(isBidirectional));
+        FlowSpec local = installSpec(createLocalFlow(2)
+                .addDiversity(Diversity.LINK)
+                .setPinned(isPinned)
+                .setBidirectional(isBidirectional));
+
+        for (Target target : List.of(LINK_IN_A, LINK_IN_B)) {
+            client.setDrain(target, true);
+            assertThat(client.waitUntilDrained(target).getBlockedFlowsList()).hasSize(1);
+        }
+
+        assertThat(findTransitDomain(remote)).isEqualTo("c");
+        assertThat(getActiveWires(simulation, local)).hasSize(2);
+        assertThat(List.of(remote, local))
+                .map(spec -> getRecord(spec).getState())
+                .containsOnly(FlowState.INSTALLED);
+        deleteFlows(remote, local);
+    }
+
     @Test
     void pinnedFlowsOnlySwitchOverUntilNamed() {
         FlowSpec single = installSpec(createFlow(1, 1_000).toBuilder().setPinned(true));
@@ -175,19 +202,17 @@ class OperationsTest {
         FlowSpec localDiverse = installSpec(createLocalFlow(4).setPinned(true).addDiversity(Diversity.LINK));
         List<FlowSpec> specs = List.of(single, diverse, local, localDiverse);
 
-        for (boolean isCut : new boolean[] {true, false}) {
-            setCut(LINK_IN_A.id(), isCut);
-            setCut(LINK_IN_B.id(), isCut);
-            simulation.scheduler().runFor(8 * SECOND_NS);
-        }
+        setCut(LINK_IN_A.id(), true);
+        setCut(LINK_IN_B.id(), true);
+        simulation.scheduler().runFor(8 * SECOND_NS);
 
         assertThat(client.reoptimizeFlows().getSkippedCount()).isEqualTo(4);
         assertThat(specs).map(spec -> getRecord(spec).getRefusal().getReason()).containsOnly(RefusalReason.PINNED);
         assertThat(specs).map(spec -> getRecord(spec).getPathsCount()).containsExactly(0, 1, 0, 1);
 
-        assertThat(client.reoptimizeFlows(diverse.getId(), local.getId(), localDiverse.getId())
-                        .getMovedCount())
-                .isEqualTo(3);
+        assertThat(client.reoptimizeFlows(diverse.getId(), local.getId()).getMovedCount())
+                .isEqualTo(2);
+        setCut(LINK_IN_A.id(), false);
         installSpec(single.toBuilder().setPriority(1));
         assertThat(specs).map(spec -> getRecord(spec).getState()).containsOnly(FlowState.INSTALLED);
     }

@@ -66,6 +66,7 @@ public final class DomainController implements Controller {
         context.generations.restore(store);
         fences.restore(store);
         context.drains.restore(store);
+        context.holds.pinnedLegs.restore(store);
         context.linkVerifier.findingLog.restore(store);
         context.legs.restore(store);
         hops.restore(store);

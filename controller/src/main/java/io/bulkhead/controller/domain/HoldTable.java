@@ -30,6 +30,8 @@ final class HoldTable {
             boolean isOverbooked,
             @Nullable CapacityLedger overlay) {}
 
+    final PinnedLegs pinnedLegs;
+
     private final Interior interior;
     private final LegTable legTable;
     private final UpdatePipeline pipeline;
@@ -48,19 +50,27 @@ final class HoldTable {
         this.pipeline = pipeline;
         this.interior = interior;
         this.legTable = legTable;
+        pinnedLegs = new PinnedLegs(interior, pipeline);
     }
 
     /** Replaces the flow's hold. {@code flow} and {@code reverse} are its directions that have their ingress here. */
     LegAnswer reserve(Reserve reserve, @Nullable IngressFlow flow, @Nullable IngressFlow reverse) {
         releaseDirections(reserve);
         requestCount++;
-        LegOffer offer = admission.admitOffer(reserve, flow, reverse, () -> findOffer(reserve, flow, reverse));
+        LegOffer offer = admission.admitOffer(
+                reserve,
+                flow,
+                reverse,
+                () -> pinnedLegs.searchLegs(reserve.getPinnedLegIdsList(), () -> findOffer(reserve, flow, reverse)));
         if (offer.legs().isEmpty()) {
             rejectionCount++;
             return offer.answer();
         }
         int bandwidthKbps = reserve.getRequest().getBandwidthKbps();
         addHold(reserve.getFlowKey(), offer.legs(), bandwidthKbps);
+        if (reserve.getIsPinned() && !reserve.getDryRun()) {
+            offer.legs().forEach(pinnedLegs::addLeg);
+        }
         if (!offer.reverseLegs().isEmpty()) {
             addHold(reserve.getReverseFlowKey(), offer.reverseLegs(), bandwidthKbps);
         }

@@ -50,6 +50,10 @@ final class FlowMonitor {
     private final Fabric fabric;
     private final DecisionClocks clocks;
     private final Long2ObjectMap<PathVersion> versions = new Long2ObjectOpenHashMap<>();
+
+    /** When two paths exchange roles, the former active one has no entry until the next table change. */
+    private @Nullable Walk demoted;
+
     private long nextPacketNs;
     private boolean wasLastPacketDelivered;
 
@@ -80,6 +84,10 @@ final class FlowMonitor {
             return false;
         }
         scheduler.trace(() -> "tables of " + history.flowId + ": active " + newActive + ", standby " + newStandby);
+        if (demoted != null && hasVersion(newStandby, demoted) && !hasVersion(newActive, demoted)) {
+            getVersion(demoted).isRemoved = false;
+        }
+        demoted = standby != null && hasVersion(newActive, standby) && hasVersion(newStandby, standby) ? active : null;
         checkWalk(newActive);
         checkWalk(newStandby);
         checkTransition(newActive, newStandby, node);

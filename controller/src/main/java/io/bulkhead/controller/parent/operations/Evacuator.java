@@ -2,6 +2,8 @@ package io.bulkhead.controller.parent.operations;
 
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.Move;
@@ -79,7 +81,9 @@ final class Evacuator {
         while (!candidates.isEmpty() && mover.canStartMove()) {
             Flow flow = candidates.remove();
             Failure failure = failures.get(flow);
-            if ((failure == null || nowNs >= failure.retryAtNs())
+            if (shouldActivateStandby(flow) && Mover.isMovable(flow)) {
+                mover.activateStandby(flow);
+            } else if ((failure == null || nowNs >= failure.retryAtNs())
                     && Mover.isMovable(flow)
                     && flow.isAligned()
                     && !flow.getSpec().getPinned()
@@ -87,6 +91,17 @@ final class Evacuator {
                 mover.startMove(drains.getSelection().createEvacuation(flow), nowNs, move -> recordResult(move, nowNs));
             }
         }
+    }
+
+    /** A flow that cannot move can still take its traffic off the drained elements. */
+    private boolean shouldActivateStandby(Flow flow) {
+        List<Path> paths = flow.getPaths();
+        return (flow.getSpec().getPinned() || failures.containsKey(flow))
+                && flow.isRoutedHere()
+                && flow.isCompliant()
+                && paths.size() == 2
+                && drains.getSelection().listAvoidingPaths(flow).equals(paths.subList(1, 2))
+                && FlowRules.listUnimpairedPaths(flow).contains(paths.get(1));
     }
 
     private void recordResult(Move move, long startNs) {
@@ -164,6 +179,7 @@ final class Evacuator {
             return createRefusal(RefusalReason.NO_PATH, "the flow has an endpoint in the domain");
         }
         if (flow.isDeleteRequested()
+                || shouldActivateStandby(flow)
                 || flow.getDirections().stream()
                         .noneMatch(direction -> selection.isCrossedByAny(direction.getPaths()))) {
             return null;

@@ -75,6 +75,9 @@ final class Reoptimizer {
     /** Returns null for a flow that is being routed anyway, or that is pinned and not named. */
     private @Nullable Move createMove(Flow flow, boolean isNamed) {
         boolean isPinned = flow.getSpec().getPinned();
+        if (isNamed) {
+            mover.cancelRestoration(flow);
+        }
         if (!Mover.isMovable(flow) || (isPinned && !isNamed)) {
             return null;
         }

@@ -34,6 +34,10 @@ public final class DiversityGroup {
         return collectPaths().stream().anyMatch(path -> path.flow != flow && path.version > minVersion);
     }
 
+    long getNewestVersion() {
+        return collectPaths().stream().mapToLong(path -> path.version).max().orElse(0);
+    }
+
     /** Returns the paths of all members but {@code flow}, and watches them for {@link #detectReleasedPath}. */
     List<GroupPath> collectPathsToAvoid(@Nullable Flow flow) {
         List<Path> paths = collectPaths();

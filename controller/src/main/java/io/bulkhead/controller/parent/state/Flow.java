@@ -7,6 +7,7 @@ import io.bulkhead.model.Refusal;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.PathRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -51,6 +52,7 @@ public final class Flow {
     // The paths.
     final List<Path> heldPaths = new ArrayList<>(2);
     List<Path> livePaths = List.of();
+    List<PathRecord> pinnedPaths = List.of();
     long pathsRevision;
     IngressState ingressState = IngressState.SETTLED;
     long epoch;

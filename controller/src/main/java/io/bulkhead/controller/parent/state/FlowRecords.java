@@ -27,6 +27,9 @@ public final class FlowRecords {
         if (flow.reverse != null) {
             record.setReverse(toDirectionRecord(flow.reverse));
         }
+        if (flow.pinnedPaths.size() > flow.livePaths.size() && !flow.isDeleteRequested) {
+            record.addAllPinnedPaths(flow.pinnedPaths);
+        }
         if (flow.refusal != null) {
             record.setRefusal(flow.refusal);
         }
@@ -84,6 +87,8 @@ public final class FlowRecords {
         flow.isSuperseded = record.getSuperseded();
         flow.groupRevision = record.getGroupRevision();
         paths.restorePaths(flow, record, nowNs);
+        flow.pinnedPaths = record.getPinnedPathsList();
+        PinnedPaths.recordPlacement(flow);
         if (record.hasReverse()) {
             Flow reverse = new Flow(record.getReverse().getKey(), flow);
             paths.restorePaths(reverse, record.getReverse(), nowNs);

@@ -130,6 +130,7 @@ public final class PathEditor {
         }
         direction.livePaths = List.copyOf(paths);
         direction.pathsRevision = revision;
+        PinnedPaths.recordPlacement(direction);
     }
 
     public void setRefusedByDomain(Flow flow, boolean isRefused) {
@@ -285,6 +286,7 @@ public final class PathEditor {
 
     private static void leaveState(Path path, PathState next) {
         if (path.getState() == PathState.LIVE) {
+            PinnedPaths.recordLoss(path);
             List<Path> livePaths = path.direction.livePaths;
             path.direction.livePaths =
                     livePaths.size() == 1 ? List.of() : List.of(livePaths.get(1 - livePaths.indexOf(path)));

@@ -7,6 +7,7 @@ import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ public abstract class Attempt {
 
     /** The domains offer no leg over a link that they have found lossy or slow. */
     protected boolean excludesImpairedLinks;
+
+    boolean isPinned;
+
+    /** The only legs that the domains should offer, if there are any. */
+    List<Long> pinnedLegIds = List.of();
 
     @Nullable
     Negotiation negotiation;

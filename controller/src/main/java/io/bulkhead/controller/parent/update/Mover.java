@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.update;
 
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.protocol.ChangeCause;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,18 @@ public final class Mover {
                 || flow.findAwaitedDirection() != null;
     }
 
+    /** Ends a pinned flow's search for a lost path, which would keep it from being moved. */
+    public void cancelRestoration(Flow flow) {
+        FlowTask task = FlowTask.of(flow);
+        if (PinnedPaths.isPinned(flow) && task.move == null && !flow.isDeleteRequested() && !flow.isCompliant()) {
+            if (task.update != null) {
+                updates.cancelUpdate(task.update);
+            }
+            context.queue.remove(flow);
+            context.retries.postpone(flow, context.parent.getTimeNs());
+        }
+    }
+
     public boolean canStartMove() {
         return startCount < MAX_STARTS_PER_TICK
                 && activeMoves.size() < MAX_ACTIVE_MOVE_COUNT
@@ -72,6 +85,7 @@ public final class Mover {
 
     /** Exchanges the roles of the two paths of a movable, aligned flow. */
     public void activateStandby(Flow flow) {
+        startCount++;
         context.log.setCause(flow, ChangeCause.MAINTENANCE);
         committer.selectPaths(flow, Lists.reverse(flow.getPaths()));
     }

@@ -129,7 +129,9 @@ public final class Negotiator<T extends Attempt> {
                 .setReverseFlowKey(attempt.reverseKey)
                 .setDryRun(attempt.isDryRun)
                 .setPlan(attempt.planId)
+                .setIsPinned(attempt.isPinned)
                 .setExcludesImpairedLinks(attempt.excludesImpairedLinks);
+        attempt.pinnedLegIds.forEach(template::addPinnedLegIds);
         attempt.roundStartNs = nowNs;
         attempt.round = parent.rounds()
                 .beginRound(

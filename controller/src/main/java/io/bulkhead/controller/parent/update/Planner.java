@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Negotiation;
@@ -69,6 +70,12 @@ final class Planner implements Negotiator.Listener<Update> {
         Move move = FlowTask.of(flow).findMove();
         if (move != null) {
             move.configureUpdate(update);
+        } else if (PinnedPaths.isPinned(flow)) {
+            update.restoration = Restoration.configureUpdate(update, update.lostPathIndex);
+            if (update.restoration == null) {
+                refusals.postponeRestoration(update);
+                return;
+            }
         }
         List<PathRecord> heldPaths = new ArrayList<>(flow.getPaths().size());
         for (Path path : flow.getPaths()) {
@@ -81,14 +88,21 @@ final class Planner implements Negotiator.Listener<Update> {
                 update.survivor == null ? null : update.survivor.getRecord(),
                 update.isSinglePath,
                 update.avoidance.getAvoidedDomains(),
-                update.avoidance.getAvoidedLinks());
-        Negotiation negotiation =
-                new Negotiation(move == null ? update.spec : move.spec, options, FlowRules.getRelatedPaths(flow));
+                update.restoration == null
+                        ? update.avoidance.getAvoidedLinks()
+                        : update.restoration.findOtherLinks(
+                                context.parent.topology().getLinkCount()));
+        Negotiation negotiation = new Negotiation(
+                move == null ? update.spec : move.spec,
+                options,
+                update.restoration == null
+                        ? FlowRules.getRelatedPaths(flow)
+                        : PinnedPaths.getRelatedPaths(flow, update.restoration.lostPath()));
         if (update.isDryRun) {
             negotiation.replayRefusal(update.earlierShortage);
         }
         TopologyView outsideView = context.parent.network().findOutsideView();
-        if (outsideView != null && move == null && mayEscalate(update)) {
+        if (outsideView != null && move == null && update.restoration == null && mayEscalate(update)) {
             negotiation.permitEscalation(outsideView);
         }
         update.lastPathVersion = context.parent.counters().getLastVersion();
@@ -153,7 +167,9 @@ final class Planner implements Negotiator.Listener<Update> {
 
     private void applyAgreement(Update update, Step.Agreed agreed, long nowNs) {
         Move move = FlowTask.of(update.flow).findMove();
-        if (update.isDryRun) {
+        if (update.restoration != null && !update.restoration.acceptsPaths(agreed.newPaths())) {
+            restoreNextPath(update);
+        } else if (update.isDryRun) {
             negotiator.releaseHolds(update);
             update.setTrial(false);
             beginNegotiation(update);
@@ -172,6 +188,11 @@ final class Planner implements Negotiator.Listener<Update> {
         } else {
             updates.cancelUpdate(update);
         }
+    }
+
+    private void restoreNextPath(Update update) {
+        update.lostPathIndex++;
+        beginNegotiation(update);
     }
 
     private static boolean repeatsImpairedPath(Flow flow, Step.Agreed agreed) {
@@ -196,6 +217,8 @@ final class Planner implements Negotiator.Listener<Update> {
         }
         if (update.avoidance.widen()) {
             beginNegotiation(update);
+        } else if (update.restoration != null) {
+            restoreNextPath(update);
         } else if (!update.isSinglePath && flow.isDiverse() && flow.lacksUsablePath()) {
             refusals.publishRefusal(update, refused);
             update.isSinglePath = true;

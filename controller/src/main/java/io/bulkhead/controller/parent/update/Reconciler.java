@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
@@ -107,9 +108,9 @@ final class Reconciler {
             awaitSource(flow, task, nowNs);
             return false;
         }
-        if (flow.getSpec().getPinned() && flow.wasPlaced() && task.findMove() == null) {
+        if (PinnedPaths.isPinned(flow) && task.findMove() == null) {
             refusals.publishPinned(flow);
-            return false;
+            return !PinnedPaths.listLostPaths(flow).isEmpty();
         }
         return true;
     }

@@ -4,6 +4,7 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.Refusal;
@@ -16,6 +17,12 @@ import java.util.Objects;
 /** Decides when an update has failed, what its client is told, and when the flow is tried again. */
 final class Refusals {
     private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
+    private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
+    private static final Refusal PINNED_REFUSAL = Refusal.newBuilder()
+            .setReason(RefusalReason.PINNED)
+            .setDetail(
+                    "the flow is pinned, and waits for the repair of a path; reoptimize it by name, or change it, to place it again")
+            .build();
 
     private final EngineContext context;
     private final Children children;
@@ -60,13 +67,14 @@ final class Refusals {
     }
 
     void publishPinned(Flow flow) {
-        recordRefusal(
-                flow,
-                Refusal.newBuilder()
-                        .setReason(RefusalReason.PINNED)
-                        .setDetail(
-                                "the flow is pinned and lacks a path; reoptimize it by name, or change it, to place it again")
-                        .build());
+        recordRefusal(flow, PINNED_REFUSAL);
+    }
+
+    /** The repair of a leg that is not the shortest changes no advertised cost, so a pinned flow polls. */
+    void postponeRestoration(Update update) {
+        updates.cancelUpdate(update);
+        FlowTask.of(update.flow).failedUpdateCount++;
+        retries.postpone(update.flow, context.parent.getTimeNs() + RESTORATION_POLL_NS);
     }
 
     /** A failed move, or a failed attempt to leave an impaired path, leaves its flow as it was. */
@@ -75,7 +83,7 @@ final class Refusals {
         if (move != null) {
             move.refusal = refusal;
         } else if (!flow.isCompliant()) {
-            context.log.publishState(flow, FlowState.REFUSED, refusal);
+            context.log.publishState(flow, FlowState.REFUSED, PinnedPaths.isPinned(flow) ? PINNED_REFUSAL : refusal);
         }
     }
 

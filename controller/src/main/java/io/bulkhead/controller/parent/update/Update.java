@@ -62,6 +62,12 @@ final class Update extends Attempt {
     @Nullable
     Path survivor;
 
+    /** For a pinned flow: the index, among its lost paths, of the one that is sought. */
+    int lostPathIndex;
+
+    @Nullable
+    Restoration restoration;
+
     /** The {@link Counters#getLastVersion} when the negotiation began. */
     long lastPathVersion;
 
@@ -83,6 +89,7 @@ final class Update extends Attempt {
         this.flow = flow;
         generation = task.generation;
         spec = flow.getSpec();
+        isPinned = spec.getPinned();
         revision = flow.getRevision();
         startNs = nowNs;
         seenVersion = parent.changes().getVersion();

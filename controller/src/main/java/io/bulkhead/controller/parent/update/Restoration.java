@@ -1,0 +1,43 @@
+package io.bulkhead.controller.parent.update;
+
+import com.google.common.collect.Iterables;
+import io.bulkhead.controller.parent.state.PinnedPaths;
+import io.bulkhead.protocol.PathRecord;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Confines an update to {@code lostPath}, one of the paths that a pinned flow was placed on. */
+record Restoration(PathRecord lostPath) {
+    /** Returns null if the flow of {@code update} has lost no more than {@code index} paths. */
+    static @Nullable Restoration configureUpdate(Update update, int index) {
+        List<PathRecord> lostPaths = PinnedPaths.listLostPaths(update.flow);
+        if (index >= lostPaths.size()) {
+            return null;
+        }
+        PathRecord path = lostPaths.get(index);
+        update.survivor = Iterables.getFirst(PinnedPaths.listWholePaths(update.flow), null);
+        update.isSinglePath = update.survivor == null;
+        update.pinnedLegIds = Stream.concat(Stream.of(path.getFirstLegId()), path.getRoute().getLegIdsList().stream())
+                .toList();
+        return new Restoration(path);
+    }
+
+    /** Returns the boundary links that the path does not use. */
+    BitSet findOtherLinks(int linkCount) {
+        BitSet links = new BitSet();
+        links.set(0, linkCount);
+        lostPath.getRoute().getLinksList().forEach(link -> links.clear(link >> 1));
+        return links;
+    }
+
+    /** A region, or a domain that has forgotten the legs, offers the best that it has. */
+    boolean acceptsPaths(List<PathRecord> paths) {
+        PathRecord path = paths.get(0);
+        return paths.size() == 1
+                && path.getFirstLegId() == lostPath.getFirstLegId()
+                && path.getRoute().getPrefixId() == lostPath.getRoute().getPrefixId()
+                && path.getRoute().getLegIdsList().equals(lostPath.getRoute().getLegIdsList());
+    }
+}

@@ -1,0 +1,149 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Link;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.simulator.OperationsClient.Target;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A pinned flow returns to its own paths when they are repaired, and never takes any other. */
+class PinnedFlowTest {
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 40));
+    }
+
+    /** The flows are placed during a drain, so that a new search would find shorter paths. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void flowsReturnToTheirPaths(long seed) {
+        Scheduler scheduler = new Scheduler(seed, null);
+        Network network = RandomNetwork.generate(scheduler, 2, 100);
+        Simulation simulation = Simulation.start(scheduler, network, DomainWrapper.NONE);
+        OperationsClient client = new OperationsClient(simulation);
+        Link drained = scheduler.drawElement(network.links());
+        String domain = network.isBoundary(drained)
+                ? null
+                : simulation.fabric().getSwitch(drained.a()).getDomain();
+        Target target = new Target(Element.Kind.LINK, drained.id(), domain);
+        client.setDrain(target, true);
+        List<FlowSpec> flows = installPinnedFlows(simulation);
+        client.setDrain(target, false);
+
+        assertRestored(simulation, flows, seed % 4 == 0);
+    }
+
+    @Test
+    void flowsReturnAcrossRegions() {
+        Simulation simulation = Simulation.start(
+                new Scheduler(1, null),
+                TestNetworks.createBranches(TestNetworks.WIDE_KBPS, TestNetworks.WIDE_KBPS),
+                Map.of("a", "west", "b", "west", "c", "east", "d", "east", "e", "east"),
+                DomainWrapper.NONE,
+                ParentMode.MODEL);
+        List<FlowSpec> flows = installPinnedFlows(simulation);
+
+        for (int count = 0; count < 4; count++) {
+            assertRestored(simulation, flows, false);
+        }
+    }
+
+    @Test
+    void reoptimizationOverridesTheSearchForALostPath() {
+        Simulation simulation =
+                Simulation.start(new Scheduler(1, null), TestNetworks.createLadder(), DomainWrapper.NONE);
+        FlowSpec flow =
+                TestNetworks.createFlow(1, 1_000).toBuilder().setPinned(true).build();
+        TestNetworks.installFlow(simulation, flow);
+        simulation.cluster().getGroup("e").injectFault(Group.Fault.PAUSE, 400 * MILLISECOND_NS, true);
+        simulation
+                .fabric()
+                .setLinkCut(
+                        TestNetworks.getActiveWires(simulation, flow)
+                                .get(0)
+                                .link()
+                                .id(),
+                        true,
+                        0);
+        simulation.scheduler().runFor(100 * MILLISECOND_NS);
+
+        assertThat(new OperationsClient(simulation)
+                        .reoptimizeFlows(flow.getId())
+                        .getMovedCount())
+                .isEqualTo(1);
+    }
+
+    private static void assertRestored(Simulation simulation, List<FlowSpec> flows, boolean changesLeaders) {
+        Scheduler scheduler = simulation.scheduler();
+        List<Set<List<Wire>>> expected =
+                flows.stream().map(flow -> listPaths(simulation, flow)).toList();
+        List<Link> links = simulation.fabric().getNetwork().links();
+        List<Link> cutLinks = List.of(scheduler.drawElement(links), scheduler.drawElement(links));
+
+        cutLinks.forEach(link -> simulation.fabric().setLinkCut(link.id(), true, MILLISECOND_NS));
+        scheduler.runFor(300 * MILLISECOND_NS);
+        if (changesLeaders) {
+            simulation.cluster().getGroups().forEach(group -> group.injectFault(Group.Fault.KILL, 0, false));
+            scheduler.runFor(20 * SECOND_NS);
+        }
+
+        for (Link link : cutLinks) {
+            simulation.fabric().setLinkCut(link.id(), false, MILLISECOND_NS);
+            scheduler.runFor(10 * SECOND_NS);
+            for (int index = 0; index < flows.size(); index++) {
+                assertThat(listPaths(simulation, flows.get(index)))
+                        .as(flows.get(index).toString().replace('\n', ' '))
+                        .containsExactlyInAnyOrderElementsOf(expected.get(index).stream()
+                                .filter(wires -> wires.stream().allMatch(simulation.fabric()::isUp))
+                                .toList());
+            }
+        }
+        assertThat(flows).allMatch(flow -> simulation.getOperator().findState(flow.getId()) == FlowState.INSTALLED);
+    }
+
+    private static List<FlowSpec> installPinnedFlows(Simulation simulation) {
+        RandomRequests requests = new RandomRequests(simulation);
+        for (int count = 0; count < 20; count++) {
+            requests.createPinnedFlow();
+        }
+        simulation.scheduler().runFor(4 * SECOND_NS);
+        List<FlowSpec> installed = new ArrayList<>();
+        for (FlowSpec flow : requests.getFlows()) {
+            if (simulation.getOperator().findState(flow.getId()) == FlowState.INSTALLED) {
+                installed.add(flow);
+            } else {
+                simulation.getOperator().deleteFlow(flow.getId());
+            }
+        }
+        return installed;
+    }
+
+    private static Set<List<Wire>> listPaths(Simulation simulation, FlowSpec flow) {
+        return Stream.of(false, true)
+                .map(followsStandby -> simulation.fabric().walkTables(FlowKey.of(flow), followsStandby))
+                .filter(walk -> walk != null && walk.isComplete())
+                .map(Walk::wires)
+                .collect(Collectors.toSet());
+    }
+}
