@@ -7,15 +7,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checks the model of the update and failover protocol with Spin. */
+/** Checks the models of an update and of a plan's activation with Spin. */
 class UpdateModelTest {
-    private static final Path MODEL =
-            Path.of("src/test/resources/models/update.pml").toAbsolutePath();
+    private static final Path MODEL_DIRECTORY =
+            Path.of("src/test/resources/models").toAbsolutePath();
 
     @TempDir
     Path directory;
@@ -27,9 +26,10 @@ class UpdateModelTest {
                 "skipped: spin and gcc are not installed");
     }
 
-    @Test
-    void noPacketLosesItsPath() throws Exception {
-        assertThat(checkModel("UNCHANGED")).contains("errors: 0").doesNotContain("too small", "not completed");
+    @ParameterizedTest
+    @ValueSource(strings = {"update.pml", "activation.pml"})
+    void noPacketLosesItsPath(String model) throws Exception {
+        assertThat(checkModel(model, "UNCHANGED")).contains("errors: 0").doesNotContain("too small", "not completed");
     }
 
     @ParameterizedTest
@@ -46,12 +46,37 @@ class UpdateModelTest {
                 "IGNORE_STATUS_EPOCH"
             })
     void brokenProtocolIsCaught(String defect) throws Exception {
-        assertThat(checkModel(defect)).containsPattern("assertion violated is_(selection_whole|packet_delivered)");
+        assertThat(checkModel("update.pml", defect))
+                .containsPattern("assertion violated is_(selection_whole|packet_delivered)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GO_BEFORE_READY",
+                "IGNORE_REJECTION",
+                "GO_BEFORE_LOG",
+                "NO_RESTORED_COMMIT",
+                "SETTLE_WITHOUT_COMMIT",
+                "DELETE_PARENT_RECORD_EARLY",
+                "HELLO_DURING_ACTIVATION",
+                "READY_BEFORE_HOP_LOG",
+                "READY_BEFORE_METER",
+                "READY_BEFORE_INGRESS_LOG",
+                "NO_ADOPTION",
+                "ADOPT_WITHOUT_GO",
+                "OMIT_UNDECIDED",
+                "DELETE_INGRESS_RECORD_EARLY",
+                "GO_AFTER_WELCOME"
+            })
+    void brokenActivationIsCaught(String defect) throws Exception {
+        assertThat(checkModel("activation.pml", defect)).contains("assertion violated is_packet_delivered");
     }
 
     /** A deposed leader blocks for ever, so -E accepts blocked processes in an end state. */
-    private String checkModel(String macro) throws IOException, InterruptedException {
-        return runShell("spin -D" + macro + " -a '" + MODEL + "' && gcc -O1 -DSAFETY -w -o pan pan.c && ./pan -E");
+    private String checkModel(String model, String macro) throws IOException, InterruptedException {
+        return runShell("spin -D" + macro + " -a '" + MODEL_DIRECTORY.resolve(model)
+                + "' && gcc -O1 -DSAFETY -w -o pan pan.c && ./pan -E");
     }
 
     private String runShell(String command) throws IOException, InterruptedException {
