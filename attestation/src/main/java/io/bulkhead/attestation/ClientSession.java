@@ -30,15 +30,13 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     /** A quarter of the replicas' window. */
     private static final long MAX_UNACKNOWLEDGED_BYTES = 1 << 20;
 
-    /** Five times the replicas' keep-alive interval. Ticks are counted, so that a pause of this process ends nothing. */
-    private static final long MAX_STALLED_TICK_COUNT = 5_000 / QuorumClient.TICK_INTERVAL_MS;
-
     /** The replicas read about this many inputs a second, and the next session would wait behind them. */
     private static final long MAX_ABANDONED_INPUT_COUNT = 1_000;
 
     private final long generation;
     private final long number;
     private final ReplicaLinks links;
+    private final StallTimer stallTimer;
     private final InputSigner signer;
     private final Executor clientExecutor;
     private final QuorumProtocol<I, O> protocol;
@@ -52,18 +50,19 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     private boolean hasEnded;
     private long sentCount;
     private long executedCount;
-    private int stalledTickCount;
 
     ClientSession(
             long generation,
             long number,
             ReplicaLinks links,
+            StallTimer stallTimer,
             InputSigner signer,
             Executor clientExecutor,
             QuorumProtocol<I, O> protocol) {
         this.generation = generation;
         this.number = number;
         this.links = links;
+        this.stallTimer = stallTimer;
         this.signer = signer;
         this.clientExecutor = clientExecutor;
         this.protocol = protocol;
@@ -89,6 +88,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     }
 
     void open() {
+        stallTimer.restart();
         sendInput(SessionInput.newBuilder());
     }
 
@@ -117,8 +117,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
 
     /** Outputs and inputs are never sent again, so a session that has lost one stalls, and is replaced. */
     void checkProgress() {
-
-        if (++stalledTickCount > MAX_STALLED_TICK_COUNT) {
+        if (stallTimer.advanceTick(executedCount < sentCount)) {
             end("no two replicas report progress");
         }
     }
@@ -137,8 +136,12 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
         if (executedCount == 0) {
             protocol.executor().execute(() -> protocol.listener().onConnected(this, GROUP));
         }
+        // The first output precedes the listener's inputs, which are the expensive ones.
+        if (output.getInputCount() == sentCount && executedCount > 0) {
+            stallTimer.resetTimeout();
+        }
         if (output.getInputCount() > executedCount || output.getInputCount() == sentCount) {
-            stalledTickCount = 0;
+            stallTimer.restart();
         }
         executedCount = output.getInputCount();
         if (output.hasCloseReason()) {

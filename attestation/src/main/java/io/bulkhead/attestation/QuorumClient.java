@@ -40,6 +40,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     private static final PeerLimits REPLICA_LIMITS = new PeerLimits(32 << 20, 128 << 20, 128 << 20, 20_000, 20_000);
 
     private final ReplicaLinks links = new ReplicaLinks();
+    private final StallTimer stallTimer = new StallTimer();
     private final InputSigner signer;
     private final RandomGenerator random;
     private final Executor executor;
@@ -117,6 +118,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     @Override
     public void onConnected(Connection<SignedInput> connection, Identity peer) {
         links.addConnection(connection, peer.name());
+        stallTimer.recordConnection(peer.name());
     }
 
     @Override
@@ -145,7 +147,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
         if (session == null && generation != 0) {
             lastSession =
                     Math.max(lastSession, links.findLastSession(generation)) + random.nextLong(1, MAX_SESSION_STEP);
-            session = new ClientSession<>(generation, lastSession, links, signer, executor, protocol);
+            session = new ClientSession<>(generation, lastSession, links, stallTimer, signer, executor, protocol);
             session.open();
         }
     }

@@ -113,6 +113,35 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     }
 
     @Test
+    void eachStallDoublesTheTimeoutUntilTheParentKeepsUp() {
+        for (long expectedMs : List.of(5_000L, 10_000L, 20_000L, 40_000L, 40_000L)) {
+            List.of(first, second).forEach(replica -> replica.sendMessage(0, "opened"));
+            Objects.requireNonNull(session).send(StringValue.of("hello"));
+            assertThat(measureStallTimeoutMs()).isEqualTo(expectedMs);
+        }
+
+        for (int sequence = 0; sequence < 100; sequence++) {
+            first.sendMessage(sequence, "keep-alive");
+            second.sendMessage(sequence, "keep-alive");
+            client.tick();
+        }
+
+        assertThat(measureStallTimeoutMs()).isLessThanOrEqualTo(5_000);
+    }
+
+    @Test
+    void reconnectionOfTwoReplicasResetsTheTimeout() {
+        measureStallTimeoutMs();
+
+        new FakeReplica("liar").offer(GENERATION, 0);
+        assertThat(measureStallTimeoutMs()).isEqualTo(10_000);
+
+        new FakeReplica("liar").offer(GENERATION, 0);
+        new FakeReplica("second").offer(GENERATION, 0);
+        assertThat(measureStallTimeoutMs()).isEqualTo(5_000);
+    }
+
+    @Test
     void dropsConnectionsThatHoldTheBacklogOfAnEndedSession() {
         List.of(first, second).forEach(replica -> replica.sendMessage(0, "a"));
         for (int count = 0; count < 2_000; count++) {
@@ -149,6 +178,16 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     @Override
     public void onDisconnected(Connection<StringValue> connection) {
         events.add("disconnected");
+    }
+
+    private long measureStallTimeoutMs() {
+        long number = first.getLastInput().getSession();
+        long tickCount = 0;
+        for (; first.getLastInput().getSession() == number; tickCount++) {
+            client.tick();
+            runTasks();
+        }
+        return (tickCount - 1) * QuorumClient.TICK_INTERVAL_MS;
     }
 
     private void runTasks() {
