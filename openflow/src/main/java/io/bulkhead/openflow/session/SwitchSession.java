@@ -40,6 +40,13 @@ public final class SwitchSession implements ControlLink {
 
     /** A slow hardware switch applies about 500 changes a second, and may answer an echo only after them. */
     private static final long MAX_CHANGE_TIME_MS = 2;
+
+    /**
+     * A switch that receives nothing still sends a few asynchronous messages, until TCP stops it. This many count as the
+     * answer to a ping, whose reply they may delay.
+     */
+    private static final int FLOOD_MESSAGE_COUNT = 20;
+
     /** Bounds the memory for a switch that ignores one kind of request. */
     private static final int MAX_QUERY_COUNT = 64;
 
@@ -62,6 +69,7 @@ public final class SwitchSession implements ControlLink {
     private boolean isSilent;
     private boolean isClosed;
     private long receiveCount;
+    private int asynchronousCount;
     private long unconfirmedChangeCount;
 
     SwitchSession(SwitchDriver driver, SwitchChannel channel) {
@@ -243,7 +251,10 @@ public final class SwitchSession implements ControlLink {
             close("wire version " + version + " is not OpenFlow 1.3 (" + Wire.VERSION + ")");
             return;
         }
-        receiveCount++;
+        if (isReply(type) || ++asynchronousCount == FLOOD_MESSAGE_COUNT) {
+            receiveCount++;
+            asynchronousCount = 0;
+        }
         if (type == Wire.ECHO_REPLY && Wire.getXid(message) == Requests.UNTRACKED_XID) {
             // The answer to a ping may overtake a request that the switch has not processed.
             return;
