@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent;
 
+import java.util.BitSet;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
@@ -78,7 +79,7 @@ public final class ReportHandler {
     void handleReport(Child child, Session session, Report report, long nowNs) {
         listener.accept(child, report);
         boolean isCurrent = session.isCurrent(report, context.deadlines().getCongestionNs(), nowNs);
-        report.getPortsList().forEach(status -> handlePortStatus(child, status, isCurrent, nowNs));
+        handlePorts(child, report.getPortsList(), isCurrent, nowNs);
         if (report.hasCosts()) {
             network.onAdvertisement(child, report.getCosts(), nowNs);
         }
@@ -161,17 +162,11 @@ public final class ReportHandler {
         }
     }
 
-    private void handlePortStatus(Child child, PortStatus status, boolean isCurrent, long nowNs) {
-        try {
-            network.onPortStatus(child, status);
-        } catch (InvalidClaimException e) {
-            trust.quarantine(child.number, e.getKind(), e.getDetail());
-            return;
-        }
-        if (status.getDown()) {
-            engine.failureReports.onLinkDown(child, status.getPort(), isCurrent, nowNs);
-        }
-    }
+    /** A failure costs time in proportion to its link's routes, so it counts once in a report. */
+private void handlePorts(Child child, List<PortStatus> statuses, boolean isCurrent, long nowNs) {
+BitSet downPorts = new BitSet(0);
+for (PortStatus status : statuses) { try { network.onPortStatus(child, status); } catch (InvalidClaimException e) { trust.quarantine(child.number, e.getKind(), e.getDetail()); continue; }
+if (status.getDown() && !downPorts.get(status.getPort())) { downPorts.set(status.getPort()); engine.failureReports.onLinkDown(child, status.getPort(), isCurrent, nowNs); } } }
 
     private void handleUnconfirmedRoute(Child child, int label, long nowNs) {
         Route route = routes.findRoute(label);

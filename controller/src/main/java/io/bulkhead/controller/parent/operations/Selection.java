@@ -23,7 +23,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -37,6 +37,8 @@ public final class Selection {
     final BitSet domains = new BitSet();
 
     private final BoundaryTopology topology;
+
+    /** The sets are trees, because a domain could choose leg IDs whose hashes collide. */
     private final Int2ObjectMap<LongSet> legsByDomain = new Int2ObjectOpenHashMap<>();
 
     /** The endpoints of the selected domains in this group's regions. */
@@ -93,7 +95,7 @@ public final class Selection {
     void addLegs(int domain, List<Long> legIds) {
         if (!legIds.isEmpty()) {
             legsByDomain
-                    .computeIfAbsent(domain, unused -> new LongOpenHashSet())
+                    .computeIfAbsent(domain, unused -> new LongRBTreeSet())
                     .addAll(legIds);
         }
     }
@@ -115,7 +117,7 @@ public final class Selection {
         EndpointEntry endpoint = topology.findEndpoint(number);
         if (endpoint != null && endpoint.getDomain() == domain) {
             endpoints.add(number);
-            legsByDomain.computeIfAbsent(domain, unused -> new LongOpenHashSet());
+            legsByDomain.computeIfAbsent(domain, unused -> new LongRBTreeSet());
         }
     }
 

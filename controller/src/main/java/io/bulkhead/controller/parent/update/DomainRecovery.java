@@ -1,5 +1,9 @@
 package io.bulkhead.controller.parent.update;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.bulkhead.controller.parent.child.Child;
@@ -42,8 +46,8 @@ final class DomainRecovery {
     private final Child child;
     private final Session session;
     private final Hello hello;
-    private final IntSet unreadPorts;
-    private final IntSet unreadEndpoints;
+    private final Set<Integer> unreadPorts;
+    private final Set<Integer> unreadEndpoints;
     private long unreadKbps;
 
     DomainRecovery(EngineContext context, Child child, Session session, Hello hello) {
@@ -51,8 +55,8 @@ final class DomainRecovery {
         this.child = child;
         this.session = session;
         this.hello = hello;
-        unreadPorts = new IntOpenHashSet(hello.getUnreadPortsList());
-        unreadEndpoints = new IntOpenHashSet(hello.getUnreadEndpointsList());
+        unreadPorts = new HashSet<>(hello.getUnreadPortsList());
+        unreadEndpoints = new HashSet<>(hello.getUnreadEndpointsList());
     }
 
     /** Returns the Hello's statuses. That of an assigned flow has its real key, and is unconfirmed until the domain answers. */
@@ -61,7 +65,7 @@ final class DomainRecovery {
         if (hello.getAdoptedFlowsCount() == 0) {
             return statuses;
         }
-        Long2ObjectMap<EntryMatch> matches = new Long2ObjectOpenHashMap<>();
+        Map<Long, EntryMatch> matches = new HashMap<>();
         hello.getAdoptedFlowsList().forEach(flow -> matches.put(flow.getFlowKey(), new EntryMatch(flow)));
         ListMultimap<EntryMatch, Flow> candidates = ArrayListMultimap.create();
         child.ingressFlows.stream()
@@ -102,6 +106,7 @@ final class DomainRecovery {
             }
         }
         context.paths.awaitIngress(direction);
+context.log.notifyListeners(direction.owner);
         context.parent.batch().runAfterCommit(() -> session.getOutbox().addAssignments(assignment));
         return status.toBuilder()
                 .setFlowKey(direction.key)

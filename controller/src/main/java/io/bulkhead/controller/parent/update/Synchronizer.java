@@ -1,5 +1,8 @@
 package io.bulkhead.controller.parent.update;
 
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
@@ -55,7 +58,8 @@ final class Synchronizer {
     /** Returns the number of hops that the child should have. */
     private int synchronizeHops(Child child, Session session, Hello hello, DomainRecovery recovery, long nowNs) {
         BoundaryTopology topology = context.parent.topology();
-        Long2ObjectLinkedOpenHashMap<Hop> actualHops = new Long2ObjectLinkedOpenHashMap<>(hello.getHopsCount());
+        // The child chooses the keys of a Hello. The maps of java.util stay fast when keys collide; fastutil's do not.
+Map<Long, Hop> actualHops = new LinkedHashMap<>();
         hello.getHopsList().forEach(hop -> actualHops.put(getHopKey(hop), hop));
         int hopCount = 0;
         for (int link = 0; link < topology.getLinkCount(); link++) {
@@ -86,7 +90,7 @@ final class Synchronizer {
     private void synchronizeHop(
             Route route,
             int index,
-            Long2ObjectMap<Hop> actualHops,
+            Map<Long, Hop> actualHops,
             Session session,
             DomainRecovery recovery,
             long nowNs) {
@@ -112,7 +116,7 @@ final class Synchronizer {
     /** The statuses themselves are applied afterwards, as in any other report. */
     private void synchronizeFlows(Child child, Session session, DomainRecovery recovery, long nowNs) {
         List<IngressStatus> reported = recovery.assignFlows();
-        Long2ObjectMap<IngressStatus> statuses = new Long2ObjectOpenHashMap<>(reported.size());
+        Map<Long, IngressStatus> statuses = new HashMap<>();
         for (IngressStatus status : reported) {
             statuses.put(status.getFlowKey(), status);
             Flow flow = context.parent.flows().findByKey(status.getFlowKey());
