@@ -45,30 +45,34 @@ final class ChainFixture {
     private final Map<String, String> linkIds = new HashMap<>();
     private int flowCount;
 
-    /** A chain is a latency in microseconds, an optional capacity in kbit/s, and the domains that such links join: "200/5000 a b e". */
+    /** A chain is a latency in microseconds, an optional capacity in kbit/s and SRLG, and the domains that such links join: "200/5000/duct a b e". */
     ChainFixture(String... chains) {
         this(Conditions.FAST, chains);
     }
 
     ChainFixture(Conditions conditions, String... chains) {
+        this(conditions, Map.of(), chains);
+    }
+
+    ChainFixture(Conditions conditions, Map<String, String> regionIds, String... chains) {
         scheduler.setConditions(conditions);
         NetworkBuilder builder = new NetworkBuilder();
         for (String chain : chains) {
             String[] words = chain.split(" ", -1);
             String[] numbers = (words[0] + "/1000000").split("/", -1);
+            List<String> srlgs = numbers.length > 3 ? List.of(numbers[2]) : List.of();
             for (int index = 2; index < words.length; index++) {
                 Switch from = getOrAddDomain(builder, words[index - 1]).get(1);
                 Switch to = getOrAddDomain(builder, words[index]).get(0);
                 linkIds.put(
                         words[index - 1] + "-" + words[index],
-                        builder.addLink(
-                                from, to, Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), List.of()));
+                        builder.addLink(from, to, Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), srlgs));
             }
         }
         builder.addEndpoint(
                 TWIN_ENDPOINT, switchesByDomain.values().iterator().next().get(0));
         fabric = new Fabric(scheduler, builder.build());
-        cluster = new Cluster(scheduler, fabric, Map.of(), liar, ParentMode.MODEL);
+        cluster = new Cluster(scheduler, fabric, regionIds, liar, ParentMode.MODEL);
         runForMs(4_000);
     }
 
@@ -87,6 +91,10 @@ final class ChainFixture {
 
     void cutLink(String name) {
         fabric.setLinkCut(linkIds.get(name), true, MS);
+    }
+
+    void repairLink(String name) {
+        fabric.setLinkCut(linkIds.get(name), false, MS);
     }
 
     FlowSpec.Builder createFlow(String sourceDomain, String destinationDomain) {

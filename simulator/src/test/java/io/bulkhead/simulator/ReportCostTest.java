@@ -25,8 +25,6 @@ class ReportCostTest {
     private static final int MAX_COST_RATIO = 5;
     private static final long TOLERANCE_NS = 500 * MS;
 
-    
-
     private static long measureCpuTimeNs(ChainFixture fixture, long durationMs) {
         long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         fixture.runForMs(durationMs);
@@ -43,21 +41,24 @@ class ReportCostTest {
 
     private long measureHelloNs(String field, boolean hasCollisions) {
         ChainFixture fixture = new ChainFixture("200 a x");
-Script liar = fixture.liar.getScript("x");
-Hello.Builder extra = Hello.newBuilder();
+        Script liar = fixture.liar.getScript("x");
+        Hello.Builder extra = Hello.newBuilder();
         for (int index = 1; index <= ELEMENT_COUNT; index++) {
             long key = hasCollisions ? HashCommon.invMix((long) index << 32) : HashCommon.murmurHash3((long) index);
             int number = hasCollisions ? HashCommon.invMix(Integer.rotateRight(index, 12)) : (int) key;
             switch (field) {
-                case "hops" -> extra.addHopsBuilder().setRouteLabel((int) (key >>> 32)).setEntryPort((int) key);
-                case "ingresses" -> extra.getReportBuilder().addIngressesBuilder().setFlowKey(key);
+                case "hops" ->
+                    extra.addHopsBuilder().setRouteLabel((int) (key >>> 32)).setEntryPort((int) key);
+                case "ingresses" ->
+                    extra.getReportBuilder().addIngressesBuilder().setFlowKey(key);
                 case "adopted_flows" -> extra.addAdoptedFlowsBuilder().setFlowKey(key);
                 case "unread_ports" -> extra.addUnreadPorts(number);
                 case "unread_endpoints" -> extra.addUnreadEndpoints(number);
                 default -> extra.getReportBuilder().getDrainedLegsBuilder().addLegIds(key);
             }
         }
-        liar.helloFilter = message -> message.toBuilder().mergeHello(extra.build()).build();
+        liar.helloFilter =
+                message -> message.toBuilder().mergeHello(extra.build()).build();
         // The liar's own controller runs on the measured thread too.
         liar.commandFilter =
                 commands -> commands.toBuilder().clearHops().clearRemovedFlows().build();
@@ -67,11 +68,13 @@ Hello.Builder extra = Hello.newBuilder();
 
     @Test
     void repeatedPortFailureCostsNoMoreThanRepeatedPortStatus() {
-List<String> chains = new ArrayList<>(List.of("200 h x"));
-List<String> suffixes = List.of("abcdefghijklmnop".split("", 16));
-suffixes.forEach(suffix -> chains.addAll(List.of("200 s" + suffix + " h", "200 x d" + suffix)));
-ChainFixture star = new ChainFixture(chains.toArray(String[]::new));
-for (String source : suffixes) { suffixes.forEach(destination -> star.putFlow(star.createFlow("s" + source, "d" + destination), 0)); }
+        List<String> chains = new ArrayList<>(List.of("200 h x"));
+        List<String> suffixes = List.of("abcdefghijklmnop".split("", 16));
+        suffixes.forEach(suffix -> chains.addAll(List.of("200 s" + suffix + " h", "200 x d" + suffix)));
+        ChainFixture star = new ChainFixture(chains.toArray(String[]::new));
+        for (String source : suffixes) {
+            suffixes.forEach(destination -> star.putFlow(star.createFlow("s" + source, "d" + destination), 0));
+        }
         star.runForMs(2_000);
         Script transit = star.liar.getScript("x");
         PortStatus entryPort = transit.helloReport.getPorts(0);

@@ -18,6 +18,9 @@ final class PlanTable {
     /** For the parent to activate a plan, before the flows inside this domain are repaired without it. */
     static final long ACTIVATION_TIMEOUT_NS = 400_000_000;
 
+    /** A neighbour can take a port down at will, so failures start at most one such timeout in this time. */
+    private static final long MIN_TIMEOUT_INTERVAL_NS = 5 * ACTIVATION_TIMEOUT_NS;
+
     private static final long REVIEW_INTERVAL_NS = 500_000_000;
 
     final RiskCatalog risks;
@@ -33,6 +36,7 @@ final class PlanTable {
     private final Set<PlanPart> expectedPlans = new LinkedHashSet<>();
 
     private long expectedUntilNs;
+    private long nextTimeoutStartNs;
     private long reviewedNs;
     private boolean isNetworkChanged;
     private boolean hasUrgentReport;
@@ -49,6 +53,7 @@ final class PlanTable {
         this.activator = activator;
         risks = new RiskCatalog(context, hops, resources);
         reviewedNs = context.environment.getTimeNs();
+        nextTimeoutStartNs = reviewedNs;
         context.legs.setInstallListener(leg -> plans.values().forEach(plan -> plan.reportIfBroken(leg)));
     }
 
@@ -134,7 +139,12 @@ final class PlanTable {
         isNetworkChanged = true;
         reviewedNs = nowNs;
         for (PlanPart plan : plans.values()) {
-            if (plan.onNetworkChanged()) {
+            if (!plan.onNetworkChanged()) {
+                continue;
+            }
+            expectedPlans.add(plan);
+            if (nowNs - nextTimeoutStartNs >= 0) {
+                nextTimeoutStartNs = nowNs + MIN_TIMEOUT_INTERVAL_NS;
                 expectActivation(plan, nowNs);
             }
         }

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent;
 
-import java.util.BitSet;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
@@ -21,6 +20,7 @@ import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -163,10 +163,21 @@ public final class ReportHandler {
     }
 
     /** A failure costs time in proportion to its link's routes, so it counts once in a report. */
-private void handlePorts(Child child, List<PortStatus> statuses, boolean isCurrent, long nowNs) {
-BitSet downPorts = new BitSet(0);
-for (PortStatus status : statuses) { try { network.onPortStatus(child, status); } catch (InvalidClaimException e) { trust.quarantine(child.number, e.getKind(), e.getDetail()); continue; }
-if (status.getDown() && !downPorts.get(status.getPort())) { downPorts.set(status.getPort()); engine.failureReports.onLinkDown(child, status.getPort(), isCurrent, nowNs); } } }
+    private void handlePorts(Child child, List<PortStatus> statuses, boolean isCurrent, long nowNs) {
+        BitSet downPorts = new BitSet(0);
+        for (PortStatus status : statuses) {
+            try {
+                network.onPortStatus(child, status);
+            } catch (InvalidClaimException e) {
+                trust.quarantine(child.number, e.getKind(), e.getDetail());
+                continue;
+            }
+            if (status.getDown() && !downPorts.get(status.getPort())) {
+                downPorts.set(status.getPort());
+                engine.failureReports.onLinkDown(child, status.getPort(), isCurrent, nowNs);
+            }
+        }
+    }
 
     private void handleUnconfirmedRoute(Child child, int label, long nowNs) {
         Route route = routes.findRoute(label);

@@ -40,6 +40,8 @@ public final class Child {
     private long sessionLostNs;
     private long lastFlowStatusNs;
     private long maxHeapBytes;
+    private long activationDelayNs;
+    private long activationDelayedNs;
     private List<ChildAlarm> alarms = List.of();
 
     /** What a region says of the domains in it, unchecked. */
@@ -98,6 +100,17 @@ public final class Child {
 
     public void setMaxHeapBytes(long maxHeapBytes) {
         this.maxHeapBytes = maxHeapBytes;
+    }
+
+    /** Records that the activation of a plan has waited {@code delayNs} for this child. */
+    public void setActivationDelay(long delayNs, long nowNs) {
+        activationDelayNs = delayNs;
+        activationDelayedNs = nowNs;
+    }
+
+    /** Returns 0 if the latest such wait ended before {@code sinceNs}. */
+    public long getActivationDelayNs(long sinceNs) {
+        return activationDelayedNs >= sinceNs ? activationDelayNs : 0;
     }
 
     public List<ChildAlarm> getAlarms() {

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.contingency;
 
 import com.google.protobuf.ByteString;
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
@@ -51,6 +52,11 @@ final class Activation {
     private boolean isLogged;
     private boolean hasNewReady;
     private long lastReadyNs;
+    private int readyCount;
+
+    /** The present time, until half of the domains are Ready. */
+    private long majorityReadyNs;
+
     private long lastWaveNs = Long.MIN_VALUE;
 
     Activation(ParentContext parent, Plan plan, Admission admission, long nowNs) {
@@ -117,6 +123,8 @@ final class Activation {
         if (!awaitedDomains.get(domain)) {
             return;
         }
+        chargeDelay(domain, nowNs);
+        readyCount++;
         awaitedDomains.clear(domain);
         hasNewReady = true;
         lastReadyNs = nowNs;
@@ -150,7 +158,11 @@ final class Activation {
             lastWaveNs = nowNs;
             sendWave();
         }
-        return !waitingSlots.isEmpty() && !isOverdue;
+        if (!waitingSlots.isEmpty() && !isOverdue) {
+            return true;
+        }
+        awaitedDomains.stream().forEach(domain -> chargeDelay(domain, nowNs));
+        return false;
     }
 
     /** A planned refusal holds only if the whole risk has failed. */
@@ -180,16 +192,46 @@ final class Activation {
                 readySlots.set(slot);
             }
         }
-        if (committedSlots.isEmpty()
-                && 100L * waitingSlots.cardinality() < (100L - MAX_REJECTED_PERCENT) * admission.candidateCount) {
-            waitingSlots.clear();
-            return;
+        if (committedSlots.isEmpty() && hasExcessRejections(admission.candidates)) {
+            waitingSlots.and(findUnaffectedSlots());
+            readySlots.and(waitingSlots);
         }
         for (int slot = readySlots.nextSetBit(0); slot >= 0; slot = readySlots.nextSetBit(slot + 1)) {
             overlay.getOutbox(entries.sourceDomains.getInt(slot)).addGoSlots(slot);
         }
         waitingSlots.andNot(readySlots);
         committedSlots.or(readySlots);
+    }
+
+    private boolean hasExcessRejections(BitSet slots) {
+        BitSet rejectedSlots = (BitSet) slots.clone();
+        rejectedSlots.andNot(waitingSlots);
+        return 100L * rejectedSlots.cardinality() > (long) MAX_REJECTED_PERCENT * slots.cardinality();
+    }
+
+    /** Returns the most candidates that avoid one domain and have few rejections. One domain's word must not drop those. */
+    private BitSet findUnaffectedSlots() {
+        BitSet largest = new BitSet();
+        for (Child child : parent.children().getAll()) {
+            BitSet routes = entries.findRoutes(link -> topology.getToDomain(link) == child.number);
+            BitSet slots = new BitSet();
+            admission.candidates.stream()
+                    .filter(slot ->
+                            entries.sourceDomains.getInt(slot) != child.number && !entries.hasNewRouteIn(slot, routes))
+                    .forEach(slots::set);
+            if (slots.cardinality() > largest.cardinality() && !hasExcessRejections(slots)) {
+                largest = slots;
+            }
+        }
+        return largest;
+    }
+
+    /** The time by which a domain is later than most counts toward its deadline for the flows that are negotiated next. */
+    private void chargeDelay(int domain, long nowNs) {
+        if (readyCount < awaitedDomains.cardinality()) {
+            majorityReadyNs = nowNs;
+        }
+        parent.children().getChild(domain).setActivationDelay(nowNs - majorityReadyNs, nowNs);
     }
 
     int getCommittedCount() {
@@ -203,6 +245,7 @@ final class Activation {
                 slot >= 0 && count < SETTLED_PER_STEP;
                 count++, slot = committedSlots.nextSetBit(slot + 1)) {
             Entry entry = entries.getEntry(slot);
+            engine.plannedCommits.verifyDormantRoutes(entry.newRoutes, nowNs);
             engine.plannedCommits.recordCommit(
                     entry.flow, entry.revision, entry.brokenPaths, entry.getKeptPaths(), entry.newPaths, nowNs);
             committedSlots.clear(slot);
@@ -215,7 +258,7 @@ final class Activation {
         // say.
         admission.triggeredSlots.stream()
                 .mapToObj(entries::getEntry)
-                .forEach(entry -> engine.plannedCommits.markBroken(entry.flow, entry.brokenPaths, nowNs));
+                .forEach(entry -> engine.plannedCommits.releaseBrokenPaths(entry.flow, entry.brokenPaths, nowNs));
         admission.changedRoutes.stream().forEach(route -> engine.plannedCommits.resendHops(entries.routes.get(route)));
         parent.batch().delete(LogBatch.ACTIVATION_TABLE, plan.id);
         return true;

@@ -17,8 +17,8 @@ final class Admission {
 
     final BitSet admittedSlots = new BitSet();
 
-    /** The number of triggered entries that have new paths. */
-    final int candidateCount;
+    /** The triggered entries that have new paths. */
+    final BitSet candidates;
 
     // By route index.
     final BitSet shutRoutes = new BitSet();
@@ -41,10 +41,11 @@ final class Admission {
         residualsKbps = parent.ledger().copyResidualsKbps();
         freedKbps = new long[residualsKbps.length];
         freeBrokenPaths(failedWitnesses, offeredLabels);
-        BitSet candidates = (BitSet) triggeredSlots.clone();
+        candidates = (BitSet) triggeredSlots.clone();
         candidates.and(entries.committableSlots);
-        candidateCount = candidates.cardinality();
+
         BitSet unusableRoutes = findUnusableRoutes(parent, plan.overlay);
+        unusableRoutes.or(plan.findAvoidedRoutes());
         for (int slot = candidates.nextSetBit(0); slot >= 0; slot = candidates.nextSetBit(slot + 1)) {
             if (!entries.hasNewRouteIn(slot, unusableRoutes)
                     && plan.overlay.hasAnswered(entries.sourceDomains.getInt(slot))) {
@@ -83,19 +84,7 @@ final class Admission {
                     && overlay.hasAnswered(topology.getToDomain(forward));
             unusableLinks.set(forward, forward + 2, !isUsable);
         }
-        BitSet routes = entries.findRoutes(unusableLinks::get);
-        BitSet excludedDomains =
-                parent.network().addDrainedDomains(parent.trust().getExcludedDomains());
-        for (int route = 0; !excludedDomains.isEmpty() && route < changesKbps.length; route++) {
-            for (int index = entries.firstLinks.getInt(route) + 1;
-                    index < entries.firstLinks.getInt(route + 1);
-                    index++) {
-                if (excludedDomains.get(topology.getFromDomain(entries.links.getInt(index)))) {
-                    routes.set(route);
-                }
-            }
-        }
-        return routes;
+        return entries.findRoutes(unusableLinks::get);
     }
 
     /** An entry's two paths share no link, so each is tested alone. */

@@ -62,7 +62,9 @@ public final class Contingencies {
     /** Takes the parts of a report that an activation waits for. */
     public void applyUrgentReport(Child child, Session session, Report whole, long nowNs) {
         int domain = child.number;
-        boolean isCurrent = session.isCurrent(whole, parent.deadlines().getCongestionNs(), nowNs);
+        // The engine probes a route before it believes a proven liar that the route has failed.
+        boolean isCredible = session.isCurrent(whole, parent.deadlines().getCongestionNs(), nowNs)
+                && !parent.trust().hasMisbehaved(domain);
         for (PlanReport report : whole.getPlansList()) {
             PlanBuilder builder = plans.findBuilder(report.getPlan());
             if (builder == null || !builder.plan.overlay.isAttached(domain)) {
@@ -71,11 +73,11 @@ public final class Contingencies {
             Overlay overlay = builder.plan.overlay;
             boolean isDamage =
                     report.getState() == PlanReport.State.DAMAGED || report.getState() == PlanReport.State.FAILED;
-            if (isDamage && isCurrent && overlay.hasAnswered(domain)) {
+            if (isDamage && isCredible && overlay.hasAnswered(domain)) {
                 trigger.onDamageReported(domain, nowNs);
             }
             overlay.applyReport(domain, report);
-            if (isDamage && !(isCurrent && isActivating())) {
+            if (isDamage && !(isCredible && isActivating())) {
                 overlay.dismissFailure(domain);
             } else if (isDamage) {
                 damagedOverlays.add(overlay);

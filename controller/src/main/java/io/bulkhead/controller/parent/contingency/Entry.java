@@ -39,6 +39,9 @@ final class Entry {
     /** Those of {@link #oldPaths} that the risk breaks. */
     final List<Path> brokenPaths;
 
+    /** The {@link Overlay#findWitnesses} of its broken paths, which it counts against; none in a trial. */
+    long witnesses;
+
     State state = State.NEGOTIATING;
     long plannedNs;
     boolean keepsSurvivor;
@@ -83,6 +86,7 @@ final class Entry {
         return flow.getEpoch() == epoch
                 && flow.getRevision() == revision
                 && !flow.isDeleteRequested()
+                && !flow.isAwaitingIngress()
                 && flow.getPaths().equals(oldPaths);
     }
 

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.contingency;
 
 import io.bulkhead.controller.parent.state.Flow;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -15,11 +16,32 @@ final class EntryIndex {
     private final List<Flow> changedFlows = new ArrayList<>();
     private final Long2ObjectLinkedOpenHashMap<Flow> unplannedFlows = new Long2ObjectLinkedOpenHashMap<>();
 
+    /** By domain: the entries that it is a witness of. */
+    private final Int2IntOpenHashMap witnessedCounts = new Int2IntOpenHashMap();
+
+    /** Returns whether one of {@code witnesses} has fewer than {@code maxCount} entries, over all plans. */
+    boolean hasRoom(Overlay overlay, long witnesses, long maxCount) {
+        for (long remaining = witnesses; remaining != 0; remaining &= remaining - 1) {
+            if (witnessedCounts.get(overlay.getFirstWitnessDomain(remaining)) < maxCount) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void chargeWitnesses(Entry entry, int change) {
+        for (long remaining = entry.witnesses; remaining != 0; remaining &= remaining - 1) {
+            witnessedCounts.addTo(entry.plan.overlay.getFirstWitnessDomain(remaining), change);
+        }
+    }
+
     void addEntry(Entry entry) {
+        chargeWitnesses(entry, 1);
         entry.next = firstEntries.put(entry.flow.key, entry);
     }
 
     void removeEntry(Entry entry) {
+        chargeWitnesses(entry, -1);
         Entry previous = Objects.requireNonNull(firstEntries.get(entry.flow.key));
         if (previous != entry) {
             while (previous.next != entry) {

@@ -15,6 +15,7 @@ import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.TopologyView;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -39,6 +40,7 @@ final class Overlay {
 
     /** One domain's side of the overlay. */
     private static final class Part {
+        /** As {@link Overlay#saltLegId} returns them. */
         final LongSet brokenLegIds = new LongOpenHashSet(0);
 
         /** The session in which the domain was given the overlay. */
@@ -63,9 +65,11 @@ final class Overlay {
     final BitSet failedLinks = new BitSet();
 
     private final long planId;
+    private final long salt;
     private final ParentContext parent;
     private final BoundaryTopology topology;
     private final Part[] parts;
+    private final int[] witnessDomains = new int[Long.SIZE];
     private long allWitnesses;
     private long damagedWitnesses;
     private long failedWitnesses;
@@ -76,6 +80,7 @@ final class Overlay {
         this.isTrial = isTrial;
         this.parent = parent;
         this.planId = planId;
+        salt = parent.environment().getRandom().nextLong();
         this.risk = risk;
         topology = parent.topology();
         ledger = parent.ledger().createOverlay();
@@ -157,19 +162,21 @@ final class Overlay {
         Part part = parts[domain];
         if (report.getState() != PlanReport.State.UNCHANGED) {
             part.hasAnswered = true;
-            setState(part, report.getState());
+            setState(domain, report.getState());
         }
         for (int index = 0;
                 index < report.getBrokenLegIdsCount() && part.brokenLegIds.size() < MAX_BROKEN_LEG_COUNT;
                 index++) {
-            part.brokenLegIds.add(report.getBrokenLegIds(index));
+            part.brokenLegIds.add(saltLegId(report.getBrokenLegIds(index)));
         }
     }
 
-    private void setState(Part part, PlanReport.State state) {
+    private void setState(int domain, PlanReport.State state) {
+        Part part = parts[domain];
         if (state != PlanReport.State.NO_PART && part.witness == 0) {
             part.witness = allWitnesses == -1L ? UNCOUNTED_WITNESS : allWitnesses + 1;
             allWitnesses |= part.witness;
+            witnessDomains[Long.numberOfTrailingZeros(part.witness)] = domain;
         }
         boolean isFailed = state == PlanReport.State.FAILED && part.witness != UNCOUNTED_WITNESS;
         failedWitnesses = isFailed ? failedWitnesses | part.witness : failedWitnesses & ~part.witness;
@@ -222,7 +229,17 @@ final class Overlay {
             return UNCOUNTED_WITNESS;
         }
         Part part = parts[domain];
-        return part.witness != 0 && part.brokenLegIds.contains(legId) ? part.witness : 0;
+        return part.witness != 0 && part.brokenLegIds.contains(saltLegId(legId)) ? part.witness : 0;
+    }
+
+    /** A bijection that keeps a domain from choosing leg IDs whose hashes collide. */
+    private long saltLegId(long legId) {
+        return HashCommon.murmurHash3(legId ^ salt);
+    }
+
+    /** Returns the domain of the lowest bit of {@code witnesses}. */
+    int getFirstWitnessDomain(long witnesses) {
+        return witnessDomains[Long.numberOfTrailingZeros(witnesses)];
     }
 
     boolean isWitness(int domain) {
@@ -232,7 +249,7 @@ final class Overlay {
     /** Forgets what the domain has reported down, and tells it that no activation follows. */
     void dismissFailure(int domain) {
         if ((parts[domain].witness & damagedWitnesses) != 0) {
-            setState(parts[domain], PlanReport.State.INTACT);
+            setState(domain, PlanReport.State.INTACT);
             getOutbox(domain).setIsDismissed(true);
         }
     }

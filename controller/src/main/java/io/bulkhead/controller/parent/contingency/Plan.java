@@ -34,6 +34,7 @@ final class Plan {
     private final EntryIndex index;
     private final ArrayDeque<Entry> staleEntries = new ArrayDeque<>();
     private final BitSet lostRoutes = new BitSet();
+    private final long createdNs;
     private int refusalCursor;
     private boolean isClosed;
 
@@ -42,6 +43,7 @@ final class Plan {
         this.commits = commits;
         this.index = index;
         id = parent.counters().issueKey();
+        createdNs = parent.getTimeNs();
         overlay = new Overlay(parent, id, risk, isTrial);
     }
 
@@ -54,13 +56,20 @@ final class Plan {
     @Nullable
     Entry addEntry(Flow flow) {
         List<Path> paths = flow.getPaths();
-        boolean isFirstBroken = overlay.findWitnesses(paths.get(0)) != 0;
-        boolean isLastBroken = paths.size() == 1 ? isFirstBroken : overlay.findWitnesses(paths.get(1)) != 0;
-        if (!(isFirstBroken || isLastBroken) || findEntry(flow) != null) {
+        long firstWitnesses = overlay.findWitnesses(paths.get(0));
+        long lastWitnesses = paths.size() == 1 ? firstWitnesses : overlay.findWitnesses(paths.get(1));
+        long witnesses = firstWitnesses | lastWitnesses;
+        // A domain that names its legs as broken in every plan must not multiply the entries.
+        if (witnesses == 0
+                || findEntry(flow) != null
+                || !(overlay.isTrial || index.hasRoom(overlay, witnesses, RiskRanking.computeEntryBudget(parent)))) {
             return null;
         }
         Entry entry = entries.addEntry(
-                this, flow, isFirstBroken == isLastBroken ? paths : List.of(paths.get(isFirstBroken ? 0 : 1)));
+                this,
+                flow,
+                firstWitnesses != 0 && lastWitnesses != 0 ? paths : List.of(paths.get(firstWitnesses != 0 ? 0 : 1)));
+        entry.witnesses = overlay.isTrial ? 0 : witnesses;
         index.addEntry(entry);
         entry.brokenPaths.forEach(path -> chargeOldPath(path, -1));
         return entry;
@@ -218,9 +227,34 @@ final class Plan {
                 lostRoutes.set(routeIndex);
             }
         });
-        if (!lostRoutes.isEmpty()) {
-            invalidateSlots(slot -> entries.hasNewRouteIn(slot, lostRoutes));
+        invalidateRouteIndexes(lostRoutes);
+    }
+
+    void invalidateRouteIndexes(BitSet routeIndexes) {
+        if (!routeIndexes.isEmpty()) {
+            invalidateSlots(slot -> entries.hasNewRouteIn(slot, routeIndexes));
         }
+    }
+
+    /** Returns the indexes of the routes with a transit domain that is excluded, drained or suspect. */
+    BitSet findAvoidedRoutes() {
+        BitSet domains = (BitSet) parent.network()
+                .addDrainedDomains(parent.trust().getExcludedDomains())
+                .clone();
+        parent.trust().getLastResorts().stream()
+                .filter(parent.trust()::isSuspect)
+                .forEach(domains::set);
+        BitSet routes = new BitSet();
+        for (int route = 0; !domains.isEmpty() && route < entries.routes.size(); route++) {
+            for (int offset = entries.firstLinks.getInt(route) + 1;
+                    offset < entries.firstLinks.getInt(route + 1);
+                    offset++) {
+                if (domains.get(parent.topology().getFromDomain(entries.links.getInt(offset)))) {
+                    routes.set(route);
+                }
+            }
+        }
+        return routes;
     }
 
     /** Examines the next {@code count} refusals in turn, and invalidates those that were planned before {@code minPlannedNs}. */
@@ -232,6 +266,12 @@ final class Plan {
                 invalidateEntry(entries.getEntry(slot));
             }
         }
+    }
+
+    /** A domain can make routes obsolete at will, so a plan has a minimum lifetime. */
+    boolean needsRebuild(long nowNs) {
+        return entries.isMostlyObsolete()
+                && nowNs - createdNs >= 30 * parent.getSettings().deadlineNs();
     }
 
     boolean hasStaleEntries() {

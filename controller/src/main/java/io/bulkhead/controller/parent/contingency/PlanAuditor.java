@@ -5,14 +5,14 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Overcommitment;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Has the entries planned again that real changes of capacity have overtaken. */
+/** Has the entries planned again that real changes of capacity or trust have overtaken. */
 final class PlanAuditor {
     /** Capacity that is freed tells no plan, so its refusals take turns. */
     private static final long REFUSAL_INTERVAL_NS = 25 * Timing.MS;
@@ -35,6 +35,7 @@ final class PlanAuditor {
         for (int index : builders.isEmpty() ? new int[0] : new int[] {0, turn++ % builders.size()}) {
             PlanBuilder builder = Objects.requireNonNull(Iterables.get(builders, index));
             if (builder.hasStartedAll() && !builder.plan.hasStaleEntries()) {
+                builder.plan.invalidateRouteIndexes(builder.plan.findAvoidedRoutes());
                 freeOvercommittedLinks(builder.plan);
                 builder.plan.invalidateOldRefusals(refusalCount, nowNs - MIN_REFUSAL_AGE_NS);
             }
@@ -56,7 +57,7 @@ final class PlanAuditor {
 
     /** The domain's word affects only entries whose new paths cross it. */
     void freeOvercommittedLegs(Plan plan, int domain, Overcommitment overcommitment) {
-        LongSet legIds = new LongOpenHashSet(overcommitment.getLegIdsList());
+        Set<Long> legIds = new HashSet<>(overcommitment.getLegIdsList());
         BitSet routes = plan.entries.findRoutes(link -> parent.topology().getToDomain(link) == domain);
         for (int index = routes.nextSetBit(0); index >= 0; index = routes.nextSetBit(index + 1)) {
             Route route = plan.entries.routes.get(index);

@@ -18,6 +18,7 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.RelatedPaths;
 import io.bulkhead.routing.Step;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -38,6 +39,9 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     /** No update awaits a dormant hop, so a domain installs it with its next background batch. */
     private static final long INSTALL_DELAY_NS = 120 * Timing.MS;
+
+    /** For one flow within one postponement. A domain can invalidate each entry that crosses it as soon as it is planned. */
+    private static final int MAX_ATTEMPTS_PER_FLOW = 4;
 
     /** Flows with no survivor first, and then by priority, as after a real cut. */
     private static final Comparator<Entry> BY_URGENCY = Comparator.comparingInt(
@@ -109,6 +113,10 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     /** By domain: until when this plan does without it. */
     private final long[] avoidedUntilNs;
 
+    /** By flow key: the negotiations since {@link #countedSinceNs}. */
+    private Long2IntOpenHashMap attemptCounts = new Long2IntOpenHashMap();
+
+    private long countedSinceNs;
     private boolean isPopulated;
 
     PlanBuilder(
@@ -119,6 +127,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         this.commits = commits;
         this.plan = plan;
         createdNs = parent.getTimeNs();
+        countedSinceNs = createdNs;
         negotiator = new Negotiator<>(parent, plan.overlay.ledger, this);
         verifier = new RouteVerifier<>(parent, this);
         postponedEntries = new DelayQueue<>(getPostponementNs());
@@ -191,11 +200,16 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     /** Returns the number of negotiations that it has started. */
     int startAttempts(int maxCount, long nowNs) {
+        if (nowNs - countedSinceNs >= getPostponementNs()) {
+            countedSinceNs = nowNs;
+            attemptCounts = new Long2IntOpenHashMap();
+        }
         int count = 0;
         while (count < maxCount && !queue.isEmpty()) {
             Entry entry = queue.remove();
             if (isAvoided(entry.flow.source.getDomain(), nowNs)
-                    || isAvoided(entry.flow.destination.getDomain(), nowNs)) {
+                    || isAvoided(entry.flow.destination.getDomain(), nowNs)
+                    || attemptCounts.addTo(entry.flow.key, 1) >= MAX_ATTEMPTS_PER_FLOW) {
                 postponedEntries.add(entry, nowNs);
             } else if (entry.isLive()) {
                 EntryAttempt attempt =

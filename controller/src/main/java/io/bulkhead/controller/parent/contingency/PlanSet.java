@@ -10,8 +10,6 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
-import io.bulkhead.model.FlowState;
-import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.Risk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -68,6 +66,7 @@ final class PlanSet implements RouteTable.Listener {
         this.parent = parent;
         this.engine = engine;
         ranking = new RiskRanking(parent);
+
         selectedNs = parent.getTimeNs();
         busyUntilNs = selectedNs;
         nextAttachmentsNs = new long[parent.topology().getDomainCount()];
@@ -170,14 +169,11 @@ final class PlanSet implements RouteTable.Listener {
         }
         selectedNs = nowNs;
         Settings settings = parent.getSettings();
-        int flowCount =
-                parent.flows().countFlows(FlowState.INSTALLED) + parent.flows().countFlows(FlowState.REFUSED);
+        int flowCount = RiskRanking.countFlows(parent);
         int minFlowCount = Math.max(settings.minPlannedFlowCount(), flowCount / FLOWS_PER_AFFECTED_FLOW);
         Map<Risk, Plan> unselectedPlans = new LinkedHashMap<>();
         builders.values().forEach(builder -> unselectedPlans.put(builder.plan.overlay.risk, builder.plan));
-        ParentInventory inventory = parent.topology().getInventory();
-        long budget = (long) flowCount
-                * (inventory.hasPlanBudget() ? inventory.getPlanBudget() : settings.planEntriesPerFlow());
+        long budget = RiskRanking.computeEntryBudget(parent);
         Risk missing = null;
         // The lower threshold keeps a plan from coming and going with a few flows.
         for (RiskRanking.RankedRisk ranked :
@@ -187,7 +183,7 @@ final class PlanSet implements RouteTable.Listener {
                 continue;
             }
             budget -= ranked.flowCount();
-            if (plan != null && !plan.entries.isMostlyObsolete()) {
+            if (plan != null && !plan.needsRebuild(nowNs)) {
                 unselectedPlans.remove(ranked.risk());
             } else if (missing == null && mayOpen(ranked.risk(), nowNs)) {
                 missing = ranked.risk();

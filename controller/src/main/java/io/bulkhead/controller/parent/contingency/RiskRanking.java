@@ -1,14 +1,20 @@
 package io.bulkhead.controller.parent.contingency;
 
+import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.state.RiskLoads;
+import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.InteriorRisk;
 import io.bulkhead.protocol.InteriorRiskList;
 import io.bulkhead.protocol.Risk;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -17,23 +23,58 @@ final class RiskRanking {
     /** One domain's word decides only this many of the candidates. */
     static final int MAX_RISKS_PER_DOMAIN = 8;
 
+    // An honest domain sends a list every 2 s while its load changes, and otherwise every 30 s.
+    private static final int CHANGE_BURST_COUNT = 32;
+    private static final long CHANGE_INTERVAL_NS = 15_000 * Timing.MS;
+
     record RankedRisk(Risk risk, int flowCount) {}
 
     private final ParentContext parent;
     private final Int2ObjectMap<List<InteriorRisk>> interiorRisks = new Int2ObjectLinkedOpenHashMap<>();
 
+    /** The latest lists that have not been applied. */
+    private final Int2ObjectMap<List<InteriorRisk>> pendingRisks = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** By domain. Each new list can displace the plans of other domains, which are then built again. */
+    private final TokenBucket[] changeLimits;
+
     RiskRanking(ParentContext parent) {
         this.parent = parent;
+        changeLimits = new TokenBucket[parent.topology().getDomainCount()];
+        Arrays.setAll(
+                changeLimits, domain -> new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, parent.getTimeNs()));
+    }
+
+    /** Returns the number of flows that the budget of entries is a multiple of. */
+    static int countFlows(ParentContext parent) {
+        return parent.flows().countFlows(FlowState.INSTALLED) + parent.flows().countFlows(FlowState.REFUSED);
+    }
+
+    static long computeEntryBudget(ParentContext parent) {
+        ParentInventory inventory = parent.topology().getInventory();
+        return (long) countFlows(parent)
+                * (inventory.hasPlanBudget()
+                        ? inventory.getPlanBudget()
+                        : parent.getSettings().planEntriesPerFlow());
     }
 
     void setInteriorRisks(int domain, InteriorRiskList reported) {
-        interiorRisks.put(
+        pendingRisks.put(
                 domain,
                 reported.getRisksList().stream().limit(MAX_RISKS_PER_DOMAIN).toList());
     }
 
+    private void applyPendingRisks() {
+        for (int domain : pendingRisks.keySet().toIntArray()) {
+            if (changeLimits[domain].tryAcquire(parent.getTimeNs())) {
+                interiorRisks.put(domain, pendingRisks.remove(domain));
+            }
+        }
+    }
+
     /** Returns the risks of at least {@code minFlowCount} flows, the largest first. */
     List<RankedRisk> listRisks(int minFlowCount) {
+        applyPendingRisks();
         List<RankedRisk> risks = new ArrayList<>();
         RiskLoads loads = parent.routes().getRiskLoads();
         for (int srlg = 0; srlg < loads.getSrlgCount(); srlg++) {
@@ -52,12 +93,15 @@ final class RiskRanking {
             }
         }
         interiorRisks.forEach((domain, reported) -> {
-            // A domain cannot take the budget by claiming more flows than cross it.
+            // A risk counts for at most the flows that cross its domain, and all of them for one entry for each flow.
+            int remainingCount = countFlows(parent);
             long maxFlowCount = domainPathCounts[domain]
                     + (long) parent.children().getChild(domain).ingressFlows.size();
             for (InteriorRisk risk : reported) {
-                int flowCount = (int) Math.min(Integer.toUnsignedLong(risk.getFlowCount()), maxFlowCount);
+                int flowCount =
+                        (int) Longs.min(Integer.toUnsignedLong(risk.getFlowCount()), maxFlowCount, remainingCount);
                 if (flowCount >= minFlowCount) {
+                    remainingCount -= flowCount;
                     risks.add(new RankedRisk(
                             Risk.newBuilder()
                                     .setInteriorId(risk.getId())

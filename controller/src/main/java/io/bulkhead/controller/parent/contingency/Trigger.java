@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.contingency;
 
 import io.bulkhead.controller.parent.child.ParentContext;
+import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Ready;
@@ -24,6 +25,9 @@ final class Trigger {
     /** The parts of one risk fail together, so a longer pause in the reports means that no more will follow. */
     private static final long REPORT_GAP_NS = 40 * Timing.MS;
 
+    /** A domain can make each of its neighbours report a failure, so all suspensions together get one part in this many of the time. */
+    private static final int TIME_PER_SUSPENDED_TIME = 5;
+
     private enum State {
         IDLE,
         /** Waits for the reports that tell one risk from the others that share a link with it. */
@@ -36,12 +40,16 @@ final class Trigger {
     private final UpdateEngine engine;
     private final PlanSet plans;
 
-    /** By domain: the earliest time at which its report may suspend the engine again. */
-    private final long[] nextSuspensionsNs;
+    /** By domain: how often its reports may suspend the engine. */
+    private final TokenBucket[] suspensionLimits;
 
     private final BitSet reporters = new BitSet();
     private State state = State.IDLE;
     private @Nullable Activation activation;
+
+    /** Each suspension adds a multiple of its duration to a backlog that drains in real time. */
+    private long backlogEndNs;
+
     private long firstReportNs;
     private long lastReportNs;
     private long activationCount;
@@ -51,8 +59,11 @@ final class Trigger {
         this.parent = parent;
         this.engine = engine;
         this.plans = plans;
-        nextSuspensionsNs = new long[parent.topology().getDomainCount()];
-        Arrays.fill(nextSuspensionsNs, parent.getTimeNs());
+        suspensionLimits = new TokenBucket[parent.topology().getDomainCount()];
+        Arrays.setAll(
+                suspensionLimits,
+                domain -> new TokenBucket(2, 5 * parent.getSettings().deadlineNs(), parent.getTimeNs()));
+        backlogEndNs = parent.getTimeNs();
     }
 
     boolean isSuspending() {
@@ -65,7 +76,9 @@ final class Trigger {
 
     /** A domain has lost some or all of its part of a planned risk. */
     void onDamageReported(int domain, long nowNs) {
-        if (state == State.IDLE && nowNs >= nextSuspensionsNs[domain]) {
+        if (state == State.IDLE
+                && backlogEndNs - nowNs < parent.getSettings().deadlineNs()
+                && suspensionLimits[domain].tryAcquire(nowNs)) {
             state = State.COLLECTING;
             firstReportNs = nowNs;
             reporters.clear();
@@ -73,7 +86,6 @@ final class Trigger {
         if (state == State.COLLECTING && !reporters.get(domain)) {
             reporters.set(domain);
             lastReportNs = nowNs;
-            nextSuspensionsNs[domain] = nowNs + 5 * parent.getSettings().deadlineNs();
         }
     }
 
@@ -100,11 +112,16 @@ final class Trigger {
         } else if (activation != null && activation.settle(engine, nowNs)) {
             plans.closePlan(activation.plan);
             activation = null;
-            state = State.IDLE;
+            endSuspension(nowNs);
         }
         if (activation != null) {
             activation.plan.overlay.sendCommands();
         }
+    }
+
+    private void endSuspension(long nowNs) {
+        state = State.IDLE;
+        backlogEndNs = Math.max(backlogEndNs, firstReportNs) + TIME_PER_SUSPENDED_TIME * (nowNs - firstReportNs);
     }
 
     private void selectPlan(long nowNs) {
@@ -134,7 +151,7 @@ final class Trigger {
                         selected.overlay.getFailedWitnesses(),
                         engine.plannedCommits.collectOfferedLabels());
         if (selected == null || admission == null || admission.admittedSlots.isEmpty()) {
-            state = State.IDLE;
+            endSuspension(nowNs);
             return;
         }
         activation = new Activation(parent, selected, admission, nowNs);

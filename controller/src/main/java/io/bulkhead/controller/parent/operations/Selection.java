@@ -94,9 +94,7 @@ public final class Selection {
     /** A leg ID counts only in {@code domain}, so that no domain can select a flow that does not cross it. */
     void addLegs(int domain, List<Long> legIds) {
         if (!legIds.isEmpty()) {
-            legsByDomain
-                    .computeIfAbsent(domain, unused -> new LongRBTreeSet())
-                    .addAll(legIds);
+            legsByDomain.computeIfAbsent(domain, unused -> new LongRBTreeSet()).addAll(legIds);
         }
     }
 

@@ -211,11 +211,13 @@ public final class PathEditor {
     }
 
     public void correctRecord(Path path, int latencyUs, Iterable<Integer> sharedSrlgs) {
+        routes.getRiskLoads().addPath(path, -1);
         path.setRecord(path.getRecord().toBuilder()
                 .setLatencyUs(latencyUs)
                 .clearSharedSrlgs()
                 .addAllSharedSrlgs(sharedSrlgs)
                 .build());
+        routes.getRiskLoads().addPath(path, 1);
     }
 
     public void setValidity(Path path, Validity validity) {

@@ -1,9 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.bulkhead.controller.parent.child.Child;
@@ -16,13 +12,13 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressOrBuilder;
 import io.bulkhead.protocol.IngressStatus;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +102,7 @@ final class DomainRecovery {
             }
         }
         context.paths.awaitIngress(direction);
-context.log.notifyListeners(direction.owner);
+        context.log.notifyListeners(direction.owner);
         context.parent.batch().runAfterCommit(() -> session.getOutbox().addAssignments(assignment));
         return status.toBuilder()
                 .setFlowKey(direction.key)

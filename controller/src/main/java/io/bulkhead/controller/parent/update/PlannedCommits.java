@@ -19,11 +19,13 @@ public final class PlannedCommits {
     private final EngineContext context;
     private final PathEditor paths;
     private final FailureHandler failures;
+    final ActivatedRoutes activatedRoutes;
 
     PlannedCommits(EngineContext context, FailureHandler failures) {
         this.context = context;
         this.failures = failures;
         paths = context.paths;
+        activatedRoutes = new ActivatedRoutes(context, failures);
     }
 
     /** Returns a route that is equal to {@code agreed}. A new one is dormant: its hops pass only probes. */
@@ -88,7 +90,27 @@ public final class PlannedCommits {
         recordCommit(flow, revision, List.of(), null, newPaths, nowNs);
     }
 
-    public void markBroken(Flow flow, List<Path> brokenPaths, long nowNs) {
+    /** Must precede the {@link #recordCommit} that takes {@code routes} into use. Only a transit domain can be avoided. */
+    public void verifyDormantRoutes(List<Route> routes, long nowNs) {
+        for (Route route : routes) {
+            if (route.isDormant() && route.links.length > 1) {
+                activatedRoutes.verifier.verifyRoute(route, route, nowNs);
+            }
+        }
+    }
+
+    /** An activation has given the capacity of {@code brokenPaths} to other flows, so it cannot wait for their ingress to give them up. */
+    public void releaseBrokenPaths(Flow flow, List<Path> brokenPaths, long nowNs) {
+        markBroken(flow, brokenPaths, nowNs);
+        for (Path path : brokenPaths) {
+            if (path.getState() == PathState.BROKEN && path.route != null && path.route.isInUse()) {
+                paths.releasePath(path);
+                context.log.markDirty(flow);
+            }
+        }
+    }
+
+    private void markBroken(Flow flow, List<Path> brokenPaths, long nowNs) {
         for (Path path : brokenPaths) {
             if (path.getState() == PathState.LIVE) {
                 paths.markBroken(path);

@@ -194,15 +194,22 @@ final class Refusals {
                     ? -1
                     : update.domains.stream()
                             .filter(domain -> !update.flow.hasEndpointIn(domain)
-                                    && update.getPenalty(domain) >= FailureHistory.LAST_RESORT_PENALTY
-                                    && update.getPenalty(domain) + penalty > FailureHistory.DEADLINE_PENALTY)
+                                    && sumPenalties(update, domain) >= FailureHistory.LAST_RESORT_PENALTY
+                                    && sumPenalties(update, domain) + penalty > FailureHistory.DEADLINE_PENALTY)
                             .findFirst()
                             .orElse(-1);
         }
         return update.findOutstandingDomain(domain -> update.flow.hasEndpointIn(domain)
                 ? waitNs - congestionNs > context.settings.endpointTimeoutNs()
                 : waitNs - congestionNs > context.settings.deadlineNs()
-                        || update.getPenalty(domain) + penalty > FailureHistory.DEADLINE_PENALTY);
+                        || sumPenalties(update, domain) + penalty > FailureHistory.DEADLINE_PENALTY);
+    }
+
+    /** Includes the wait for the domain in the activation of a plan, which the flow's first update had to follow. */
+    private int sumPenalties(Update update, int domain) {
+        long delayNs =
+                children.getChild(domain).getActivationDelayNs(update.startNs - context.settings.deadlineNs() / 2);
+        return update.getPenalty(domain) + updates.computePenalty(delayNs);
     }
 
     private static boolean mayBeTransient(Step.Refused refused) {

@@ -1,8 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
@@ -19,10 +16,10 @@ import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.routing.BoundaryTopology;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +56,7 @@ final class Synchronizer {
     private int synchronizeHops(Child child, Session session, Hello hello, DomainRecovery recovery, long nowNs) {
         BoundaryTopology topology = context.parent.topology();
         // The child chooses the keys of a Hello. The maps of java.util stay fast when keys collide; fastutil's do not.
-Map<Long, Hop> actualHops = new LinkedHashMap<>();
+        Map<Long, Hop> actualHops = new LinkedHashMap<>();
         hello.getHopsList().forEach(hop -> actualHops.put(getHopKey(hop), hop));
         int hopCount = 0;
         for (int link = 0; link < topology.getLinkCount(); link++) {
@@ -88,12 +85,7 @@ Map<Long, Hop> actualHops = new LinkedHashMap<>();
     }
 
     private void synchronizeHop(
-            Route route,
-            int index,
-            Map<Long, Hop> actualHops,
-            Session session,
-            DomainRecovery recovery,
-            long nowNs) {
+            Route route, int index, Map<Long, Hop> actualHops, Session session, DomainRecovery recovery, long nowNs) {
         Hop expected = route.buildHop(index);
         Hop actual = actualHops.remove(getHopKey(expected));
         boolean isMissing = actual == null || actual.getLegId() != expected.getLegId();

@@ -126,6 +126,7 @@ public final class UpdateEngine {
 
     public void onProbeReceived(int domain, long nonce) {
         installer.verifier.onProbeReceived(domain, nonce);
+        plannedCommits.activatedRoutes.verifier.onProbeReceived(domain, nonce);
     }
 
     public void onHoldLost(Flow flow, int domain, long nowNs) {
@@ -171,6 +172,7 @@ public final class UpdateEngine {
     public void checkTimeouts(long nowNs) {
         refusals.expireUpdates(nowNs);
         installer.verifier.repeatProbes(nowNs);
+        plannedCommits.activatedRoutes.verifier.repeatProbes(nowNs);
         failures.publishSlowRepairs(nowNs);
         failureReports.impairUnansweredRoutes(nowNs);
         damper.applyDeferredStatuses(nowNs);

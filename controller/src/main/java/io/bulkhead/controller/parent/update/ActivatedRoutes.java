@@ -1,0 +1,62 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Impairment;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.protocol.FlowHealth;
+import java.util.List;
+
+/**
+ * Probes the dormant routes that a plan has taken into use. Their last probe is as old as the plan, and a domain may have
+ * been compromised since. Flows are on them already, so a route that fails is impaired and not shut.
+ */
+final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
+    private static final FlowHealth UNVERIFIED = FlowHealth.newBuilder()
+            .setLevel(FlowHealth.Level.UNKNOWN)
+            .setCause(FlowHealth.Cause.PACKET_LOSS)
+            .build();
+
+    final RouteVerifier<Route> verifier;
+    private final EngineContext context;
+    private final FailureHandler failures;
+
+    ActivatedRoutes(EngineContext context, FailureHandler failures) {
+        this.context = context;
+        this.failures = failures;
+        verifier = new RouteVerifier<>(context.parent, this);
+    }
+
+    @Override
+    public boolean isWaiting(Route route) {
+        return route.isInUse();
+    }
+
+    @Override
+    public void onProbeArrived(Route route, List<Route> waiters) {
+        Impairment impairment = route.getImpairment();
+        if (impairment != null && impairment.health().equals(UNVERIFIED)) {
+            failures.clearImpairment(route);
+        }
+    }
+
+    @Override
+    public void onTimeout(Route route, List<Route> waiters, long nowNs) {
+        if (route.isReached()) {
+            // Its last domain counts packets, so the counters decide.
+            onProbeArrived(route, waiters);
+            return;
+        }
+        if (route.getImpairment() == null
+                && isResponsive(route.getSourceDomain(), nowNs)
+                && isResponsive(route.domains[route.links.length], nowNs)) {
+            failures.impairRoute(route, new Impairment(UNVERIFIED, 0, route.links.length));
+        }
+        verifier.verifyRoute(route, route, nowNs);
+    }
+
+    /** A silent controller sends and reports no probe, which says nothing about the route. */
+    private boolean isResponsive(int domain, long nowNs) {
+        Session session = context.children.findSession(domain);
+        return session != null && session.getLagNs(nowNs) < context.settings.deadlineNs() / 4;
+    }
+}
