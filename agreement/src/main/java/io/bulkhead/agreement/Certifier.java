@@ -1,5 +1,6 @@
 package io.bulkhead.agreement;
 
+import io.bulkhead.replication.TokenBucket;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.bulkhead.agreement.wire.Certificate;
@@ -34,7 +35,7 @@ final class Certifier {
     private final long[] penaltyEndNs = new long[Quorums.REPLICA_COUNT];
 
     /** By sender. A liar can produce any number of valid signatures of its own. */
-    private final List<TokenBucket> checks = Stream.generate(() -> new TokenBucket(64, 1_000))
+    private final List<TokenBucket> checks = Stream.generate(() -> TokenBucket.withRate(64, 1_000))
             .limit(Quorums.REPLICA_COUNT)
             .toList();
 
@@ -110,7 +111,7 @@ final class Certifier {
             return cached;
         }
         if (peers.getNowNs() < penaltyEndNs[sender]
-                || (sender != peers.getSelf() && !checks.get(sender).tryRemoveTokens(1, peers.getNowNs()))) {
+                || (sender != peers.getSelf() && !checks.get(sender).tryAcquire(1, peers.getNowNs()))) {
             return false;
         }
         boolean isValid = keyring.wasSignedByReplica(

@@ -118,16 +118,16 @@ final class InputOffers {
         for (InputSlot slot : queue.slots) {
             if (openCount == MAX_OPEN_OFFER_COUNT
                     || slot.sinceNs > overdueNs
-                    || !queue.offers.hasTokens(nowNs)
-                    || !queue.bytes.hasTokens(nowNs)) {
+                    || !queue.offers.hasToken(nowNs)
+                    || !queue.bytes.hasToken(nowNs)) {
                 break;
             }
             if (pool.isObsolete(slot.getInput())) {
                 rejected.add(slot);
             } else if (slot.pinnedIndex <= log.getResolvedIndex() && !offerTimesNs.containsKey(slot)) {
-                queue.offers.removeTokens(1, nowNs);
+                queue.offers.chargeTokens(1, nowNs);
                 queue.unfetchedOfferCount++;
-                queue.bytes.removeTokens(slot.getByteCount(), nowNs);
+                queue.bytes.chargeTokens(slot.getByteCount(), nowNs);
                 if (pool.checkSignature(slot)) {
                     offerTimesNs.put(slot, nowNs);
                 } else {

@@ -154,7 +154,7 @@ final class InputPool {
                 .anyMatch(queue -> queue.slots.stream()
                         .filter(slot -> slot.proposedView != view)
                         .limit(1)
-                        .anyMatch(slot -> slot.isAuthentic != null || queue.bytes.hasTokens(peers.getNowNs())));
+                        .anyMatch(slot -> slot.isAuthentic != null || queue.bytes.hasToken(peers.getNowNs())));
     }
 
     /** Returns the inputs of the next batch. It checks at most {@code checkCount} signatures of each account. */
@@ -178,7 +178,7 @@ final class InputPool {
                 }
                 // An input that is checked already was charged to the follower that offered it.
                 boolean isWithinShare = slot.isAuthentic != null
-                        || (remainingCount-- > 0 && queue.bytes.tryRemoveTokens(slot.getByteCount(), peers.getNowNs()));
+                        || (remainingCount-- > 0 && queue.bytes.tryAcquire(slot.getByteCount(), peers.getNowNs()));
                 if (!isWithinShare || selected.size() == MAX_DIGEST_COUNT) {
                     break;
                 }

@@ -1,5 +1,6 @@
 package io.bulkhead.agreement;
 
+import io.bulkhead.replication.TokenBucket;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -17,8 +18,8 @@ final class InputQueue {
     /** In the order of arrival. */
     final Set<InputSlot> slots = new LinkedHashSet<>();
 
-    final TokenBucket bytes = new TokenBucket(BURST_BYTES, BYTES_PER_SECOND);
-    final TokenBucket offers = new TokenBucket(OFFER_BURST_COUNT, OFFERS_PER_SECOND);
+    final TokenBucket bytes = TokenBucket.withRate(BURST_BYTES, BYTES_PER_SECOND);
+    final TokenBucket offers = TokenBucket.withRate(OFFER_BURST_COUNT, OFFERS_PER_SECOND);
 
     long byteCount;
     /** The offers since a replica last fetched one of these inputs. */

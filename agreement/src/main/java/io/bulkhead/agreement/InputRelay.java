@@ -1,5 +1,6 @@
 package io.bulkhead.agreement;
 
+import io.bulkhead.replication.TokenBucket;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -34,11 +35,11 @@ final class InputRelay {
     private static final class Share {
         /** Twice what a flood of one account makes an honest follower offer. */
         final TokenBucket offered =
-                new TokenBucket(2L * InputQueue.OFFER_BURST_COUNT, 2L * InputQueue.OFFERS_PER_SECOND);
+                TokenBucket.withRate(2L * InputQueue.OFFER_BURST_COUNT, 2L * InputQueue.OFFERS_PER_SECOND);
         /** What a flood of one account makes an honest leader propose, with the offers of three followers. */
-        final TokenBucket proposed = new TokenBucket(256, 5_000);
+        final TokenBucket proposed = TokenBucket.withRate(256, 5_000);
         /** The publisher also offers its inputs, so those beyond this are only ordered later. */
-        final TokenBucket published = new TokenBucket(32, 50);
+        final TokenBucket published = TokenBucket.withRate(32, 50);
     }
 
     private final Peers peers;
@@ -115,7 +116,7 @@ final class InputRelay {
 
     private void acceptPublishedInput(SignedInput input, int sender) {
         TokenBucket checks = shares.get(sender).published;
-        if (checks.hasTokens(peers.getNowNs())
+        if (checks.hasToken(peers.getNowNs())
                 && input.getSerializedSize() <= SMALL_INPUT_BYTES
                 && !pool.isObsolete(input)) {
             ByteString digest = HashedInput.computeDigest(input);
@@ -127,18 +128,18 @@ final class InputRelay {
 
     private @Nullable InputSlot storeIfValid(
             ByteString digest, SignedInput input, TokenBucket checks, boolean needsSignature) {
-        if (!checks.hasTokens(peers.getNowNs())) {
+        if (!checks.hasToken(peers.getNowNs())) {
             return null;
         }
         HashedInput hashed = new HashedInput(input);
         long cost = 1L + input.getSerializedSize() / BYTES_PER_CHECK;
         if (!hashed.getDigest().equals(digest) || (needsSignature && !keyring.isAuthentic(input, digest))) {
-            checks.removeTokens(FORGERY_FACTOR * cost, peers.getNowNs());
+            checks.chargeTokens(FORGERY_FACTOR * cost, peers.getNowNs());
             return null;
         }
         InputSlot slot = pool.storeInput(hashed);
         if (needsSignature) {
-            checks.removeTokens(cost, peers.getNowNs());
+            checks.chargeTokens(cost, peers.getNowNs());
             slot.isAuthentic = true;
         }
         return slot;
@@ -150,13 +151,13 @@ final class InputRelay {
         Digests.Builder missing = Digests.newBuilder();
         for (ByteString digest : offer.getDigestsList()) {
             InputSlot slot = pool.findSlot(digest);
-            if (!checks.hasTokens(peers.getNowNs())) {
+            if (!checks.hasToken(peers.getNowNs())) {
                 break;
             }
             if (slot == null || slot.input == null) {
                 missing.addDigests(digest);
             } else if (needsBatch(slot, offer)) {
-                checks.removeTokens(1 + slot.getByteCount() / BYTES_PER_CHECK, peers.getNowNs());
+                checks.chargeTokens(1 + slot.getByteCount() / BYTES_PER_CHECK, peers.getNowNs());
                 if (pool.checkSignature(slot)) {
                     enqueueSlot(slot, sender);
                 } else {

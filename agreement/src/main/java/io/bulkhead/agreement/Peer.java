@@ -1,5 +1,6 @@
 package io.bulkhead.agreement;
 
+import io.bulkhead.replication.TokenBucket;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,11 +20,11 @@ final class Peer {
     private long receivedNs;
     private long roundTripNs;
     /** A small request can ask for a large reply. The burst is a whole storm's input. */
-    private final TokenBucket replyBytes = new TokenBucket(64 << 20, 125_000_000);
+    private final TokenBucket replyBytes = TokenBucket.withRate(64 << 20, 125_000_000);
     /** Spreads that burst, so that this thread takes steps between large replies. */
-    private final TokenBucket peakReplyBytes = new TokenBucket(EntryDownload.MAX_REPLY_BYTES, 500_000_000);
+    private final TokenBucket peakReplyBytes = TokenBucket.withRate(EntryDownload.MAX_REPLY_BYTES, 500_000_000);
     /** Each new process is answered at once, with a status to every peer. */
-    private final TokenBucket restarts = new TokenBucket(10, 10);
+    private final TokenBucket restarts = TokenBucket.withRate(10, 10);
 
     private boolean isConnected;
     private long incarnation;
@@ -81,16 +82,16 @@ final class Peer {
         hasOtherVersion = false;
         receivedNs = nowNs;
         isConnected = true;
-        return isNewProcess && restarts.tryRemoveTokens(1, nowNs);
+        return isNewProcess && restarts.tryAcquire(1, nowNs);
     }
 
     boolean mayRequest(long nowNs) {
-        return replyBytes.hasTokens(nowNs) && peakReplyBytes.hasTokens(nowNs);
+        return replyBytes.hasToken(nowNs) && peakReplyBytes.hasToken(nowNs);
     }
 
     void chargeReply(long byteCount, long nowNs) {
-        replyBytes.removeTokens(byteCount, nowNs);
-        peakReplyBytes.removeTokens(byteCount, nowNs);
+        replyBytes.chargeTokens(byteCount, nowNs);
+        peakReplyBytes.chargeTokens(byteCount, nowNs);
     }
 
     long getIncarnation() {

@@ -27,6 +27,7 @@ import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Survey;
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.replication.Write;
 import java.security.SecureRandom;
 import java.util.IdentityHashMap;
@@ -108,6 +109,7 @@ class ArchitectureTest {
                                         LeaderLog.class,
                                         StoreContents.class,
                                         Survey.class,
+                                        TokenBucket.class,
                                         Write.class)))))
                 .check(CLASSES);
     }

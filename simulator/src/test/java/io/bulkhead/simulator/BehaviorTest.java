@@ -1,5 +1,7 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.replication.TokenBucket;
 import static io.bulkhead.simulator.ContainmentFixture.PROBE_BIT;
 import static io.bulkhead.simulator.ContainmentFixture.TRAFFIC_CLASS_OFFSET;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
@@ -39,12 +41,12 @@ class BehaviorTest {
 
     /** Starts a simulation in whose parent {@code className.methodName} always returns {@code result}. */
     private static ContainmentFixture startWithoutDefence(
-            Network network, String className, String methodName, Object result) throws ClassNotFoundException {
+            Network network, Class<?> type, String methodPattern, Object result) {
         MockedConstruction<?> construction = Mockito.mockConstruction(
-                Class.forName("io.bulkhead.controller.parent." + className),
+                type,
                 Mockito.withSettings()
                         .stubOnly()
-                        .defaultAnswer(call -> call.getMethod().getName().equals(methodName)
+                        .defaultAnswer(call -> call.getMethod().getName().matches(methodPattern)
                                 ? result
                                 : Mockito.RETURNS_DEFAULTS.answer(call)));
         try (construction) {
@@ -227,11 +229,11 @@ class BehaviorTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void churnDiscardsCachesOfEverySearchOnlyWithoutRateLimits(boolean hasLimits) throws ClassNotFoundException {
+    void churnDiscardsCachesOfEverySearchOnlyWithoutRateLimits(boolean hasLimits)  {
         Network network = createDiamond(SLOW_US, 1);
         ContainmentFixture fixture = hasLimits
                 ? new ContainmentFixture(network)
-                : startWithoutDefence(network, "child.TokenBucket", "tryAcquire", true);
+                : startWithoutDefence(network, TokenBucket.class, "tryAcquire|hasToken|isFull", true);
         fixture.installFlow(FLOW);
         Script liar = fixture.compromiseDomain("b");
         for (int port = 2; port < 102; port++) {
@@ -278,11 +280,11 @@ class BehaviorTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void stallHoldsFlowBeyondOneTimeoutOnlyWithoutDeadlines(boolean hasDeadlines) throws ClassNotFoundException {
+    void stallHoldsFlowBeyondOneTimeoutOnlyWithoutDeadlines(boolean hasDeadlines)  {
         Network network = createDiamond(FAST_US, 1);
         ContainmentFixture fixture = hasDeadlines
                 ? new ContainmentFixture(network)
-                : startWithoutDefence(network, "child.Deadlines", "getCongestionNs", Long.MAX_VALUE / 2);
+                : startWithoutDefence(network, Deadlines.class, "getCongestionNs", Long.MAX_VALUE / 2);
         fixture.compromiseDomain("b").reportFilter =
                 report -> report.toBuilder().clearReplies().build();
         fixture.putFlow(FLOW, hasDeadlines ? 1_300 : 20_000);

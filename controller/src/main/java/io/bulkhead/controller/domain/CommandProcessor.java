@@ -18,7 +18,6 @@ final class CommandProcessor {
     /** A search costs about as much as this many other commands. */
     private static final int RESERVE_COST = 8;
 
-    private static final int STEP_BUDGET = 64 * RESERVE_COST;
 
     final UnreadSwitches unreadSwitches;
 
@@ -49,7 +48,7 @@ final class CommandProcessor {
 
     /** Returns whether Commands remain. */
     boolean processCommands(ParentSession session, long nowNs) {
-        int budget = STEP_BUDGET;
+        int budget = context.settings.maxReservesPerStep() * RESERVE_COST;
         while (budget > 0 && !session.getQueuedCommands().isEmpty()) {
             Commands commands = session.getQueuedCommands().element();
             if (reserveIndex < 0) {

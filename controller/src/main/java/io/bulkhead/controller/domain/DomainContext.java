@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.openflow.DataPlane;
@@ -7,7 +8,8 @@ import io.bulkhead.openflow.DataPlane;
 /** The components that hops, ingress flows and the parent session share. */
 final class DomainContext {
     final Environment environment;
-    final DataPlane dataPlane;
+    final DomainSettings settings;
+final DataPlane dataPlane;
     final Interior interior;
     final SwitchGenerations generations;
     final UpdatePipeline pipeline;
@@ -25,7 +27,8 @@ final class DomainContext {
     DomainContext(DomainInventory inventory, Environment environment, DataPlane dataPlane) {
         this.environment = environment;
         this.dataPlane = dataPlane;
-        interior = new Interior(inventory);
+        settings = environment.getDomainSettings();
+interior = new Interior(inventory, settings);
         generations = new SwitchGenerations(environment.getLog(), dataPlane, interior);
         pipeline = new UpdatePipeline(environment, dataPlane, interior.network, generations);
         neighbours = new Neighbours(interior, dataPlane, environment);

@@ -15,14 +15,10 @@ import java.util.function.ObjDoubleConsumer;
 
 /** The state machine of a domain's leader: the child side of the parent's protocol, over the domain's switches. */
 public final class DomainController implements Controller {
-    private static final long CLEANUP_INTERVAL_NS = 250_000_000;
 
-    static final long MAX_CLEANUP_INTERVAL_NS = 2_000_000_000;
     private static final long NOTIFICATION_INTERVAL_NS = 250_000_000;
-    private static final long STORM_DURATION_NS = 750_000_000;
     private static final long SHORTAGE_CHECK_INTERVAL_NS = 100_000_000;
     private static final int ALL_BANDWIDTH_CLASSES = -1;
-    private static final int MAX_LOCAL_SEARCHES_PER_STEP = 32;
 
     private final DomainContext context;
     private final SwitchFences fences;
@@ -60,7 +56,7 @@ public final class DomainController implements Controller {
         cleanedAtNs = environment.getTimeNs();
 
         notifiedAtNs = cleanedAtNs;
-        failedAtNs = cleanedAtNs - STORM_DURATION_NS;
+        failedAtNs = cleanedAtNs - context.settings.stormDurationNs();
         shortagesCheckedNs = cleanedAtNs;
         gateways = new GatewayService(context, plans.risks);
         context.generations.restore(store);
@@ -104,7 +100,7 @@ public final class DomainController implements Controller {
             parent.sendReport(nowNs, false);
         }
         if (!plans.isActivationExpected(nowNs)) {
-            localRouter.routeFlows(nowNs, MAX_LOCAL_SEARCHES_PER_STEP);
+            localRouter.routeFlows(nowNs, context.settings.maxLocalSearchesPerStep());
         }
         boolean hasCommands = parent.processInput(nowNs);
         if (nowNs - shortagesCheckedNs >= SHORTAGE_CHECK_INTERVAL_NS) {
@@ -126,13 +122,13 @@ public final class DomainController implements Controller {
         if (plans.isActivationExpected(nowNs) && !context.pipeline.isExpedited()) {
             return hasCommands || context.routes.hasNewFailure();
         }
-        if (nowNs - cleanedAtNs >= CLEANUP_INTERVAL_NS) {
+        if (nowNs - cleanedAtNs >= context.settings.cleanupIntervalNs()) {
             cleanUp(nowNs, hasCommands);
         }
         context.pipeline.submitDueChanges(nowNs);
         plans.reviewPlans(nowNs);
         context.linkVerifier.advanceRounds(
-                nowNs, hasCommands || nowNs - failedAtNs < STORM_DURATION_NS || !context.pipeline.isIdle(nowNs));
+                nowNs, hasCommands || nowNs - failedAtNs < context.settings.stormDurationNs() || !context.pipeline.isIdle(nowNs));
         return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork();
     }
 
@@ -178,10 +174,10 @@ public final class DomainController implements Controller {
     /** Does the work that no flow waits for, in one batch, and not during a storm. */
     private void cleanUp(long nowNs, boolean hasCommands) {
         boolean isIdle = !hasCommands
-                && nowNs - failedAtNs >= STORM_DURATION_NS
+                && nowNs - failedAtNs >= context.settings.stormDurationNs()
                 && context.pipeline.isIdle(nowNs)
                 && !context.pipeline.hasOpenChanges();
-        if (isIdle || nowNs - cleanedAtNs >= MAX_CLEANUP_INTERVAL_NS) {
+        if (isIdle || nowNs - cleanedAtNs >= context.settings.maxCleanupIntervalNs()) {
             cleanedAtNs = nowNs;
             context.pipeline.runDeferredActions();
             context.legs.removeDrainedLegs(nowNs);

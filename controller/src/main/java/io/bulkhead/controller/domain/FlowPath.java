@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import com.google.common.base.Preconditions;
 import io.bulkhead.controller.domain.LegTable.InstalledLeg;
 import io.bulkhead.controller.domain.RouteTable.Route;
 import io.bulkhead.openflow.DataPlane;
@@ -12,6 +13,39 @@ final class FlowPath {
     /** Marks the versions that a domain allocates. */
     static final long LOCAL_VERSION_BIT = 1L << 62;
 
+    /** What the path owns. Only {@link PathResources} and {@link IngressFlow#setPaths} change it. */
+    enum State {
+        /** It has its capacity and its segments, and waits until it is safe to move traffic. */
+        STAGED,
+        /** It is one of its flow's paths. */
+        LIVE,
+        /** Its flow has dropped it, and its ingress switch has not answered for that. */
+        RETIRING,
+        RELEASED;
+
+        boolean canPrecede(State next) {
+            return switch (this) {
+                case STAGED -> next == LIVE || next == RELEASED;
+                case LIVE -> next == RETIRING;
+                case RETIRING -> next == RELEASED;
+                case RELEASED -> false;
+            };
+        }
+    }
+
+    /** How far its ingress entry has got. That follows the log, so a path may be retiring before it is programmed. */
+    private enum EntryState {
+        UNPROGRAMMED,
+        /** The data plane was given it. */
+        PROGRAMMED,
+        /** Its ingress switch has been ready since. */
+        CONFIRMED,
+        /** It failed before it was programmed. A batch that is still in the log must not select it. */
+        CANCELLED,
+        /** It failed after it was programmed. */
+        BROKEN
+    }
+
     final IngressFlow flow;
     final long version;
     final InstalledLeg installedLeg;
@@ -21,8 +55,8 @@ final class FlowPath {
 
     int bandwidthKbps;
 
-    /** It has failed, so that no entry may select it, even one of a batch that is still in the log. */
-    boolean isBroken;
+    private State state = State.STAGED;
+private EntryState entryState = EntryState.UNPROGRAMMED;
 
     /** Its index in {@link PathResources#getLivePaths}. */
     int liveIndex;
@@ -30,13 +64,9 @@ final class FlowPath {
     /** If a move has replaced it: the version that was active then, which is its own unless it was the standby. */
     long activeVersionBeforeMove;
 
-    /** The data plane was given it, so it is in no batch that has yet to reach the switch. */
-    boolean wasProgrammed;
+    
 
-    /** Its ingress switch has been ready since it was programmed. */
-    boolean isConfirmed;
-
-    /** Set once it has lost its entry. */
+    /** Set from {@link State#RETIRING} on. */
     @Nullable
     RetiringPath retirement;
 
@@ -58,10 +88,49 @@ final class FlowPath {
     }
 
     static List<FlowPath> omitBrokenPaths(List<FlowPath> paths) {
-        if (paths.size() == 2 && paths.get(0).isBroken != paths.get(1).isBroken) {
-            return List.of(paths.get(paths.get(0).isBroken ? 1 : 0));
+        if (paths.size() == 2 && paths.get(0).isBroken() != paths.get(1).isBroken()) {
+            return List.of(paths.get(paths.get(0).isBroken() ? 1 : 0));
         }
-        return paths.isEmpty() || paths.get(0).isBroken ? List.of() : paths;
+        return paths.isEmpty() || paths.get(0).isBroken() ? List.of() : paths;
+    }
+
+    State getState() {
+        return state;
+    }
+
+    void enterState(State next) {
+        Preconditions.checkState(state.canPrecede(next), "a path cannot change from %s to %s", state, next);
+        state = next;
+    }
+
+    void markProgrammed() {
+        Preconditions.checkState(!isBroken(), "version %s has failed, and cannot be programmed", version);
+        if (entryState == EntryState.UNPROGRAMMED) {
+            entryState = EntryState.PROGRAMMED;
+        }
+    }
+
+    void markConfirmed() {
+        Preconditions.checkState(entryState != EntryState.UNPROGRAMMED, "version %s was never programmed", version);
+        if (entryState == EntryState.PROGRAMMED) {
+            entryState = EntryState.CONFIRMED;
+        }
+    }
+
+    void markBroken() {
+        entryState = wasProgrammed() ? EntryState.BROKEN : EntryState.CANCELLED;
+    }
+
+    boolean isBroken() {
+        return entryState == EntryState.BROKEN || entryState == EntryState.CANCELLED;
+    }
+
+    boolean wasProgrammed() {
+        return entryState != EntryState.UNPROGRAMMED && entryState != EntryState.CANCELLED;
+    }
+
+    boolean isAwaitingSwitch() {
+        return entryState == EntryState.UNPROGRAMMED || entryState == EntryState.PROGRAMMED;
     }
 
     StoredPath createRecord() {

@@ -1,5 +1,7 @@
 package io.bulkhead.controller.domain;
 
+import com.google.common.base.Preconditions;
+import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
@@ -16,6 +18,34 @@ import org.jspecify.annotations.Nullable;
 /** A flow that enters the network in this domain. Its match never changes. */
 final class IngressFlow {
     static final int NOT_QUEUED = -1;
+
+    /** What the open batch must do for the flow. */
+    enum RecordState {
+        CLEAN,
+        /** Log a change that the parent knows of. */
+        RECORD_DUE,
+        /** Log a change, and then report it. */
+        STATUS_DUE
+    }
+
+    /** Whether the parent may rely on the logged status. */
+    enum StatusState {
+        /** No change has left the pipeline yet. */
+        ABSENT,
+        CURRENT,
+        /** The ingress switch is unavailable, and may still use paths that the status omits. */
+        DEFERRED,
+        /** A later status follows: one of its paths has failed, or its switch has settled. */
+        OBSOLETE;
+
+        boolean canPrecede(StatusState next) {
+            return switch (this) {
+                case ABSENT -> next == CURRENT || next == OBSOLETE;
+                case CURRENT, OBSOLETE -> next != ABSENT;
+                case DEFERRED -> next == OBSOLETE;
+            };
+        }
+    }
 
     /** Changes only when the parent replaces a provisional key. */
     long key;
@@ -79,25 +109,14 @@ final class IngressFlow {
     int rollbackCount;
 
     /** The status of the latest change that has left the pipeline. */
-    @Nullable
-    IngressStatus loggedStatus;
+    private @Nullable IngressStatus loggedStatus;
 
-    /** The ingress switch is unavailable, and may not have the paths of {@link #loggedStatus}. */
-    boolean isStatusDeferred;
-
-    /** A status follows when the ingress switch is ready. */
-    boolean isAwaitingSwitch;
-
-    /** A path of {@link #loggedStatus} has failed, and may never have reached the switch. A later status follows. */
-    boolean isStatusObsolete;
+private StatusState statusState = StatusState.ABSENT;
 
     /** The flow's queue in {@link RoutingQueue}. */
     int queueIndex = NOT_QUEUED;
 
-    /** The parent cannot know of a change since the flow's last record. */
-    boolean isStatusDue;
-
-    boolean isDirty;
+    RecordState recordState = RecordState.CLEAN;
     boolean isRemoved;
 
     IngressFlow(Ingress request, FlowMatch match, AccessPort source, @Nullable AccessPort destination) {
@@ -111,6 +130,38 @@ final class IngressFlow {
     /** Returns whether the flow was adopted from its switch, and the parent has yet to supply its request. */
     boolean hasProvisionalKey() {
         return (key & FlowPath.LOCAL_VERSION_BIT) != 0;
+    }
+
+    /** The caller retires the paths that {@code newPaths} omits. */
+    void setPaths(List<FlowPath> newPaths) {
+        for (FlowPath path : newPaths) {
+            if (path.getState() != FlowPath.State.LIVE) {
+                path.enterState(FlowPath.State.LIVE);
+            }
+        }
+        paths = newPaths;
+    }
+
+    @Nullable
+    IngressStatus getLoggedStatus() {
+        return loggedStatus;
+    }
+
+    /** A deferral outlasts the status that began it. */
+    void setLoggedStatus(IngressStatus status, boolean isObsolete) {
+        loggedStatus = status;
+        if (statusState != StatusState.DEFERRED) {
+            enterStatusState(isObsolete ? StatusState.OBSOLETE : StatusState.CURRENT);
+        }
+    }
+
+    StatusState getStatusState() {
+        return statusState;
+    }
+
+    void enterStatusState(StatusState next) {
+        Preconditions.checkState(statusState.canPrecede(next), "a status cannot change from %s to %s", statusState, next);
+        statusState = next;
     }
 
     FlowSpec getSpec() {

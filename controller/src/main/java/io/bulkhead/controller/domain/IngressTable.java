@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The flows that enter here: their paths, and each change's way to the log, the switch and the parent. */
 final class IngressTable {
     /** A flow as one batch logs it. */
-    private record FlowChange(
+    record FlowChange(
             IngressFlow flow,
             List<FlowPath> paths,
             IngressStatus status,
@@ -44,7 +44,7 @@ final class IngressTable {
     private final DataPlane dataPlane;
     private final LegTable legs;
 
-    private final ReportBuffer reports;
+    private final StatusReporter statuses;
     private final PathResources resources;
     private final RemovalTable removals;
     private final Consumer<IngressFlow> changeListener;
@@ -60,7 +60,7 @@ final class IngressTable {
         dataPlane = context.dataPlane;
         legs = context.legs;
 
-        reports = context.reports;
+        statuses = new StatusReporter(context, this::markDirty);
         this.resources = resources;
         removals = new RemovalTable(context, resources);
         this.changeListener = changeListener;
@@ -81,16 +81,14 @@ final class IngressTable {
             flow.pathsRevision = stored.getPathsRevision();
             flow.adoptedVersions = stored.getAdoptedVersionsList();
             flow.refusal = stored.hasRefusal() ? stored.getRefusal() : null;
-            flow.paths = stored.getPathsList().stream()
-                    .map(path -> resources.restorePath(flow, path))
-                    .toList();
+            flow.setPaths(stored.getPathsList().stream().map(path -> resources.restorePath(flow, path)).toList());
             resources.restoreRetiringPaths(stored.getRetiringPathsList(), flow.retiringPaths);
             stored.getReplacedPathsList().forEach(path -> resources.restoreReplacedPath(flow, path));
             flow.replacedRevision = stored.getReplacedRevision();
             flow.adoptedEntryCount = flow.paths.size();
             flow.loggedPaths = flow.paths;
             flow.programmedRevision = flow.pathsRevision;
-            flow.loggedStatus = flow.createStatus();
+            flow.setLoggedStatus(flow.createStatus(), false);
             programEntries(flow, flow.paths);
             if (stored.hasRetainedPath()) {
                 restoreRetainedEntry(flow, stored.getRetainedPath());
@@ -104,7 +102,7 @@ final class IngressTable {
         FlowPath path =
                 resources.createPath(flow, stored.getVersion(), leg, DataPlane.NO_LABEL, stored.getBandwidthKbps());
         programEntries(flow, List.of(path));
-        path.isBroken = true;
+        path.markBroken();
         resources.discardPath(path);
     }
 
@@ -227,7 +225,7 @@ final class IngressTable {
         for (FlowPath path : paths) {
             legs.logLeg(path.installedLeg);
         }
-        flow.paths = paths;
+        flow.setPaths(paths);
         flow.adoptedEntryCount = paths.size();
         flow.pathsRevision = revision;
     }
@@ -253,9 +251,9 @@ final class IngressTable {
 
     /** Schedules the flow's record and status. */
     void markDirty(IngressFlow flow) {
-        flow.isStatusDue = true;
         pipeline.markAwaited();
-        markRecordDirty(flow);
+markRecordDirty(flow);
+flow.recordState = IngressFlow.RecordState.STATUS_DUE;
     }
 
     /** Schedules the record of a change that the parent knows of. */
@@ -263,8 +261,8 @@ final class IngressTable {
         if (dirtyFlows.isEmpty()) {
             pipeline.beforeSubmit(this::writeDirtyFlows);
         }
-        if (!flow.isDirty) {
-            flow.isDirty = true;
+        if (flow.recordState == IngressFlow.RecordState.CLEAN) {
+flow.recordState = IngressFlow.RecordState.RECORD_DUE;
             dirtyFlows.add(flow);
         }
     }
@@ -272,14 +270,14 @@ final class IngressTable {
     private void writeDirtyFlows() {
         List<FlowChange> changes = new ArrayList<>(dirtyFlows.size());
         for (IngressFlow flow : dirtyFlows) {
-            flow.isDirty = false;
             if (!flow.isRemoved) {
-                changes.add(writeFlow(flow));
-            }
+changes.add(writeFlow(flow));
+}
+flow.recordState = IngressFlow.RecordState.CLEAN;
         }
         dirtyFlows.clear();
         pipeline.addSwitchChange(() -> changes.forEach(this::programChange));
-        pipeline.onConfirmed(() -> changes.forEach(this::confirmChange));
+        pipeline.onConfirmed(() -> changes.forEach(statuses::confirmChange));
     }
 
     private FlowChange writeFlow(IngressFlow flow) {
@@ -296,9 +294,8 @@ final class IngressTable {
                 flow.createStatus(),
                 flow.rollbackCount,
                 !flow.paths.equals(flow.loggedPaths),
-                flow.isStatusDue && isFinal);
+                flow.recordState == IngressFlow.RecordState.STATUS_DUE && isFinal);
         flow.loggedPaths = flow.paths;
-        flow.isStatusDue = false;
         return change;
     }
 
@@ -321,6 +318,7 @@ final class IngressTable {
             return;
         }
         flow.programmedPaths = paths;
+paths.forEach(FlowPath::markProgrammed);
         flow.programmedQueueClass = queueClass;
         if (paths.isEmpty() && !hasProgrammedSuccessor(flow)) {
             dataPlane.removeIngress(flow.match);
@@ -346,8 +344,6 @@ final class IngressTable {
         }
         FlowPath active = paths.get(0);
         FlowPath last = paths.get(paths.size() - 1);
-        active.wasProgrammed = true;
-        last.wasProgrammed = true;
         dataPlane.putIngress(
                 flow.match,
                 flow.programmedQueueClass,
@@ -361,75 +357,16 @@ final class IngressTable {
         return new IngressEntry(path.version, legs.createStart(path.installedLeg, path.getRouteLabel(), endpoint));
     }
 
-    /** A status releases the paths that it omits, so it waits for an ingress switch that may still use them. */
-    private void confirmChange(FlowChange change) {
-        IngressFlow flow = change.flow;
-        if (flow.rollbackCount != change.rollbackCount) {
-            return;
-        }
-        flow.isStatusObsolete = FlowPath.omitBrokenPaths(change.paths).size() < change.paths.size();
-        flow.loggedStatus = change.status;
-        if (change.areEntriesChanged || !flow.retiringPaths.isEmpty()) {
-            deferStatusIfUnsettled(flow);
-        }
-        if (!confirmPaths(flow, change.paths) || !change.isStatusDue || flow.isRemoved || flow.isStatusDeferred) {
-            return;
-        }
-        if (flow.isStatusObsolete) {
-            markDirty(flow);
-        } else {
-            reports.addStatus(change.status);
-        }
-    }
 
-    /** Returns whether the switch has had all of {@code paths}. A fence stops old paths, but confirms no new one. */
-    private boolean confirmPaths(IngressFlow flow, List<FlowPath> paths) {
-        boolean isReady = interior.network.isSwitchReady(flow.getIngressSwitch());
-        boolean areConfirmed = true;
-        for (FlowPath path : paths) {
-            path.isConfirmed |= isReady;
-            areConfirmed &= path.isConfirmed || path.isBroken;
-        }
-        if (!areConfirmed && !flow.isAwaitingSwitch) {
-            flow.isAwaitingSwitch = true;
-            interior.network.runWhenSettled(flow.getIngressSwitch(), true, () -> {
-                flow.isAwaitingSwitch = false;
-                markDirty(flow);
-            });
-        }
-        return areConfirmed;
-    }
 
-    private void deferStatusIfUnsettled(IngressFlow flow) {
-        if (interior.network.areAllSwitchesReady()) {
-            return;
-        }
-        boolean requiresReady = PathResources.needsNoInteriorLink(flow.retiringPaths);
-        if (!flow.isStatusDeferred && !interior.network.isSwitchSettled(flow.getIngressSwitch(), requiresReady)) {
-            flow.isStatusDeferred = true;
-            interior.network.runWhenSettled(flow.getIngressSwitch(), requiresReady, () -> {
-                flow.isStatusDeferred = false;
-                markDirty(flow);
-            });
-        }
-    }
 
-    /** Adds every flow's status. A silent switch may have missed the last change that an earlier leader logged. */
-    void addStatuses(Report.Builder report) {
-        for (IngressFlow flow : flows.values()) {
-            IngressStatus status = flow.loggedStatus;
-            if (status != null && flow.undecidedEpoch != 0) {
-                report.addIngresses(
-                        status.toBuilder().setEpoch(flow.undecidedEpoch).setUnconfirmed(true));
-            } else if (status != null) {
-                deferStatusIfUnsettled(flow);
-                report.addIngresses(
-                        !confirmPaths(flow, flow.programmedPaths) || flow.isStatusDeferred || flow.isStatusObsolete
-                                ? status.toBuilder().setUnconfirmed(true).build()
-                                : status);
-            }
-        }
-    }
+
+
+
+/** Adds every flow's status, for a Hello. */
+void addStatuses(Report.Builder report) {
+flows.values().forEach(flow -> statuses.addStatus(flow, report));
+}
 
     /** Returns the number of meters that the flows and their exit counters need. */
     long countMeters() {

@@ -78,7 +78,7 @@ final class IngressUpdater {
         if (!adopted.isEmpty()) {
             flows.commitAheadOfLog(flow, adopted, 0);
         }
-        flow.loggedStatus = flow.createStatus();
+        flow.setLoggedStatus(flow.createStatus(), false);
         flows.markRecordDirty(flow);
     }
 

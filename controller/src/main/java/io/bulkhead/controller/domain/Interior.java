@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
@@ -47,12 +48,12 @@ final class Interior {
     private long releaseCount;
     private int stalePathCount;
 
-    Interior(DomainInventory inventory) {
+    Interior(DomainInventory inventory, DomainSettings settings) {
         this.inventory = inventory;
         graph = new InteriorGraph(inventory);
         router = new InteriorRouter(graph);
         unimpairedRouter = new InteriorRouter(graph, router);
-        network = new NetworkState(inventory, graph.getLinkCount());
+        network = new NetworkState(inventory, graph.getLinkCount(), settings.connectTimeoutNs());
         linkPorts = new int[2 * graph.getLinkCount()];
         for (InteriorLink link : inventory.getLinksList()) {
             linkPorts[2 * link.getNumber()] = link.getPortA();

@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * entry does, and those are logged together with their leg.
  */
 final class LegTable {
-    /** How long an unused leg keeps its entries: for the packets still on it, and until a storm is over. */
-    static final long DRAIN_TIME_NS = 1_500_000_000;
 
     /** A reference-counted leg. */
     static final class InstalledLeg {
@@ -366,7 +364,7 @@ final class LegTable {
     /** Drops a reference. The caller has made sure that the entry which held it sends no more packets. */
     void release(InstalledLeg installed) {
         if (--installed.referenceCount == 0) {
-            installed.drainedAtNs = environment.getTimeNs() + DRAIN_TIME_NS;
+            installed.drainedAtNs = environment.getTimeNs() + environment.getDomainSettings().legDrainNs();
             drainingLegs.put(installed.leg.getId(), installed);
         }
     }

@@ -13,7 +13,6 @@ import org.slf4j.LoggerFactory;
 
 /** Places and repairs the delegated flows, with no help from the parent. */
 final class LocalRouter {
-    static final long CAPACITY_RETRY_INTERVAL_NS = 200_000_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalRouter.class);
 
@@ -23,6 +22,7 @@ final class LocalRouter {
     private final IngressTable flows;
     private final IngressUpdater updater;
     private final RoutingQueue queue;
+private final long capacityRetryIntervalNs;
     private long releaseCountAtRetry;
     private long nextCapacityRetryAtNs;
     private long searchCount;
@@ -34,6 +34,7 @@ final class LocalRouter {
         this.flows = flows;
         this.updater = updater;
         this.queue = queue;
+capacityRetryIntervalNs = context.settings.capacityRetryIntervalNs();
         nextCapacityRetryAtNs = context.environment.getTimeNs();
     }
 
@@ -44,7 +45,7 @@ final class LocalRouter {
         }
         if (interior.getReleaseCount() != releaseCountAtRetry && nowNs - nextCapacityRetryAtNs >= 0) {
             releaseCountAtRetry = interior.getReleaseCount();
-            nextCapacityRetryAtNs = nowNs + CAPACITY_RETRY_INTERVAL_NS;
+            nextCapacityRetryAtNs = nowNs + capacityRetryIntervalNs;
             queue.retryCapacityLimitedFlows();
         }
         for (int count = 0; count < limit; count++) {

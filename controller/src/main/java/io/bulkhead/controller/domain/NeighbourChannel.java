@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.replication.TokenBucket;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.PortStatus;
@@ -32,7 +33,7 @@ final class NeighbourChannel {
 
     private final int port;
     private final DataPlane dataPlane;
-    private final Pacer frameLimiter;
+    private final TokenBucket frameLimiter;
     private final IntArrayList unsentRoutes = new IntArrayList();
     private IntArrayList routesSentOnce = new IntArrayList();
     private IntArrayList routesSentTwice = new IntArrayList();
@@ -57,7 +58,7 @@ final class NeighbourChannel {
         this.port = port;
         this.dataPlane = dataPlane;
         nextTokenReportAtNs = nowNs;
-        frameLimiter = new Pacer(FRAME_COST_NS, MAX_FRAME_BURST, nowNs);
+        frameLimiter = new TokenBucket( MAX_FRAME_BURST, FRAME_COST_NS);
     }
 
     /** Sets the port's state; with neither flag set it is unknown. */
@@ -75,10 +76,9 @@ final class NeighbourChannel {
     /** Returns the message, an empty one if it is late, or null if it is over the rate limit or malformed. */
     @Nullable
     NeighbourMessage receiveFrame(byte[] payload, long nowNs) {
-        if (!frameLimiter.hasToken(nowNs) || payload.length > MAX_FRAME_BYTES) {
+        if (payload.length > MAX_FRAME_BYTES || !frameLimiter.tryAcquire(nowNs)) {
             return null;
         }
-        frameLimiter.takeToken(nowNs);
         NeighbourMessage message;
         try {
             message = NeighbourMessage.parseFrom(payload);

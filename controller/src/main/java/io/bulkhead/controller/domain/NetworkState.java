@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
  * Otherwise it is unknown, and what uses it stays.
  */
 final class NetworkState {
-    /** How long a new leader waits after one switch has connected for the next, before it goes on without the rest. */
-    static final long CONNECT_TIMEOUT_NS = 1_500_000_000L;
 
     private static final int MAX_UNLOGGED_REPORT_COUNT = 10_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(NetworkState.class);
@@ -140,14 +138,16 @@ final class NetworkState {
     private final Int2ObjectMap<Link> ports = new Int2ObjectOpenHashMap<>();
     private final IntSet downEndpoints = new IntOpenHashSet();
     private final List<Damper> recoveringDampers = new ArrayList<>();
-    private int connectingCount;
+    private final long connectTimeoutNs;
+private int connectingCount;
     private int readyCount;
     private long connectDeadlineNs;
     private boolean isChanged = true;
     private boolean hasNewFailure;
     private boolean hasNewRepair;
 
-    NetworkState(DomainInventory inventory, int linkCount) {
+    NetworkState(DomainInventory inventory, int linkCount, long connectTimeoutNs) {
+this.connectTimeoutNs = connectTimeoutNs;
         for (SwitchEntry entry : inventory.getSwitchesList()) {
             switches.put(entry.getNumber(), new Switch(entry.getId()));
         }
@@ -185,7 +185,7 @@ final class NetworkState {
         Switch target = get(switches, switchNumber);
         if (target.session == Session.CONNECTING) {
             connectingCount--;
-            connectDeadlineNs = nowNs + CONNECT_TIMEOUT_NS;
+            connectDeadlineNs = nowNs + connectTimeoutNs;
         }
         readyCount += target.session == Session.READY ? 0 : 1;
         target.session = Session.READY;

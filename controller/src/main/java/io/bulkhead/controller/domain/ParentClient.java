@@ -1,5 +1,7 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.replication.TokenBucket;
+import io.bulkhead.protocol.PathSurvey;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
 import io.bulkhead.controller.uplink.ParentSession;
@@ -15,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The domain's side of its {@link Uplink}: what its Hello and its reports say, and when a report is due. */
 final class ParentClient implements Uplink.Child {
-    private static final long BUSY_REPORT_INTERVAL_NS = 25_000_000;
     /** Other domains can send probes. A report for each would use up this domain's message rate at the parent. */
     private static final long PROBE_REPORT_INTERVAL_NS = 20_000_000;
 
@@ -27,7 +28,7 @@ final class ParentClient implements Uplink.Child {
     private final CommandProcessor processor;
     private final PlanTable plans;
     private final FindingReporter findings;
-    private final Pacer probeReportPacer;
+    private final TokenBucket probeReportLimit;
     private final Uplink uplink;
     private boolean isNetworkChanged;
     private boolean repeatsFailures;
@@ -42,8 +43,8 @@ final class ParentClient implements Uplink.Child {
         this.processor = processor;
         findings = new FindingReporter(context, flows);
         uplink = new Uplink(context.environment, this);
-        probeReportPacer =
-                new Pacer(PROBE_REPORT_INTERVAL_NS, PROBE_REPORT_BURST_COUNT, context.environment.getTimeNs());
+        probeReportLimit =
+                new TokenBucket( PROBE_REPORT_BURST_COUNT, PROBE_REPORT_INTERVAL_NS);
     }
 
     void restore(StoreContents store) {
@@ -149,12 +150,11 @@ final class ParentClient implements Uplink.Child {
                 || repeatsFailures
                 || current.isAcknowledgementAwaited()
                 || context.reports.hasAwaitedEvents();
-        if (!isAwaited && context.reports.hasProbes() && probeReportPacer.hasToken(nowNs)) {
-            probeReportPacer.takeToken(nowNs);
+        if (!isAwaited && context.reports.hasProbes() && probeReportLimit.tryAcquire(nowNs)) {
             isAwaited = true;
         }
         boolean isDue = isAwaited
-                ? !hasMoreCommands || current.getReportAgeNs(nowNs) >= BUSY_REPORT_INTERVAL_NS
+                ? !hasMoreCommands || current.getReportAgeNs(nowNs) >= context.settings.busyReportIntervalNs()
                 : current.isBackgroundReportDue(!context.reports.isEmpty(), nowNs);
         if (!isDue && !isNetworkChanged && !findings.hasChanges() && !context.neighbours.hasDuePortStatus(nowNs)) {
             return;

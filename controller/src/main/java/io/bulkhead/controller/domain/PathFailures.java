@@ -90,7 +90,7 @@ final class PathFailures {
             if (flow.paths.contains(path)) {
                 addBrokenPath(path);
             }
-            path.isBroken = true;
+            path.markBroken();
         }
         removeBrokenPaths(false);
         if (hasPreviousEntries && !flow.replacedPaths.isEmpty()) {
@@ -130,8 +130,8 @@ final class PathFailures {
     }
 
     private void addBrokenPath(FlowPath path) {
-        if (!path.isBroken) {
-            path.isBroken = true;
+        if (!path.isBroken()) {
+            path.markBroken();
             brokenPaths.add(path);
         }
     }
@@ -147,7 +147,7 @@ final class PathFailures {
         List<FlowPath> programmedPaths = new ArrayList<>(brokenPaths.size());
         for (FlowPath broken : brokenPaths) {
             IngressFlow flow = broken.flow;
-            if (broken.wasProgrammed) {
+            if (broken.wasProgrammed()) {
                 resources.startWithdrawal(broken);
                 programmedPaths.add(broken);
             } else {
@@ -183,7 +183,7 @@ final class PathFailures {
         List<FlowPath> paths = new ArrayList<>(2);
         for (FlowPath old : oldPaths) {
             boolean isRouteFailed = old.route != null && routes.isKnownFailed(old.getRouteLabel(), old.getLeg());
-            if (!old.isBroken && !isRouteFailed && !isFirstLegBroken(old)) {
+            if (!old.isBroken() && !isRouteFailed && !isFirstLegBroken(old)) {
                 FlowPath path =
                         resources.createPath(flow, old.version, old.getLeg(), old.getRouteLabel(), old.bandwidthKbps);
                 legs.logLeg(path.installedLeg);
@@ -191,7 +191,7 @@ final class PathFailures {
             }
         }
         if (!paths.isEmpty()) {
-            flow.paths = List.copyOf(paths);
+            flow.setPaths(List.copyOf(paths));
             flow.pathsRevision = oldRevision;
             flow.rollbackCount++;
         }
@@ -203,7 +203,7 @@ final class PathFailures {
         long earlierCount = switchoverCount;
         for (FlowPath broken : brokenPaths) {
             List<FlowPath> programmed = broken.flow.programmedPaths;
-            if (programmed.size() == 2 && programmed.get(0).isBroken && !programmed.get(1).isBroken) {
+            if (programmed.size() == 2 && programmed.get(0).isBroken() && !programmed.get(1).isBroken()) {
                 flows.programEntries(broken.flow, programmed);
                 switchoverCount++;
             }

@@ -107,7 +107,8 @@ final class PathResources {
             Route route = routeLabel == DataPlane.NO_LABEL ? null : routes.acquire(routeLabel, leg);
             InstalledLeg installed = legs.acquire(leg);
             FlowPath path = new FlowPath(flow, stored.getVersion(), installed, route, stored.getBandwidthKbps());
-            path.activeVersionBeforeMove = stored.getActiveVersionBeforeMove();
+            path.enterState(FlowPath.State.RELEASED);
+path.activeVersionBeforeMove = stored.getActiveVersionBeforeMove();
             watchReplacedPath(path);
             if (route != null) {
                 routes.release(route);
@@ -144,6 +145,7 @@ final class PathResources {
 
     /** Frees a path that no ingress entry ever selected. */
     void discardPath(FlowPath path) {
+path.enterState(FlowPath.State.RELEASED);
         removeLivePath(path);
         releaseRoute(path);
         releaseCapacity(path);
@@ -176,6 +178,7 @@ final class PathResources {
     }
 
     private void startRetirement(FlowPath path) {
+path.enterState(FlowPath.State.RETIRING);
         Leg leg = path.getLeg();
         path.retirement = RetiringPath.newBuilder()
                 .setLegId(leg.getId())
@@ -189,6 +192,7 @@ final class PathResources {
 
     /** The ingress switch has confirmed that the path has no entry, or has become unavailable. */
     void finishRetirement(FlowPath path) {
+path.enterState(FlowPath.State.RELEASED);
         withdrawnPaths.remove(path);
         RetiringPath retiring = Objects.requireNonNull(path.retirement);
         if (interior.network.isSwitchSettled(path.getLeg().getStartSwitch(), retiring.getNeedsNoInteriorLink())) {

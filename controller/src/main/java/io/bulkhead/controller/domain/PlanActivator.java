@@ -156,7 +156,7 @@ final class PlanActivator {
         for (FlowPath path : resources.getWithdrawnPaths()) {
             if (hopChanges.isNeeded(path.getLeg())) {
                 flows.programEntries(path.flow, path.flow.programmedPaths);
-                isComplete &= path.isBroken;
+                isComplete &= path.isBroken();
             }
         }
         return isComplete;

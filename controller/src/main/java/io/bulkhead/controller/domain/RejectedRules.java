@@ -72,7 +72,7 @@ final class RejectedRules {
     private void withdrawIngress(IngressId id, RejectedRule rule) {
         IngressFlow flow = flows.findFlow(id.match());
         FlowPath path = flow == null ? null : FlowPath.findVersion(flow.programmedPaths, id.version());
-        if (flow == null || path == null || path.isBroken) {
+        if (flow == null || path == null || path.isBroken()) {
             return;
         }
         // Only the rate or the queue of a working path was rejected, and a new entry would be rejected too.

@@ -108,7 +108,7 @@ final class RuleAdopter {
 
     /** Returns whether it has adopted a switch. */
     boolean adoptSwitches(long nowNs) {
-        if (!generations.isAnyAhead() && nowNs - adoptedAtNs >= LegTable.DRAIN_TIME_NS) {
+        if (!generations.isAnyAhead() && nowNs - adoptedAtNs >= context.settings.legDrainNs()) {
             context.legs.releaseAdoptedSegments();
         }
         if (waitingSwitches.isEmpty() || nowNs - nextAttemptNs < 0) {

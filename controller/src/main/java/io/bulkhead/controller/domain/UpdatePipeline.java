@@ -1,5 +1,8 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DomainSettings;
+import io.bulkhead.replication.TokenBucket;
+import com.google.common.collect.Comparators;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.replication.Write;
@@ -9,7 +12,7 @@ import java.util.List;
 
 /**
  * Takes batches of changes to the log and the switches. A batch costs far more than a change in it, so the open batch
- * grows while another is in the log, and one that nobody awaits is not submitted until {@link #MAX_DELAY_NS} has passed.
+ * grows while another is in the log, and one that nobody awaits is not submitted until {@link DomainSettings#maxBatchDelayNs} has passed.
  *
  * <p>An <em>early</em> change is one that a new leader may undo without harm, so it goes to the switches while its
  * batch is in the log. Any other change follows the commit.
@@ -18,61 +21,93 @@ import java.util.List;
  * after {@link #onSafeToMove}: whatever is in the log is then safe to program.
  */
 final class UpdatePipeline {
-    static final long BUSY_INTERVAL_NS = 20_000_000;
-    static final long MAX_DELAY_NS = 100_000_000;
 
-    /** Events that are more frequent than this show a storm. */
-    private static final long STORM_EVENT_INTERVAL_NS = 1_000_000;
 
-    private static final long MIN_STORM_BACKLOG_NS = 16 * STORM_EVENT_INTERVAL_NS;
 
-    /** A storm has paused when it has had no event for 50 ms. */
-    private static final long MAX_STORM_BACKLOG_NS = MIN_STORM_BACKLOG_NS + 50_000_000;
 
-    /** Enough for all the batches of one update. */
+    private static final int MIN_STORM_EVENT_COUNT = 16;
+
+/** A storm has paused when it has had no event for this long. */
+private static final long STORM_PAUSE_NS = 50_000_000;
+
+/** Enough for all the batches of one update. */
     private static final int BURST_COUNT = 3;
 
     private static final int MAX_IN_FLIGHT_COUNT = 2;
     private static final long NO_GENERATION = 0;
 
-    private static final class Batch {
-        final long number;
-        final List<Runnable> writers = new ArrayList<>();
-        final List<Write> writes = new ArrayList<>();
-        final List<Runnable> switchChanges = new ArrayList<>();
-        final List<Runnable> confirmationActions = new ArrayList<>();
-        boolean isAwaited;
-        boolean isExpedited;
+    private enum BatchState {
+        /** It had no change at the last step. */
+        EMPTY,
+        OPEN,
+        /** The tables add the records of what they changed. */
+        CLOSING,
+        LOGGING,
+        /** It is committed, and its changes go to the switches. */
+        PROGRAMMING,
+        CONFIRMED
+    }
 
+    /** How soon the open batch is submitted, in increasing order. */
+    private enum Urgency {
+        DEFERRABLE,
+        AWAITED,
         /** It has moves, which were paced already. */
-        boolean hasMoves;
+        MOVING,
+        EXPEDITED
+    }
+
+    private enum FlushState {
+        OPEN,
+        PROGRAMMING,
+        CONFIRMED
+    }
+
+    private enum MoveState {
+        OPEN,
+        AWAITING_SEGMENTS,
+        AWAITING_RELEASES,
+        SAFE
+    }
+
+    private static final class Batch extends StateSequence<BatchState> {
+        final long number;
+        final List<Write> writes = new ArrayList<>();
+        Urgency urgency = Urgency.DEFERRABLE;
+        long openedAtNs;
 
         Batch(long number) {
+            super(BatchState.EMPTY);
             this.number = number;
+        }
+
+        void raiseUrgency(Urgency minUrgency) {
+            urgency = Comparators.max(urgency, minUrgency);
         }
     }
 
-    private static final class MoveGroup {
-        final List<Runnable> moves = new ArrayList<>();
+    private static final class MoveGroup extends StateSequence<MoveState> {
         long requiredBatch;
+
+        MoveGroup() {
+            super(MoveState.OPEN);
+        }
     }
 
     private final SwitchGenerations generations;
     private final DataPlane dataPlane;
     private final NetworkState network;
-    private final Pacer pacer;
-    private final ArrayDeque<Runnable> earlyChanges = new ArrayDeque<>();
-    private final ArrayDeque<MoveGroup> flushedMoves = new ArrayDeque<>();
+    private final TokenBucket batchLimit;
+    private final DomainSettings settings;
+private final long minStormBacklogNs;
+    private final ArrayDeque<MoveGroup> waitingMoves = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
-    private List<Runnable> earlyConfirmationActions = new ArrayList<>();
+    private StateSequence<FlushState> earlyChanges = new StateSequence<>(FlushState.OPEN);
     private Batch open = new Batch(1);
     private MoveGroup openMoves = new MoveGroup();
-    private boolean isFlushingMoves;
     private long lastReleaseBatch;
     private long lastCommittedBatch;
     private long lastConfirmedBatch;
-    private boolean isOpenBatchEmpty = true;
-    private long openedAtNs;
     private long waitingSinceNs;
     private long stormEndNs;
 
@@ -80,7 +115,9 @@ final class UpdatePipeline {
         this.generations = generations;
         this.dataPlane = dataPlane;
         this.network = network;
-        pacer = new Pacer(BUSY_INTERVAL_NS, BURST_COUNT, environment.getTimeNs());
+settings = environment.getDomainSettings();
+minStormBacklogNs = MIN_STORM_EVENT_COUNT * settings.stormEventIntervalNs();
+        batchLimit = new TokenBucket( BURST_COUNT, settings.batchIntervalNs());
         waitingSinceNs = environment.getTimeNs();
         stormEndNs = waitingSinceNs;
     }
@@ -91,22 +128,22 @@ final class UpdatePipeline {
 
     /** Runs {@code writer}, which adds to the open batch, just before that is submitted. */
     void beforeSubmit(Runnable writer) {
-        open.writers.add(writer);
+        open.addEntryAction(BatchState.CLOSING, writer);
     }
 
     /** Runs {@code change}, which calls the data plane, before the next move and as the open batch is submitted. */
     void addEarlyChange(Runnable change) {
-        earlyChanges.add(change);
+        earlyChanges.addEntryAction(FlushState.PROGRAMMING, change);
     }
 
     /** Runs {@code action} once the switches have answered for the early changes so far, and before any later move. */
     void onEarlyChangesConfirmed(Runnable action) {
-        earlyConfirmationActions.add(action);
+        earlyChanges.addEntryAction(FlushState.CONFIRMED, action);
     }
 
     /** Runs {@code change}, which calls the data plane, once the open batch and all earlier ones are committed. */
     void addSwitchChange(Runnable change) {
-        open.switchChanges.add(change);
+        open.addEntryAction(BatchState.PROGRAMMING, change);
     }
 
     /** Notes that the open batch, after its commit, takes traffic off links whose capacity is already free. */
@@ -116,28 +153,28 @@ final class UpdatePipeline {
 
     /** Submits the open batch as soon as the pacing allows. */
     void markAwaited() {
-        open.isAwaited = true;
+        open.raiseUrgency(Urgency.AWAITED);
     }
 
     /**
-     * Notes broken paths or commands. While these are frequent, batches are {@link #MAX_DELAY_NS} apart: more
+     * Notes broken paths or commands. While these are frequent, batches are {@link DomainSettings#maxBatchDelayNs} apart: more
      * changes are sure to follow, and the switchovers and the storm's last flows need the CPU time that a batch takes.
      */
     void recordStormEvents(int eventCount, long nowNs) {
         if (!isInStorm(nowNs)) {
             waitingSinceNs = nowNs;
         }
-        long backlogNs = Math.max(0, stormEndNs - nowNs) + eventCount * STORM_EVENT_INTERVAL_NS;
-        stormEndNs = nowNs + Math.min(backlogNs, MAX_STORM_BACKLOG_NS);
+        long backlogNs = Math.max(0, stormEndNs - nowNs) + eventCount * settings.stormEventIntervalNs();
+        stormEndNs = nowNs + Math.min(backlogNs, minStormBacklogNs + STORM_PAUSE_NS);
     }
 
     private boolean isInStorm(long nowNs) {
-        return stormEndNs - nowNs > MIN_STORM_BACKLOG_NS;
+        return stormEndNs - nowNs > minStormBacklogNs;
     }
 
     /** Runs {@code action} once the switches have answered for the open batch and all earlier ones. */
     void onConfirmed(Runnable action) {
-        open.confirmationActions.add(action);
+        open.addEntryAction(BatchState.CONFIRMED, action);
     }
 
     /** As {@link #onConfirmed}, but if the switch was unavailable, also waits until it is synchronized or dead. */
@@ -147,7 +184,7 @@ final class UpdatePipeline {
 
     /** Runs {@code move}, in order, once the switches have answered for all segments and releases so far. */
     void onSafeToMove(Runnable move) {
-        openMoves.moves.add(move);
+        openMoves.addEntryAction(MoveState.SAFE, move);
     }
 
     /** Keeps {@code action}, for which no flow waits, until {@link #runDeferredActions}. */
@@ -162,21 +199,20 @@ final class UpdatePipeline {
     }
 
     boolean hasOpenChanges() {
-        return !(open.writes.isEmpty()
-                && open.writers.isEmpty()
-                && earlyChanges.isEmpty()
-                && earlyConfirmationActions.isEmpty()
-                && open.switchChanges.isEmpty()
-                && open.confirmationActions.isEmpty());
+        return !open.writes.isEmpty() || open.hasEntryActions() || earlyChanges.hasEntryActions();
     }
 
     boolean hasOpenMoves() {
-        return !openMoves.moves.isEmpty();
-    }
+        return openMoves.hasEntryActions();
+}
+
+private boolean isFlushingMoves() {
+return !waitingMoves.isEmpty() && waitingMoves.getLast().getState() == MoveState.AWAITING_SEGMENTS;
+}
 
     /** Returns whether no batch is in flight, or has been for a while. */
     boolean isIdle(long nowNs) {
-        return getInFlightCount() == 0 && !isFlushingMoves && flushedMoves.isEmpty() && pacer.isFull(nowNs);
+        return getInFlightCount() == 0 && waitingMoves.isEmpty() && batchLimit.isFull(nowNs);
     }
 
     int getInFlightCount() {
@@ -189,18 +225,18 @@ final class UpdatePipeline {
 
     /** Starts the wait of the open moves, or submits the open batch, if it is time for either. */
     void submitDueChanges(long nowNs) {
-        if (isOpenBatchEmpty && hasOpenChanges()) {
-            isOpenBatchEmpty = false;
-            openedAtNs = nowNs;
+        if (open.getState() == BatchState.EMPTY && (hasOpenChanges() || isExpedited())) {
+            open.enterState(BatchState.OPEN);
+            open.openedAtNs = nowNs;
+        } else if (open.getState() == BatchState.EMPTY) {
+            open.urgency = Urgency.DEFERRABLE;
         }
-        open.isAwaited &= !isOpenBatchEmpty;
-        open.hasMoves &= !isOpenBatchEmpty;
         boolean canAppend = lastCommittedBatch == open.number - 1 && getInFlightCount() < MAX_IN_FLIGHT_COUNT;
-        if (open.hasMoves || open.isExpedited) {
+        if (open.urgency.compareTo(Urgency.MOVING) >= 0) {
             if (canAppend) {
                 submitBatch();
             }
-        } else if (isFlushingMoves || !hasToken(nowNs)) {
+        } else if (isFlushingMoves() || !hasToken(nowNs)) {
             // The open batch waits for the moves, so that one commit serves both.
             return;
         } else if (hasOpenMoves() && lastReleaseBatch < open.number) {
@@ -216,24 +252,24 @@ final class UpdatePipeline {
     }
 
     private boolean hasToken(long nowNs) {
-        return pacer.hasToken(nowNs) && (!isInStorm(nowNs) || nowNs - waitingSinceNs >= MAX_DELAY_NS);
+        return batchLimit.hasToken(nowNs) && (!isInStorm(nowNs) || nowNs - waitingSinceNs >= settings.maxBatchDelayNs());
     }
 
     private void takeToken(long nowNs) {
-        pacer.takeToken(nowNs);
+        batchLimit.chargeTokens(1, nowNs);
         waitingSinceNs = nowNs;
     }
 
     private boolean isBatchDue(long nowNs) {
-        return !isOpenBatchEmpty && (open.isAwaited || hasOpenMoves() || nowNs - openedAtNs >= MAX_DELAY_NS);
+        return open.getState() == BatchState.OPEN && (open.urgency == Urgency.AWAITED || hasOpenMoves() || nowNs - open.openedAtNs >= settings.maxBatchDelayNs());
     }
 
     private void submitBatch() {
         flushEarlyChanges(() -> {});
-        open.writers.forEach(Runnable::run);
+        open.enterState(BatchState.CLOSING);
         Batch batch = open;
         open = new Batch(batch.number + 1);
-        isOpenBatchEmpty = true;
+        batch.enterState(BatchState.LOGGING);
         if (batch.writes.isEmpty()) {
             flushBatch(batch, NO_GENERATION);
         } else {
@@ -245,53 +281,51 @@ final class UpdatePipeline {
         MoveGroup group = openMoves;
         openMoves = new MoveGroup();
         group.requiredBatch = lastReleaseBatch;
-        isFlushingMoves = true;
+        group.enterState(MoveState.AWAITING_SEGMENTS);
+waitingMoves.add(group);
         flushEarlyChanges(() -> {
-            isFlushingMoves = false;
-            flushedMoves.add(group);
+            group.enterState(MoveState.AWAITING_RELEASES);
             runSafeMoves();
         });
     }
 
     private void flushEarlyChanges(Runnable onConfirmed) {
-        while (!earlyChanges.isEmpty()) {
-            earlyChanges.remove().run();
-        }
-        List<Runnable> actions = earlyConfirmationActions;
-        earlyConfirmationActions = new ArrayList<>();
+        StateSequence<FlushState> flushed = earlyChanges;
+        flushed.enterState(FlushState.PROGRAMMING);
+        earlyChanges = new StateSequence<>(FlushState.OPEN);
         dataPlane.flush(() -> {
-            actions.forEach(Runnable::run);
+            flushed.enterState(FlushState.CONFIRMED);
             onConfirmed.run();
         });
     }
 
     private void flushBatch(Batch batch, long generation) {
         lastCommittedBatch = batch.number;
-        batch.switchChanges.forEach(Runnable::run);
-        if (generation != NO_GENERATION) {
-            dataPlane.setGeneration(generation);
-        }
+        batch.enterState(BatchState.PROGRAMMING);
+if (generation != NO_GENERATION) {
+dataPlane.setGeneration(generation);
+}
         dataPlane.flush(() -> {
             lastConfirmedBatch = batch.number;
-            batch.confirmationActions.forEach(Runnable::run);
+            batch.enterState(BatchState.CONFIRMED);
             runSafeMoves();
         });
     }
 
     private void runSafeMoves() {
-        while (!flushedMoves.isEmpty() && flushedMoves.element().requiredBatch <= lastConfirmedBatch) {
-            flushedMoves.remove().moves.forEach(Runnable::run);
-            open.hasMoves = true;
+        while (!waitingMoves.isEmpty() && waitingMoves.element().getState() == MoveState.AWAITING_RELEASES && waitingMoves.element().requiredBatch <= lastConfirmedBatch) {
+            waitingMoves.remove().enterState(MoveState.SAFE);
+open.raiseUrgency(Urgency.MOVING);
         }
     }
 
     /** Submits the open batch without pacing. */
     void expedite() {
-        open.isExpedited = true;
+        open.raiseUrgency(Urgency.EXPEDITED);
     }
 
     boolean isExpedited() {
-        return open.isExpedited;
+        return open.urgency == Urgency.EXPEDITED;
     }
 
     boolean isConfirmed(long batchNumber) {

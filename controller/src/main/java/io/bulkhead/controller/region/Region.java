@@ -1,12 +1,14 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.replication.TokenBucket;
+import io.bulkhead.controller.parent.update.ChildSurveys;
+import io.bulkhead.protocol.PathSurvey;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
 import io.bulkhead.controller.parent.ReportHandler;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.child.Child;
-import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
@@ -95,7 +97,7 @@ public final class Region implements Uplink.Child {
         inspectionRelay = new InspectionRelay(inspector, legs, report);
         acknowledgements = new Acknowledgements(context, report);
         reportLimit = new TokenBucket(
-                REPORT_BURST_COUNT, REPORT_INTERVAL_NS, context.environment().getTimeNs());
+                REPORT_BURST_COUNT, REPORT_INTERVAL_NS);
         uplink = new Uplink(context.environment(), this);
         for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
             uplink.restoreParentTerm(

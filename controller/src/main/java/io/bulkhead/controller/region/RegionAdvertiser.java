@@ -1,8 +1,8 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.child.Child;
-import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildAlarm;
@@ -51,7 +51,7 @@ final class RegionAdvertiser {
         this.overviews = overviews;
         this.report = report;
         costLimit = new TokenBucket(
-                COST_BURST_COUNT, COST_INTERVAL_NS, context.environment().getTimeNs());
+                COST_BURST_COUNT, COST_INTERVAL_NS);
         lastCosts = new DomainCosts[context.topology().getDomainCount()];
     }
 

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.domain.FakeDataPlane.IngressRule;
 import io.bulkhead.controller.domain.FakeDataPlane.SegmentKey;
@@ -199,11 +200,11 @@ final class DomainFixture {
             isBusy |= commitsAppends && environment.commitNextAppend();
             isBusy |= confirmsFlushes && dataPlane.confirmNextFlush();
             if (!isBusy
-                    && waitedNs < UpdatePipeline.MAX_DELAY_NS + UpdatePipeline.BUSY_INTERVAL_NS
+                    && waitedNs < DomainSettings.DEFAULTS.maxBatchDelayNs() + DomainSettings.DEFAULTS.batchIntervalNs()
                     && getMetric("batch_open") == 1) {
-                environment.advanceTime(UpdatePipeline.BUSY_INTERVAL_NS);
+                environment.advanceTime(DomainSettings.DEFAULTS.batchIntervalNs());
                 isBusy = true;
-                waitedNs += UpdatePipeline.BUSY_INTERVAL_NS;
+                waitedNs += DomainSettings.DEFAULTS.batchIntervalNs();
             } else if (isBusy) {
                 waitedNs = 0;
             }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
@@ -45,12 +46,12 @@ class HopTest {
         domain.failOver();
         domain.connectSwitches(0, 1, 2, 3, 4);
         domain.welcome(1);
-        domain.runFor(LegTable.DRAIN_TIME_NS);
+        domain.runFor(DomainSettings.DEFAULTS.legDrainNs());
         assertThat(getQueueClass(100)).isEqualTo(QueueClasses.STANDARD);
         assertThat(getQueueClass(101)).isEqualTo(QueueClasses.OVERBOOKED);
 
         domain.apply(Commands.newBuilder().addHops(oldHop.toBuilder().setRateKbps(0)));
-        domain.runFor(LegTable.DRAIN_TIME_NS);
+        domain.runFor(DomainSettings.DEFAULTS.legDrainNs());
         assertThat(getQueueClass(101)).isEqualTo(QueueClasses.STANDARD);
     }
 
@@ -97,7 +98,7 @@ class HopTest {
         domain.send(Commands.newBuilder().addHops(hop.toBuilder().setRateKbps(50)));
         assertThat(domain.environment.countUncommittedAppends()).isZero();
 
-        domain.environment.advanceTime(UpdatePipeline.MAX_DELAY_NS);
+        domain.environment.advanceTime(DomainSettings.DEFAULTS.maxBatchDelayNs());
         domain.controller.step();
         assertThat(domain.environment.countUncommittedAppends()).isOne();
         assertThat(getHopRule(100).rateKbps()).isEqualTo(50);
@@ -117,10 +118,10 @@ class HopTest {
         Hop hop = domain.installTransitHop(100, 100);
         domain.apply(Commands.newBuilder().addHops(hop.toBuilder().setRateKbps(0)));
         assertThat(domain.dataPlane.hops).isEmpty();
-        domain.runFor(LegTable.DRAIN_TIME_NS / 2);
+        domain.runFor(DomainSettings.DEFAULTS.legDrainNs() / 2);
         assertThat(domain.dataPlane.segments).hasSize(2);
 
-        domain.runFor(LegTable.DRAIN_TIME_NS);
+        domain.runFor(DomainSettings.DEFAULTS.legDrainNs());
         assertThat(domain.dataPlane.segments).isEmpty();
         assertThat(List.of("legs", "labels", "meters", "routes", "hops", "reserved_kbps"))
                 .allSatisfy(name -> assertThat(domain.getMetric(name)).as(name).isZero());
@@ -133,12 +134,12 @@ class HopTest {
         Hop hop = domain.installTransitHop(100, 100);
         domain.dataPlane.getListener().onSwitchUnavailable(0, "timeout");
         domain.apply(Commands.newBuilder().addHops(hop.toBuilder().setRateKbps(0)));
-        domain.runFor(3 * LegTable.DRAIN_TIME_NS);
+        domain.runFor(3 * DomainSettings.DEFAULTS.legDrainNs());
         assertThat(domain.collect(Report::getUnconfirmedRoutesList)).containsExactly(100);
         assertThat(domain.dataPlane.segments).hasSize(2);
 
         domain.connectSwitches(0);
-        domain.runFor(2 * LegTable.DRAIN_TIME_NS);
+        domain.runFor(2 * DomainSettings.DEFAULTS.legDrainNs());
         assertThat(domain.getMetric("meters")).isZero();
         assertThat(domain.dataPlane.segments).isEmpty();
     }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.SOURCE;
@@ -135,10 +136,10 @@ class IngressTest {
 
     @Test
     void spacesBatchesWhileRequestsAreFrequent() {
-        domain.runFor(UpdatePipeline.MAX_DELAY_NS);
+        domain.runFor(DomainSettings.DEFAULTS.maxBatchDelayNs());
         long batchCount = domain.getMetric("batches_total");
         for (int flowKey = 1; flowKey <= 400; flowKey++) {
-            domain.environment.advanceTime(UpdatePipeline.MAX_DELAY_NS / 500);
+            domain.environment.advanceTime(DomainSettings.DEFAULTS.maxBatchDelayNs() / 500);
             long legId = domain.reserve(flowKey, 1, SOURCE, EAST).get(0);
             if (flowKey > 20) {
                 domain.send(Commands.newBuilder()
@@ -283,7 +284,7 @@ class IngressTest {
     void countsEachRouteAtItsExitWhileAnyPathUsesIt() {
         installPair();
         domain.apply(Commands.newBuilder().addFailedRoutes(100));
-        domain.runFor(DomainController.MAX_CLEANUP_INTERVAL_NS);
+        domain.runFor(DomainSettings.DEFAULTS.maxCleanupIntervalNs());
         domain.apply(Commands.newBuilder()
                 .setCounterRequest(CounterRequest.newBuilder().setRound(7).setIsSweep(true)));
         assertThat(domain.collect(Report::getCountersList)).singleElement().satisfies(counters -> {
@@ -322,7 +323,7 @@ class IngressTest {
         installPair();
         domain.send(Commands.newBuilder().addIngresses(reserveSinglePath(KEY, 2, 100, 3)));
         domain.apply(Commands.newBuilder().addRemovedFlows(KEY));
-        domain.runFor(2 * LegTable.DRAIN_TIME_NS);
+        domain.runFor(2 * DomainSettings.DEFAULTS.legDrainNs());
 
         assertThat(domain.dataPlane.ingresses).isEmpty();
         assertThat(domain.dataPlane.segments).isEmpty();
@@ -340,14 +341,14 @@ class IngressTest {
         domain.failOver();
         domain.connectSwitches(1, 2, 3, 4);
         domain.welcome(1);
-        domain.runFor(NetworkState.CONNECT_TIMEOUT_NS);
+        domain.runFor(DomainSettings.DEFAULTS.connectTimeoutNs());
         domain.apply(Commands.newBuilder().addRemovedFlows(KEY).addRemovedFlows(99));
         assertThat(domain.collect(Report::getRemovedFlowsList)).containsExactly(99L);
 
         domain.connectSwitches(0);
         domain.settle();
         assertThat(domain.collect(Report::getRemovedFlowsList)).containsExactly(99L, KEY);
-        domain.runFor(DomainController.MAX_CLEANUP_INTERVAL_NS);
+        domain.runFor(DomainSettings.DEFAULTS.maxCleanupIntervalNs());
         assertThat(domain.environment.getTable(DomainTable.DOMAIN_TABLE_REMOVALS_VALUE))
                 .isEmpty();
     }
@@ -360,7 +361,7 @@ class IngressTest {
         domain.failOver();
         domain.connectSwitches(1, 2, 3, 4);
         domain.welcome(1);
-        domain.runFor(NetworkState.CONNECT_TIMEOUT_NS);
+        domain.runFor(DomainSettings.DEFAULTS.connectTimeoutNs());
         assertThat(domain.getMetric("reserved_kbps")).isEqualTo(400);
         assertThat(domain.getPortStatus(EAST).getSentToken()).isZero();
 

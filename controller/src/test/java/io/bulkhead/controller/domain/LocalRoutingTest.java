@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.DESTINATION;
 import static io.bulkhead.controller.domain.DomainFixture.SOURCE;
@@ -156,7 +157,7 @@ class LocalRoutingTest {
                 .hasSize(1);
 
         domain.apply(Commands.newBuilder().addRemovedFlows(2));
-        domain.runFor(LocalRouter.CAPACITY_RETRY_INTERVAL_NS);
+        domain.runFor(DomainSettings.DEFAULTS.capacityRetryIntervalNs());
         assertThat(domain.traceActiveBranch(4)).isEqualTo(2);
         assertThat(domain.getStatus(4).hasRefusal()).isFalse();
     }

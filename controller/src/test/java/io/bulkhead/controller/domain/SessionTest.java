@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
 import static io.bulkhead.controller.domain.DomainFixture.SOUTH;
@@ -51,12 +52,12 @@ class SessionTest {
     void sendsHelloWithoutSwitchThatNeverConnects() {
         domain.failOver();
         domain.welcome(1);
-        domain.runFor(2 * NetworkState.CONNECT_TIMEOUT_NS);
+        domain.runFor(2 * DomainSettings.DEFAULTS.connectTimeoutNs());
         domain.connectSwitches(0, 1, 2, 3);
-        domain.runFor(NetworkState.CONNECT_TIMEOUT_NS / 2);
+        domain.runFor(DomainSettings.DEFAULTS.connectTimeoutNs() / 2);
         assertThat(domain.getHellos()).isEmpty();
 
-        domain.runFor(NetworkState.CONNECT_TIMEOUT_NS / 2);
+        domain.runFor(DomainSettings.DEFAULTS.connectTimeoutNs() / 2);
         assertThat(domain.getPortStatus(EAST).getDown()).isFalse();
         assertThat(domain.getPortStatus(EAST).getSentToken()).isZero();
 

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.network.Contracts;
 import io.bulkhead.protocol.CostAdvertisement;
@@ -57,9 +58,9 @@ public final class AbstractNetwork {
         CostAdvertisement advertisement;
 
         Claims(long nowNs) {
-            changeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nowNs);
-            portChangeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nowNs);
-            churnLimit = new TokenBucket(CHURN_BURST_COUNT, CHURN_INTERVAL_NS, nowNs);
+            changeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS);
+            portChangeLimit = new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS);
+            churnLimit = new TokenBucket(CHURN_BURST_COUNT, CHURN_INTERVAL_NS);
             advertisedNs = nowNs;
             appliedNs = nowNs - QUARANTINED_CHANGE_INTERVAL_NS;
         }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.child;
 
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -56,10 +57,10 @@ public final class Child {
         isRegion = entry.getMemberDomainsCount() > 0;
         sessionLostNs = nowNs;
         lastFlowStatusNs = nowNs;
-        foreignStatusLimit = new TokenBucket(500, 1_000 * Timing.MS, nowNs);
-        planLimit = new TokenBucket(8, 60_000 * Timing.MS, nowNs);
-        planScanLimit = new TokenBucket(256, 50 * Timing.MS, nowNs);
-        welcomeLimit = new TokenBucket(8, 500 * Timing.MS, nowNs);
+        foreignStatusLimit = new TokenBucket(500, 1_000 * Timing.MS);
+        planLimit = new TokenBucket(8, 60_000 * Timing.MS);
+        planScanLimit = new TokenBucket(256, 50 * Timing.MS);
+        welcomeLimit = new TokenBucket(8, 500 * Timing.MS);
     }
 
     /** Returns whether the child, or by its word a domain in it, cannot report a cut. */

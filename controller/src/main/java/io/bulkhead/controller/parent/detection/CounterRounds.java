@@ -1,9 +1,9 @@
 package io.bulkhead.controller.parent.detection;
 
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
-import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.CounterRequest;
@@ -63,7 +63,7 @@ final class CounterRounds {
         this.children = children;
         states = new ChildState[domainCount];
         Arrays.setAll(states, domain -> new ChildState());
-        roundLimit = new TokenBucket(ROUND_BURST_COUNT, ROUND_INTERVAL_NS, nowNs);
+        roundLimit = new TokenBucket(ROUND_BURST_COUNT, ROUND_INTERVAL_NS);
         round = term << Integer.SIZE;
         firstRound = round + 1;
     }

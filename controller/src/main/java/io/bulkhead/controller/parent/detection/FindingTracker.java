@@ -1,10 +1,10 @@
 package io.bulkhead.controller.parent.detection;
 
+import io.bulkhead.replication.TokenBucket;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
@@ -55,7 +55,7 @@ public final class FindingTracker {
         pendingByDomain = new Findings[domainCount];
         changeLimits = new TokenBucket[domainCount];
         nextScanNs = context.getTimeNs();
-        Arrays.setAll(changeLimits, unused -> new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, nextScanNs));
+        Arrays.setAll(changeLimits, unused -> new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS));
     }
 
     /** Keeps the restored flows' access ports down until their domains have reported to this controller. */

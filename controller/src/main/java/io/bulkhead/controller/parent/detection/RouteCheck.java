@@ -1,9 +1,9 @@
 package io.bulkhead.controller.parent.detection;
 
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
-import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import java.util.BitSet;
@@ -69,8 +69,7 @@ final class RouteCheck {
         meter = new LossMeter(route.domains.length);
         probeLimit = new TokenBucket(
                 PROBE_BURST_COUNT,
-                Math.max(MIN_PROBE_INTERVAL_NS, PROBE_INTERVAL_AT_1_KBPS_NS / Math.max(1, route.getRateKbps())),
-                nowNs);
+                Math.max(MIN_PROBE_INTERVAL_NS, PROBE_INTERVAL_AT_1_KBPS_NS / Math.max(1, route.getRateKbps())));
         phaseStartNs = nowNs;
     }
 
