@@ -109,7 +109,7 @@ class ArchitectureTest {
                                         LeaderLog.class,
                                         StoreContents.class,
                                         Survey.class,
-                                        TokenBucket.class,
+                                        TokenBucket.class, TokenBucket[].class,
                                         Write.class)))))
                 .check(CLASSES);
     }

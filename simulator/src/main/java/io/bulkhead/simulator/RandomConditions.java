@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.controller.Settings;
@@ -25,7 +26,7 @@ final class RandomConditions {
                 drawDurationNs(fast.maxWorkerDelayNs(), 3, 50),
                 drawDurationNs(0, 2, 80),
                 (int) (drawDurationNs(0, 200, 2_000) / MILLISECOND_NS),
-                drawSettings());
+                drawSettings(), drawDomainSettings());
     }
 
     /** The load thresholds are low enough for a dozen flows to reach. No path takes more than 16 ms, which the drain time must cover. */
@@ -44,6 +45,23 @@ final class RandomConditions {
                 drawCount(defaults.maxRetryCount()),
                 Settings.DEFAULTS.planEntriesPerFlow(),
                 1);
+    }
+
+    private DomainSettings drawDomainSettings() {
+        DomainSettings defaults = DomainSettings.DEFAULTS;
+        return new DomainSettings(
+                drawDurationNs(defaults.legDrainNs(), 30, 2_000),
+                drawDurationNs(defaults.batchIntervalNs(), 1, 50),
+                drawDurationNs(defaults.maxBatchDelayNs(), 1, 200),
+                drawDurationNs(defaults.stormEventIntervalNs(), 1, 50),
+                drawDurationNs(defaults.stormDurationNs(), 1, 2_000),
+                drawDurationNs(defaults.cleanupIntervalNs(), 5, 500),
+                drawDurationNs(defaults.maxCleanupIntervalNs(), 5, 2_000),
+                drawDurationNs(defaults.busyReportIntervalNs(), 1, 100),
+                drawDurationNs(defaults.capacityRetryIntervalNs(), 5, 500),
+                drawDurationNs(defaults.connectTimeoutNs(), 10, 2_000),
+                drawCount(defaults.maxLocalSearchesPerStep()),
+                drawCount(defaults.maxReservesPerStep()));
     }
 
     private long drawDurationNs(long defaultNs, long minMs, long maxMs) {

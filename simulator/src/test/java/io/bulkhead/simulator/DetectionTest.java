@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,7 +63,7 @@ class DetectionTest {
                         fast.maxWorkerDelayNs(),
                         0,
                         counterAgeMs,
-                        fast.settings()),
+                        fast.settings(), DomainSettings.DEFAULTS),
                 DIAMOND);
         fixture.repeatTask(
                 7,

@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.check.Checker.INTERIOR_MARKER;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
@@ -258,7 +259,7 @@ class InteriorVerificationTest {
                 Conditions.FAST.maxWorkerDelayNs(),
                 roundTripMs * MILLISECOND_NS,
                 counterAgeMs,
-                Conditions.FAST.settings()));
+                Conditions.FAST.settings(), DomainSettings.DEFAULTS));
     }
 
     private void startCluster(boolean hasRegions) {

@@ -64,6 +64,11 @@ final class Pipeline {
                 && (priority == ACTIVE_PRIORITY || priority == ACTIVE_PRIORITY + SOURCE_PORT_PRIORITY_OFFSET);
     }
 
+    /** A dormant hop does not count: it carries no data, and has no rate. */
+    static boolean isHop(byte[] entry) {
+        return FlowMods.getTable(entry) == HOP_TABLE && FlowMods.getPriority(entry) == DEFAULT_PRIORITY;
+    }
+
     static boolean isSegment(byte[] entry) {
         return FlowMods.getTable(entry) == LABEL_TABLE && Field.MPLS_BOS.findValue(entry, FlowMods.MATCH_OFFSET) == 0;
     }

@@ -114,7 +114,7 @@ final class RuleDecoder {
             if (hasLabel && Pipeline.isSegment(entry)) {
                 Actions actions = new Actions(entry, NO_LABEL);
                 segments.add(new SegmentRule(label, actions.getLabel(0), actions.outPort));
-            } else if (hasLabel && boundaryPort != null && FlowMods.getTable(entry) == Pipeline.HOP_TABLE) {
+            } else if (hasLabel && boundaryPort != null && Pipeline.isHop(entry)) {
                 Actions actions = new Actions(entry, label);
                 hops.add(new HopRule(
                         boundaryPort.getNumber(),

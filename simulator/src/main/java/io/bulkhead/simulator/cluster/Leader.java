@@ -1,5 +1,6 @@
 package io.bulkhead.simulator.cluster;
 
+import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.runtime.Scheduler.MICROSECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
@@ -70,8 +71,11 @@ final class Leader implements Environment {
         return scheduler.getConditions().settings();
     }
 
-    @Override
-    public LeaderLog getLog() {
+    @Override public DomainSettings getDomainSettings() {
+return scheduler.getConditions().domainSettings();
+}
+
+@Override public LeaderLog getLog() {
         return log;
     }
 

@@ -1,11 +1,12 @@
 package io.bulkhead.simulator.runtime;
 
+import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.controller.Settings;
 
 /**
- * How slow the machines and the control network of a run are, and the parents' settings. None of this is a fault, so it excuses nothing.
+ * How slow the machines and the control network of a run are, and the controllers' settings. None of this is a fault, so it excuses nothing.
  *
  * @param maxMessageDelayNs of most control messages
  * @param maxDelaySpikeNs of the other control messages
@@ -21,9 +22,9 @@ public record Conditions(
         long maxWorkerDelayNs,
         long switchRoundTripNs,
         int counterAgeMs,
-        Settings settings) {
+        Settings settings, DomainSettings domainSettings) {
     public static final Conditions FAST = new Conditions(
-            MILLISECOND_NS, 40 * MILLISECOND_NS, 5 * MILLISECOND_NS, 3 * MILLISECOND_NS, 0, 0, Settings.DEFAULTS);
+            MILLISECOND_NS, 40 * MILLISECOND_NS, 5 * MILLISECOND_NS, 3 * MILLISECOND_NS, 0, 0, Settings.DEFAULTS, DomainSettings.DEFAULTS);
 
     long getMaxSlowCommitNs() {
         return Math.max(60 * MILLISECOND_NS, 4 * maxCommitNs);
