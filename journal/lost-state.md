@@ -25,6 +25,10 @@ Seeds 1 to 600 passed; seed 734 found it.
 A hop reaches its switch before the commit, and its acknowledgement does not wait for the generation, which would add a round trip to each
 reroute. A loss therefore goes unnoticed if that hop is the only change since the old disk, and the role request is lost too.
 
+A restarted switch has no generation. If it is read before any switch that is ahead, it gets the old disk's rules until the parent corrects
+them. One of 8,000 seeds found this, in a domain with one switch. Waiting for the parent would close it, but a domain could then not recover
+from a power loss by itself.
+
 ## Silent switches
 
 A domain cannot know that its only changed switch is a silent one. So every Hello lists the unread switches, and the parent keeps what is

@@ -1,12 +1,12 @@
 package io.bulkhead.agreement;
 
-import io.bulkhead.replication.TokenBucket;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.bulkhead.agreement.wire.Certificate;
 import io.bulkhead.agreement.wire.Signature;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
+import io.bulkhead.replication.TokenBucket;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

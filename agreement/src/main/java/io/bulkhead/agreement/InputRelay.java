@@ -1,6 +1,5 @@
 package io.bulkhead.agreement;
 
-import io.bulkhead.replication.TokenBucket;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import io.bulkhead.agreement.wire.Batch;
 import io.bulkhead.agreement.wire.Digests;
 import io.bulkhead.agreement.wire.ReplicaMessage;
 import io.bulkhead.agreement.wire.SignedInput;
+import io.bulkhead.replication.TokenBucket;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package io.bulkhead.agreement;
 
-import io.bulkhead.replication.TokenBucket;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.bulkhead.agreement.wire.Status;
 import io.bulkhead.agreement.wire.Timing;
+import io.bulkhead.replication.TokenBucket;
 
 /** What this replica knows of another. All of it is that replica's own claim, except for the times of arrival. */
 final class Peer {

@@ -18,9 +18,20 @@ package io.bulkhead.controller;
  * @param maxReservesPerStep the same, for the parent's searches
  */
 public record DomainSettings(
-        long legDrainNs, long batchIntervalNs, long maxBatchDelayNs, long stormEventIntervalNs, long stormDurationNs, long cleanupIntervalNs,
-        long maxCleanupIntervalNs, long busyReportIntervalNs, long capacityRetryIntervalNs, long connectTimeoutNs, int maxLocalSearchesPerStep, int maxReservesPerStep) {
+        long legDrainNs,
+        long batchIntervalNs,
+        long maxBatchDelayNs,
+        long stormEventIntervalNs,
+        long stormDurationNs,
+        long cleanupIntervalNs,
+        long maxCleanupIntervalNs,
+        long busyReportIntervalNs,
+        long capacityRetryIntervalNs,
+        long connectTimeoutNs,
+        int maxLocalSearchesPerStep,
+        int maxReservesPerStep) {
     private static final long MS = 1_000_000;
 
-    public static final DomainSettings DEFAULTS = new DomainSettings(1_500 * MS, 20 * MS, 100 * MS, MS, 750 * MS, 250 * MS, 2_000 * MS, 25 * MS, 200 * MS, 1_500 * MS, 32, 64);
+    public static final DomainSettings DEFAULTS = new DomainSettings(
+            1_500 * MS, 20 * MS, 100 * MS, MS, 750 * MS, 250 * MS, 2_000 * MS, 25 * MS, 200 * MS, 1_500 * MS, 32, 64);
 }

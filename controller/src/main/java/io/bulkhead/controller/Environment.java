@@ -25,11 +25,11 @@ public interface Environment {
 
     default Settings getSettings() {
         return Settings.DEFAULTS;
-}
+    }
 
-default DomainSettings getDomainSettings() {
-return DomainSettings.DEFAULTS;
-}
+    default DomainSettings getDomainSettings() {
+        return DomainSettings.DEFAULTS;
+    }
 
     /** Returns this replica's heap limit, or 0 where decisions must not depend on it. */
     default long getMaxHeapBytes() {

@@ -109,7 +109,8 @@ class ArchitectureTest {
                                         LeaderLog.class,
                                         StoreContents.class,
                                         Survey.class,
-                                        TokenBucket.class, TokenBucket[].class,
+                                        TokenBucket.class,
+                                        TokenBucket[].class,
                                         Write.class)))))
                 .check(CLASSES);
     }

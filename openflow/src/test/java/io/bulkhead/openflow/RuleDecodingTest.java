@@ -1,26 +1,26 @@
 package io.bulkhead.openflow;
 
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import io.bulkhead.openflow.pipeline.DesiredTables;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.bulkhead.model.QueueClasses;
-import io.bulkhead.openflow.pipeline.SwitchLayout;
-import org.junit.jupiter.api.Test;
 import static io.bulkhead.openflow.TestDomain.FIRST_BOUNDARY;
 import static io.bulkhead.openflow.TestDomain.MATCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane.HopRule;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.IngressRule;
 import io.bulkhead.openflow.DataPlane.LegStart;
 import io.bulkhead.openflow.DataPlane.SegmentRule;
 import io.bulkhead.openflow.DataPlane.SwitchRules;
+import io.bulkhead.openflow.pipeline.DesiredTables;
+import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.Wire;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class RuleDecodingTest {
     private static final int PORT = TestDomain.getPortTo(1);
@@ -39,26 +39,32 @@ class RuleDecodingTest {
             tables.setPortBlocked(PORT, true);
         });
 
-        assertThat(rules).isEqualTo(new SwitchRules(
-                List.of(new SegmentRule(20, 21, PORT)),
-                List.of(new HopRule(FIRST_BOUNDARY, 500, QueueClasses.BULK, 1_600, START)),
-                List.of(new IngressRule(MATCH, QueueClasses.EXPEDITED, 2_560, entries)),
-                IntSet.of(PORT)));
+        assertThat(rules)
+                .isEqualTo(new SwitchRules(
+                        List.of(new SegmentRule(20, 21, PORT)),
+                        List.of(new HopRule(FIRST_BOUNDARY, 500, QueueClasses.BULK, 1_600, START)),
+                        List.of(new IngressRule(MATCH, QueueClasses.EXPEDITED, 2_560, entries)),
+                        IntSet.of(PORT)));
     }
 
     @Test
     void underestimatesARateByAtMostTheStatedError() {
         for (long rateKbps : LongStream.rangeClosed(1, 600).toArray()) {
-            SwitchRules rules = decodeRules(tables -> tables.putIngress(MATCH, QueueClasses.BULK, rateKbps, new IngressEntry(7, START), null));
+            SwitchRules rules = decodeRules(
+                    tables -> tables.putIngress(MATCH, QueueClasses.BULK, rateKbps, new IngressEntry(7, START), null));
 
-            assertThat(rules.ingresses().get(0).rateKbps()).isBetween(rateKbps - SwitchRules.MAX_RATE_ERROR_KBPS, rateKbps);
+            assertThat(rules.ingresses().get(0).rateKbps())
+                    .isBetween(rateKbps - SwitchRules.MAX_RATE_ERROR_KBPS, rateKbps);
         }
     }
 
     private static SwitchRules decodeRules(Consumer<DesiredTables> writer) {
-        DesiredTables tables = new DesiredTables(SwitchLayout.fromInventory(TestDomain.INVENTORY).get(TestDomain.FIRST));
+        DesiredTables tables = new DesiredTables(
+                SwitchLayout.fromInventory(TestDomain.INVENTORY).get(TestDomain.FIRST));
         writer.accept(tables);
-        Map<Integer, List<byte[]>> messages = tables.commit().toMessages().stream().collect(Collectors.groupingBy(Wire::getType));
-        return tables.decodeRules(messages.getOrDefault(Wire.FLOW_MOD, List.of()), messages.getOrDefault(Wire.METER_MOD, List.of()));
+        Map<Integer, List<byte[]>> messages =
+                tables.commit().toMessages().stream().collect(Collectors.groupingBy(Wire::getType));
+        return tables.decodeRules(
+                messages.getOrDefault(Wire.FLOW_MOD, List.of()), messages.getOrDefault(Wire.METER_MOD, List.of()));
     }
 }

@@ -1,8 +1,9 @@
 package io.bulkhead.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class TokenBucketTest {
     private final TokenBucket bucket = new TokenBucket(2, 10);

@@ -1,8 +1,8 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
@@ -26,7 +26,8 @@ final class RandomConditions {
                 drawDurationNs(fast.maxWorkerDelayNs(), 3, 50),
                 drawDurationNs(0, 2, 80),
                 (int) (drawDurationNs(0, 200, 2_000) / MILLISECOND_NS),
-                drawSettings(), drawDomainSettings());
+                drawSettings(),
+                drawDomainSettings());
     }
 
     /** The load thresholds are low enough for a dozen flows to reach. No path takes more than 16 ms, which the drain time must cover. */

@@ -1,7 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.controller.parent.child.Deadlines;
-import io.bulkhead.replication.TokenBucket;
 import static io.bulkhead.simulator.ContainmentFixture.PROBE_BIT;
 import static io.bulkhead.simulator.ContainmentFixture.TRAFFIC_CLASS_OFFSET;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.bulkhead.controller.domain.NeighbourMessage;
+import io.bulkhead.controller.parent.child.Deadlines;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Location;
 import io.bulkhead.model.network.Network;
@@ -20,6 +19,7 @@ import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.TrustState;
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.check.Violation;
 import io.bulkhead.simulator.network.Wire;
@@ -229,7 +229,7 @@ class BehaviorTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void churnDiscardsCachesOfEverySearchOnlyWithoutRateLimits(boolean hasLimits)  {
+    void churnDiscardsCachesOfEverySearchOnlyWithoutRateLimits(boolean hasLimits) {
         Network network = createDiamond(SLOW_US, 1);
         ContainmentFixture fixture = hasLimits
                 ? new ContainmentFixture(network)
@@ -280,7 +280,7 @@ class BehaviorTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void stallHoldsFlowBeyondOneTimeoutOnlyWithoutDeadlines(boolean hasDeadlines)  {
+    void stallHoldsFlowBeyondOneTimeoutOnlyWithoutDeadlines(boolean hasDeadlines) {
         Network network = createDiamond(FAST_US, 1);
         ContainmentFixture fixture = hasDeadlines
                 ? new ContainmentFixture(network)

@@ -1,9 +1,9 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
@@ -63,7 +63,8 @@ class DetectionTest {
                         fast.maxWorkerDelayNs(),
                         0,
                         counterAgeMs,
-                        fast.settings(), DomainSettings.DEFAULTS),
+                        fast.settings(),
+                        DomainSettings.DEFAULTS),
                 DIAMOND);
         fixture.repeatTask(
                 7,

@@ -1,12 +1,12 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.check.Checker.INTERIOR_MARKER;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
@@ -259,7 +259,8 @@ class InteriorVerificationTest {
                 Conditions.FAST.maxWorkerDelayNs(),
                 roundTripMs * MILLISECOND_NS,
                 counterAgeMs,
-                Conditions.FAST.settings(), DomainSettings.DEFAULTS));
+                Conditions.FAST.settings(),
+                DomainSettings.DEFAULTS));
     }
 
     private void startCluster(boolean hasRegions) {

@@ -18,7 +18,6 @@ final class CommandProcessor {
     /** A search costs about as much as this many other commands. */
     private static final int RESERVE_COST = 8;
 
-
     final UnreadSwitches unreadSwitches;
 
     private final DomainContext context;

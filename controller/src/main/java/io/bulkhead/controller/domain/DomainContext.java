@@ -9,7 +9,7 @@ import io.bulkhead.openflow.DataPlane;
 final class DomainContext {
     final Environment environment;
     final DomainSettings settings;
-final DataPlane dataPlane;
+    final DataPlane dataPlane;
     final Interior interior;
     final SwitchGenerations generations;
     final UpdatePipeline pipeline;
@@ -28,7 +28,7 @@ final DataPlane dataPlane;
         this.environment = environment;
         this.dataPlane = dataPlane;
         settings = environment.getDomainSettings();
-interior = new Interior(inventory, settings);
+        interior = new Interior(inventory, settings);
         generations = new SwitchGenerations(environment.getLog(), dataPlane, interior);
         pipeline = new UpdatePipeline(environment, dataPlane, interior.network, generations);
         neighbours = new Neighbours(interior, dataPlane, environment);

@@ -128,7 +128,10 @@ public final class DomainController implements Controller {
         context.pipeline.submitDueChanges(nowNs);
         plans.reviewPlans(nowNs);
         context.linkVerifier.advanceRounds(
-                nowNs, hasCommands || nowNs - failedAtNs < context.settings.stormDurationNs() || !context.pipeline.isIdle(nowNs));
+                nowNs,
+                hasCommands
+                        || nowNs - failedAtNs < context.settings.stormDurationNs()
+                        || !context.pipeline.isIdle(nowNs));
         return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork();
     }
 

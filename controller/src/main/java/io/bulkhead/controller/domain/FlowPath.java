@@ -56,15 +56,13 @@ final class FlowPath {
     int bandwidthKbps;
 
     private State state = State.STAGED;
-private EntryState entryState = EntryState.UNPROGRAMMED;
+    private EntryState entryState = EntryState.UNPROGRAMMED;
 
     /** Its index in {@link PathResources#getLivePaths}. */
     int liveIndex;
 
     /** If a move has replaced it: the version that was active then, which is its own unless it was the standby. */
     long activeVersionBeforeMove;
-
-    
 
     /** Set from {@link State#RETIRING} on. */
     @Nullable

@@ -1,7 +1,6 @@
 package io.bulkhead.controller.domain;
 
 import com.google.common.base.Preconditions;
-import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
@@ -111,7 +110,7 @@ final class IngressFlow {
     /** The status of the latest change that has left the pipeline. */
     private @Nullable IngressStatus loggedStatus;
 
-private StatusState statusState = StatusState.ABSENT;
+    private StatusState statusState = StatusState.ABSENT;
 
     /** The flow's queue in {@link RoutingQueue}. */
     int queueIndex = NOT_QUEUED;
@@ -160,7 +159,8 @@ private StatusState statusState = StatusState.ABSENT;
     }
 
     void enterStatusState(StatusState next) {
-        Preconditions.checkState(statusState.canPrecede(next), "a status cannot change from %s to %s", statusState, next);
+        Preconditions.checkState(
+                statusState.canPrecede(next), "a status cannot change from %s to %s", statusState, next);
         statusState = next;
     }
 

@@ -81,7 +81,9 @@ final class IngressTable {
             flow.pathsRevision = stored.getPathsRevision();
             flow.adoptedVersions = stored.getAdoptedVersionsList();
             flow.refusal = stored.hasRefusal() ? stored.getRefusal() : null;
-            flow.setPaths(stored.getPathsList().stream().map(path -> resources.restorePath(flow, path)).toList());
+            flow.setPaths(stored.getPathsList().stream()
+                    .map(path -> resources.restorePath(flow, path))
+                    .toList());
             resources.restoreRetiringPaths(stored.getRetiringPathsList(), flow.retiringPaths);
             stored.getReplacedPathsList().forEach(path -> resources.restoreReplacedPath(flow, path));
             flow.replacedRevision = stored.getReplacedRevision();
@@ -252,8 +254,8 @@ final class IngressTable {
     /** Schedules the flow's record and status. */
     void markDirty(IngressFlow flow) {
         pipeline.markAwaited();
-markRecordDirty(flow);
-flow.recordState = IngressFlow.RecordState.STATUS_DUE;
+        markRecordDirty(flow);
+        flow.recordState = IngressFlow.RecordState.STATUS_DUE;
     }
 
     /** Schedules the record of a change that the parent knows of. */
@@ -262,7 +264,7 @@ flow.recordState = IngressFlow.RecordState.STATUS_DUE;
             pipeline.beforeSubmit(this::writeDirtyFlows);
         }
         if (flow.recordState == IngressFlow.RecordState.CLEAN) {
-flow.recordState = IngressFlow.RecordState.RECORD_DUE;
+            flow.recordState = IngressFlow.RecordState.RECORD_DUE;
             dirtyFlows.add(flow);
         }
     }
@@ -271,9 +273,9 @@ flow.recordState = IngressFlow.RecordState.RECORD_DUE;
         List<FlowChange> changes = new ArrayList<>(dirtyFlows.size());
         for (IngressFlow flow : dirtyFlows) {
             if (!flow.isRemoved) {
-changes.add(writeFlow(flow));
-}
-flow.recordState = IngressFlow.RecordState.CLEAN;
+                changes.add(writeFlow(flow));
+            }
+            flow.recordState = IngressFlow.RecordState.CLEAN;
         }
         dirtyFlows.clear();
         pipeline.addSwitchChange(() -> changes.forEach(this::programChange));
@@ -318,7 +320,7 @@ flow.recordState = IngressFlow.RecordState.CLEAN;
             return;
         }
         flow.programmedPaths = paths;
-paths.forEach(FlowPath::markProgrammed);
+        paths.forEach(FlowPath::markProgrammed);
         flow.programmedQueueClass = queueClass;
         if (paths.isEmpty() && !hasProgrammedSuccessor(flow)) {
             dataPlane.removeIngress(flow.match);
@@ -357,16 +359,10 @@ paths.forEach(FlowPath::markProgrammed);
         return new IngressEntry(path.version, legs.createStart(path.installedLeg, path.getRouteLabel(), endpoint));
     }
 
-
-
-
-
-
-
-/** Adds every flow's status, for a Hello. */
-void addStatuses(Report.Builder report) {
-flows.values().forEach(flow -> statuses.addStatus(flow, report));
-}
+    /** Adds every flow's status, for a Hello. */
+    void addStatuses(Report.Builder report) {
+        flows.values().forEach(flow -> statuses.addStatus(flow, report));
+    }
 
     /** Returns the number of meters that the flows and their exit counters need. */
     long countMeters() {

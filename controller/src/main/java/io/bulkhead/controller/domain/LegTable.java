@@ -364,7 +364,8 @@ final class LegTable {
     /** Drops a reference. The caller has made sure that the entry which held it sends no more packets. */
     void release(InstalledLeg installed) {
         if (--installed.referenceCount == 0) {
-            installed.drainedAtNs = environment.getTimeNs() + environment.getDomainSettings().legDrainNs();
+            installed.drainedAtNs =
+                    environment.getTimeNs() + environment.getDomainSettings().legDrainNs();
             drainingLegs.put(installed.leg.getId(), installed);
         }
     }

@@ -22,7 +22,7 @@ final class LocalRouter {
     private final IngressTable flows;
     private final IngressUpdater updater;
     private final RoutingQueue queue;
-private final long capacityRetryIntervalNs;
+    private final long capacityRetryIntervalNs;
     private long releaseCountAtRetry;
     private long nextCapacityRetryAtNs;
     private long searchCount;
@@ -34,7 +34,7 @@ private final long capacityRetryIntervalNs;
         this.flows = flows;
         this.updater = updater;
         this.queue = queue;
-capacityRetryIntervalNs = context.settings.capacityRetryIntervalNs();
+        capacityRetryIntervalNs = context.settings.capacityRetryIntervalNs();
         nextCapacityRetryAtNs = context.environment.getTimeNs();
     }
 

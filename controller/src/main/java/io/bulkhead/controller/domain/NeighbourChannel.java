@@ -1,9 +1,9 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.replication.TokenBucket;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.PortStatus;
+import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ final class NeighbourChannel {
         this.port = port;
         this.dataPlane = dataPlane;
         nextTokenReportAtNs = nowNs;
-        frameLimiter = new TokenBucket( MAX_FRAME_BURST, FRAME_COST_NS);
+        frameLimiter = new TokenBucket(MAX_FRAME_BURST, FRAME_COST_NS);
     }
 
     /** Sets the port's state; with neither flag set it is unknown. */

@@ -139,7 +139,7 @@ final class NetworkState {
     private final IntSet downEndpoints = new IntOpenHashSet();
     private final List<Damper> recoveringDampers = new ArrayList<>();
     private final long connectTimeoutNs;
-private int connectingCount;
+    private int connectingCount;
     private int readyCount;
     private long connectDeadlineNs;
     private boolean isChanged = true;
@@ -147,7 +147,7 @@ private int connectingCount;
     private boolean hasNewRepair;
 
     NetworkState(DomainInventory inventory, int linkCount, long connectTimeoutNs) {
-this.connectTimeoutNs = connectTimeoutNs;
+        this.connectTimeoutNs = connectTimeoutNs;
         for (SwitchEntry entry : inventory.getSwitchesList()) {
             switches.put(entry.getNumber(), new Switch(entry.getId()));
         }

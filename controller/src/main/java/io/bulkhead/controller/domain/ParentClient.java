@@ -1,7 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.replication.TokenBucket;
-import io.bulkhead.protocol.PathSurvey;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
 import io.bulkhead.controller.uplink.ParentSession;
@@ -12,6 +10,7 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.TokenBucket;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +42,7 @@ final class ParentClient implements Uplink.Child {
         this.processor = processor;
         findings = new FindingReporter(context, flows);
         uplink = new Uplink(context.environment, this);
-        probeReportLimit =
-                new TokenBucket( PROBE_REPORT_BURST_COUNT, PROBE_REPORT_INTERVAL_NS);
+        probeReportLimit = new TokenBucket(PROBE_REPORT_BURST_COUNT, PROBE_REPORT_INTERVAL_NS);
     }
 
     void restore(StoreContents store) {

@@ -203,7 +203,9 @@ final class PathFailures {
         long earlierCount = switchoverCount;
         for (FlowPath broken : brokenPaths) {
             List<FlowPath> programmed = broken.flow.programmedPaths;
-            if (programmed.size() == 2 && programmed.get(0).isBroken() && !programmed.get(1).isBroken()) {
+            if (programmed.size() == 2
+                    && programmed.get(0).isBroken()
+                    && !programmed.get(1).isBroken()) {
                 flows.programEntries(broken.flow, programmed);
                 switchoverCount++;
             }

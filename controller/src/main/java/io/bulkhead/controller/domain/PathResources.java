@@ -108,7 +108,7 @@ final class PathResources {
             InstalledLeg installed = legs.acquire(leg);
             FlowPath path = new FlowPath(flow, stored.getVersion(), installed, route, stored.getBandwidthKbps());
             path.enterState(FlowPath.State.RELEASED);
-path.activeVersionBeforeMove = stored.getActiveVersionBeforeMove();
+            path.activeVersionBeforeMove = stored.getActiveVersionBeforeMove();
             watchReplacedPath(path);
             if (route != null) {
                 routes.release(route);
@@ -145,7 +145,7 @@ path.activeVersionBeforeMove = stored.getActiveVersionBeforeMove();
 
     /** Frees a path that no ingress entry ever selected. */
     void discardPath(FlowPath path) {
-path.enterState(FlowPath.State.RELEASED);
+        path.enterState(FlowPath.State.RELEASED);
         removeLivePath(path);
         releaseRoute(path);
         releaseCapacity(path);
@@ -178,7 +178,7 @@ path.enterState(FlowPath.State.RELEASED);
     }
 
     private void startRetirement(FlowPath path) {
-path.enterState(FlowPath.State.RETIRING);
+        path.enterState(FlowPath.State.RETIRING);
         Leg leg = path.getLeg();
         path.retirement = RetiringPath.newBuilder()
                 .setLegId(leg.getId())
@@ -192,7 +192,7 @@ path.enterState(FlowPath.State.RETIRING);
 
     /** The ingress switch has confirmed that the path has no entry, or has become unavailable. */
     void finishRetirement(FlowPath path) {
-path.enterState(FlowPath.State.RELEASED);
+        path.enterState(FlowPath.State.RELEASED);
         withdrawnPaths.remove(path);
         RetiringPath retiring = Objects.requireNonNull(path.retirement);
         if (interior.network.isSwitchSettled(path.getLeg().getStartSwitch(), retiring.getNeedsNoInteriorLink())) {

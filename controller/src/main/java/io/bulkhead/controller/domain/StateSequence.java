@@ -1,10 +1,11 @@
 package io.bulkhead.controller.domain;
 
+import com.google.common.base.Preconditions;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
-import com.google.common.base.Preconditions;
 import java.util.Queue;
+
 /** A state machine that passes through each constant of an enum once, in order, and runs each state's entry actions. */
 class StateSequence<S extends Enum<S>> {
     private final Map<S, Queue<Runnable>> entryActions;

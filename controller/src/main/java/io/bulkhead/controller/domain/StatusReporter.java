@@ -1,11 +1,12 @@
 package io.bulkhead.controller.domain;
 
-import java.util.function.Consumer;
 import io.bulkhead.protocol.IngressStatus;
-import java.util.List;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import io.bulkhead.protocol.Report;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+
 /** Decides when the parent may have a flow's status. A status releases the paths that it omits, and confirms those that it lists. */
 final class StatusReporter {
     private final NetworkState network;
@@ -27,7 +28,9 @@ final class StatusReporter {
         if (flow.rollbackCount != change.rollbackCount()) {
             return;
         }
-        flow.setLoggedStatus(change.status(), FlowPath.omitBrokenPaths(change.paths()).size() < change.paths().size());
+        flow.setLoggedStatus(
+                change.status(),
+                FlowPath.omitBrokenPaths(change.paths()).size() < change.paths().size());
         if (change.areEntriesChanged() || !flow.retiringPaths.isEmpty()) {
             deferStatusIfUnsettled(flow);
         }
@@ -48,8 +51,12 @@ final class StatusReporter {
             report.addIngresses(status.toBuilder().setEpoch(flow.undecidedEpoch).setUnconfirmed(true));
         } else if (status != null) {
             deferStatusIfUnsettled(flow);
-            boolean isConfirmed = confirmPaths(flow, flow.programmedPaths) && flow.getStatusState() == IngressFlow.StatusState.CURRENT;
-            report.addIngresses(isConfirmed ? status : status.toBuilder().setUnconfirmed(true).build());
+            boolean isConfirmed = confirmPaths(flow, flow.programmedPaths)
+                    && flow.getStatusState() == IngressFlow.StatusState.CURRENT;
+            report.addIngresses(
+                    isConfirmed
+                            ? status
+                            : status.toBuilder().setUnconfirmed(true).build());
         }
     }
 

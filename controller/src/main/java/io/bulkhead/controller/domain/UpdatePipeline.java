@@ -1,10 +1,10 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.controller.DomainSettings;
-import io.bulkhead.replication.TokenBucket;
 import com.google.common.collect.Comparators;
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.replication.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,15 +22,12 @@ import java.util.List;
  */
 final class UpdatePipeline {
 
-
-
-
     private static final int MIN_STORM_EVENT_COUNT = 16;
 
-/** A storm has paused when it has had no event for this long. */
-private static final long STORM_PAUSE_NS = 50_000_000;
+    /** A storm has paused when it has had no event for this long. */
+    private static final long STORM_PAUSE_NS = 50_000_000;
 
-/** Enough for all the batches of one update. */
+    /** Enough for all the batches of one update. */
     private static final int BURST_COUNT = 3;
 
     private static final int MAX_IN_FLIGHT_COUNT = 2;
@@ -99,7 +96,7 @@ private static final long STORM_PAUSE_NS = 50_000_000;
     private final NetworkState network;
     private final TokenBucket batchLimit;
     private final DomainSettings settings;
-private final long minStormBacklogNs;
+    private final long minStormBacklogNs;
     private final ArrayDeque<MoveGroup> waitingMoves = new ArrayDeque<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
     private StateSequence<FlushState> earlyChanges = new StateSequence<>(FlushState.OPEN);
@@ -115,9 +112,9 @@ private final long minStormBacklogNs;
         this.generations = generations;
         this.dataPlane = dataPlane;
         this.network = network;
-settings = environment.getDomainSettings();
-minStormBacklogNs = MIN_STORM_EVENT_COUNT * settings.stormEventIntervalNs();
-        batchLimit = new TokenBucket( BURST_COUNT, settings.batchIntervalNs());
+        settings = environment.getDomainSettings();
+        minStormBacklogNs = MIN_STORM_EVENT_COUNT * settings.stormEventIntervalNs();
+        batchLimit = new TokenBucket(BURST_COUNT, settings.batchIntervalNs());
         waitingSinceNs = environment.getTimeNs();
         stormEndNs = waitingSinceNs;
     }
@@ -204,11 +201,11 @@ minStormBacklogNs = MIN_STORM_EVENT_COUNT * settings.stormEventIntervalNs();
 
     boolean hasOpenMoves() {
         return openMoves.hasEntryActions();
-}
+    }
 
-private boolean isFlushingMoves() {
-return !waitingMoves.isEmpty() && waitingMoves.getLast().getState() == MoveState.AWAITING_SEGMENTS;
-}
+    private boolean isFlushingMoves() {
+        return !waitingMoves.isEmpty() && waitingMoves.getLast().getState() == MoveState.AWAITING_SEGMENTS;
+    }
 
     /** Returns whether no batch is in flight, or has been for a while. */
     boolean isIdle(long nowNs) {
@@ -252,7 +249,8 @@ return !waitingMoves.isEmpty() && waitingMoves.getLast().getState() == MoveState
     }
 
     private boolean hasToken(long nowNs) {
-        return batchLimit.hasToken(nowNs) && (!isInStorm(nowNs) || nowNs - waitingSinceNs >= settings.maxBatchDelayNs());
+        return batchLimit.hasToken(nowNs)
+                && (!isInStorm(nowNs) || nowNs - waitingSinceNs >= settings.maxBatchDelayNs());
     }
 
     private void takeToken(long nowNs) {
@@ -261,7 +259,10 @@ return !waitingMoves.isEmpty() && waitingMoves.getLast().getState() == MoveState
     }
 
     private boolean isBatchDue(long nowNs) {
-        return open.getState() == BatchState.OPEN && (open.urgency == Urgency.AWAITED || hasOpenMoves() || nowNs - open.openedAtNs >= settings.maxBatchDelayNs());
+        return open.getState() == BatchState.OPEN
+                && (open.urgency == Urgency.AWAITED
+                        || hasOpenMoves()
+                        || nowNs - open.openedAtNs >= settings.maxBatchDelayNs());
     }
 
     private void submitBatch() {
@@ -282,7 +283,7 @@ return !waitingMoves.isEmpty() && waitingMoves.getLast().getState() == MoveState
         openMoves = new MoveGroup();
         group.requiredBatch = lastReleaseBatch;
         group.enterState(MoveState.AWAITING_SEGMENTS);
-waitingMoves.add(group);
+        waitingMoves.add(group);
         flushEarlyChanges(() -> {
             group.enterState(MoveState.AWAITING_RELEASES);
             runSafeMoves();
@@ -302,9 +303,9 @@ waitingMoves.add(group);
     private void flushBatch(Batch batch, long generation) {
         lastCommittedBatch = batch.number;
         batch.enterState(BatchState.PROGRAMMING);
-if (generation != NO_GENERATION) {
-dataPlane.setGeneration(generation);
-}
+        if (generation != NO_GENERATION) {
+            dataPlane.setGeneration(generation);
+        }
         dataPlane.flush(() -> {
             lastConfirmedBatch = batch.number;
             batch.enterState(BatchState.CONFIRMED);
@@ -313,9 +314,11 @@ dataPlane.setGeneration(generation);
     }
 
     private void runSafeMoves() {
-        while (!waitingMoves.isEmpty() && waitingMoves.element().getState() == MoveState.AWAITING_RELEASES && waitingMoves.element().requiredBatch <= lastConfirmedBatch) {
+        while (!waitingMoves.isEmpty()
+                && waitingMoves.element().getState() == MoveState.AWAITING_RELEASES
+                && waitingMoves.element().requiredBatch <= lastConfirmedBatch) {
             waitingMoves.remove().enterState(MoveState.SAFE);
-open.raiseUrgency(Urgency.MOVING);
+            open.raiseUrgency(Urgency.MOVING);
         }
     }
 

@@ -1,8 +1,5 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.replication.TokenBucket;
-import io.bulkhead.controller.parent.update.ChildSurveys;
-import io.bulkhead.protocol.PathSurvey;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
@@ -28,6 +25,7 @@ import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.InvalidClaimException;
 import java.util.function.ObjDoubleConsumer;
@@ -96,8 +94,7 @@ public final class Region implements Uplink.Child {
         operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
         inspectionRelay = new InspectionRelay(inspector, legs, report);
         acknowledgements = new Acknowledgements(context, report);
-        reportLimit = new TokenBucket(
-                REPORT_BURST_COUNT, REPORT_INTERVAL_NS);
+        reportLimit = new TokenBucket(REPORT_BURST_COUNT, REPORT_INTERVAL_NS);
         uplink = new Uplink(context.environment(), this);
         for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
             uplink.restoreParentTerm(

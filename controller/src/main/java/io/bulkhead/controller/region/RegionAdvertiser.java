@@ -1,6 +1,5 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Timing;
@@ -11,6 +10,7 @@ import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.MemberStatuses;
 import io.bulkhead.protocol.Overview;
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.RegionAdvertisement;
 import io.bulkhead.routing.TopologyView;
@@ -50,8 +50,7 @@ final class RegionAdvertiser {
 
         this.overviews = overviews;
         this.report = report;
-        costLimit = new TokenBucket(
-                COST_BURST_COUNT, COST_INTERVAL_NS);
+        costLimit = new TokenBucket(COST_BURST_COUNT, COST_INTERVAL_NS);
         lastCosts = new DomainCosts[context.topology().getDomainCount()];
     }
 

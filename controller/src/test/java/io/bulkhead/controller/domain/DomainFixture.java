@@ -1,7 +1,7 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.domain.FakeDataPlane.IngressRule;
 import io.bulkhead.controller.domain.FakeDataPlane.SegmentKey;
 import io.bulkhead.controller.domain.FakeDataPlane.SegmentRule;

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
@@ -10,6 +9,7 @@ import static io.bulkhead.controller.domain.DomainFixture.createHop;
 import static io.bulkhead.controller.domain.DomainFixture.getLast;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.domain.FakeDataPlane.HopRule;
 import io.bulkhead.controller.domain.FakeDataPlane.RouteKey;
 import io.bulkhead.controller.domain.FakeDataPlane.SentFrame;

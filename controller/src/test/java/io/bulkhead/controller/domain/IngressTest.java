@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.controller.domain.DomainFixture.CAPACITY_KBPS;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.SOURCE;
@@ -10,6 +9,7 @@ import static io.bulkhead.controller.domain.DomainFixture.createMatch;
 import static io.bulkhead.controller.domain.DomainFixture.createPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.Commands;

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.controller.domain.DomainFixture.EAST;
 import static io.bulkhead.controller.domain.DomainFixture.LAST_SWITCH;
 import static io.bulkhead.controller.domain.DomainFixture.SOUTH;
@@ -9,6 +8,7 @@ import static io.bulkhead.controller.domain.DomainFixture.createLocalIngress;
 import static io.bulkhead.controller.domain.DomainFixture.getLast;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.domain.DomainFixture.ParentConnection;
 import io.bulkhead.controller.domain.FakeDataPlane.RouteKey;
 import io.bulkhead.controller.uplink.Uplink;

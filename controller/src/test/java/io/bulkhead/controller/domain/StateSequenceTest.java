@@ -1,13 +1,18 @@
 package io.bulkhead.controller.domain;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class StateSequenceTest {
-    private enum State { FIRST, SECOND, THIRD }
+    private enum State {
+        FIRST,
+        SECOND,
+        THIRD
+    }
 
     private final StateSequence<State> sequence = new StateSequence<>(State.FIRST);
 

@@ -1,10 +1,10 @@
 package io.bulkhead.simulator.cluster;
 
-import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.runtime.Scheduler.MICROSECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
 import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.replication.LeaderLog;
@@ -71,11 +71,13 @@ final class Leader implements Environment {
         return scheduler.getConditions().settings();
     }
 
-    @Override public DomainSettings getDomainSettings() {
-return scheduler.getConditions().domainSettings();
-}
+    @Override
+    public DomainSettings getDomainSettings() {
+        return scheduler.getConditions().domainSettings();
+    }
 
-@Override public LeaderLog getLog() {
+    @Override
+    public LeaderLog getLog() {
         return log;
     }
 

@@ -1,8 +1,8 @@
 package io.bulkhead.simulator.runtime;
 
-import io.bulkhead.controller.DomainSettings;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 
+import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Settings;
 
 /**
@@ -22,9 +22,17 @@ public record Conditions(
         long maxWorkerDelayNs,
         long switchRoundTripNs,
         int counterAgeMs,
-        Settings settings, DomainSettings domainSettings) {
+        Settings settings,
+        DomainSettings domainSettings) {
     public static final Conditions FAST = new Conditions(
-            MILLISECOND_NS, 40 * MILLISECOND_NS, 5 * MILLISECOND_NS, 3 * MILLISECOND_NS, 0, 0, Settings.DEFAULTS, DomainSettings.DEFAULTS);
+            MILLISECOND_NS,
+            40 * MILLISECOND_NS,
+            5 * MILLISECOND_NS,
+            3 * MILLISECOND_NS,
+            0,
+            0,
+            Settings.DEFAULTS,
+            DomainSettings.DEFAULTS);
 
     long getMaxSlowCommitNs() {
         return Math.max(60 * MILLISECOND_NS, 4 * maxCommitNs);

@@ -1,11 +1,11 @@
 package io.bulkhead.controller.parent.child;
 
-import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.network.Contracts;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.PortStatus;
+import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.DomainCosts;
 import io.bulkhead.routing.InvalidClaimException;

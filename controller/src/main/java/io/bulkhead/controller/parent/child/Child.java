@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.child;
 
-import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -9,6 +8,7 @@ import io.bulkhead.model.DomainEntry;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.MemberStatus;
 import io.bulkhead.protocol.TrustState;
+import io.bulkhead.replication.TokenBucket;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

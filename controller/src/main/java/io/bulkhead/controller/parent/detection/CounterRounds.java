@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.detection;
 
-import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
@@ -8,6 +7,7 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.RouteCounters;
+import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.detection;
 
-import io.bulkhead.replication.TokenBucket;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.UnsignedInts;
 import io.bulkhead.controller.parent.child.Child;
@@ -17,6 +16,7 @@ import io.bulkhead.protocol.FlowHealth.Cause;
 import io.bulkhead.protocol.FlowHealth.Level;
 import io.bulkhead.protocol.ImpairedLeg;
 import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.Set;

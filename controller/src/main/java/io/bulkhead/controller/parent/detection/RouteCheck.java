@@ -1,11 +1,11 @@
 package io.bulkhead.controller.parent.detection;
 
-import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.replication.TokenBucket;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
