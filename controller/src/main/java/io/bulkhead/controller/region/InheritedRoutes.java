@@ -1,6 +1,5 @@
 package io.bulkhead.controller.region;
 
-import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
@@ -228,7 +227,7 @@ final class InheritedRoutes implements RouteTable.Listener {
                         hop,
                         endsAtEndpoint(leg)
                                 ? Route.NO_PORT
-                                : Iterables.getLast(leg.route().getLinksList()) >> 1);
+                                : leg.route().getLinks(leg.route().getLinksCount() - 1) >> 1);
             }
         }
     }

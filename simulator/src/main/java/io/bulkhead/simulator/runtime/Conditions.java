@@ -51,6 +51,7 @@ public record Conditions(
                 maxWorkerDelayNs,
                 switchRoundTripNs,
                 counterAgeMs,
-                newSettings);
+                newSettings,
+                domainSettings);
     }
 }

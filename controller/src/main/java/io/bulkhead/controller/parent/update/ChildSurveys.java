@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import io.bulkhead.controller.parent.child.Child;
@@ -166,7 +165,7 @@ public final class ChildSurveys {
                 RouteRecord.Builder route =
                         visits.prefix == null ? RouteRecord.newBuilder() : visits.prefix.toBuilder();
                 // The visit that ends at the endpoint is the last, and the order of the others is unknown.
-                visits.entering.sort(Comparator.comparing(visit -> Iterables.getLast(visit.getLegIdsList()) != 0));
+                visits.entering.sort(Comparator.comparing(visit -> visit.getLegIds(visit.getLegIdsCount() - 1) != 0));
                 visits.entering.forEach(route::mergeFrom);
                 routes.add(InheritedRouteRecord.newBuilder()
                         .setRoute(route)
