@@ -2,7 +2,6 @@ package io.bulkhead.controller.parent.contingency;
 
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.state.RiskLoads;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.BoundaryLink;
@@ -11,6 +10,7 @@ import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.InteriorRisk;
 import io.bulkhead.protocol.InteriorRiskList;
 import io.bulkhead.protocol.Risk;
+import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -41,8 +41,7 @@ final class RiskRanking {
     RiskRanking(ParentContext parent) {
         this.parent = parent;
         changeLimits = new TokenBucket[parent.topology().getDomainCount()];
-        Arrays.setAll(
-                changeLimits, domain -> new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS, parent.getTimeNs()));
+        Arrays.setAll(changeLimits, domain -> new TokenBucket(CHANGE_BURST_COUNT, CHANGE_INTERVAL_NS));
     }
 
     /** Returns the number of flows that the budget of entries is a multiple of. */

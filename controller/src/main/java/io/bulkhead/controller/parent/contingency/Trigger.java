@@ -1,10 +1,10 @@
 package io.bulkhead.controller.parent.contingency;
 
 import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.controller.parent.child.TokenBucket;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Ready;
+import io.bulkhead.replication.TokenBucket;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -62,7 +62,7 @@ final class Trigger {
         suspensionLimits = new TokenBucket[parent.topology().getDomainCount()];
         Arrays.setAll(
                 suspensionLimits,
-                domain -> new TokenBucket(2, 5 * parent.getSettings().deadlineNs(), parent.getTimeNs()));
+                domain -> new TokenBucket(2, 5 * parent.getSettings().deadlineNs()));
         backlogEndNs = parent.getTimeNs();
     }
 
