@@ -58,10 +58,12 @@ record PreviousRelease(Path directory) {
 
     /** Adds new keys and ports to the archive's deployment. Version 0.2.0 had no authorities for OpenFlow. */
     void createDeployment(Deployment deployment, int firstPort) throws IOException {
-        runCommand("init", directory.resolve("network.json"), "--directory", deployment.root(), "--first-port", firstPort);
+        runCommand(
+                "init", directory.resolve("network.json"), "--directory", deployment.root(), "--first-port", firstPort);
         Directories.deleteTree(deployment.root().resolve("openflow-authorities"));
         for (String name : deployment.listProcessNames()) {
-            Files.deleteIfExists(deployment.getProcess(name).getCredentialsDirectory().resolve("openflow-cert.pem"));
+            Files.deleteIfExists(
+                    deployment.getProcess(name).getCredentialsDirectory().resolve("openflow-cert.pem"));
         }
         for (String domain : DOMAINS) {
             ProcessDirectory switches = deployment.getProcess(ProcessNames.getSwitchesName(domain));
@@ -75,7 +77,9 @@ record PreviousRelease(Path directory) {
     void installRules(Deployment deployment) throws IOException {
         for (String domain : DOMAINS) {
             ProcessDirectory replica = deployment.getProcess(ProcessNames.getReplicaName(domain, 1));
-            int port = replica.readConfig(ControllerConfig.class).getListenAddress(Service.OPENFLOW).port();
+            int port = replica.readConfig(ControllerConfig.class)
+                    .getListenAddress(Service.OPENFLOW)
+                    .port();
             try (Credentials credentials = replica.loadCredentials();
                     ServerSocket server = credentials
                             .createJdkContext(peer -> peer.isSwitchOf(domain))
@@ -96,7 +100,8 @@ record PreviousRelease(Path directory) {
     private void sendRules(Socket socket, Set<Long> datapathIds) throws IOException {
         socket.setSoTimeout((int) TIMEOUT.toMillis());
         sendRequest(socket, Wire.HELLO, Wire.HELLO);
-        long datapathId = sendRequest(socket, Wire.FEATURES_REQUEST, Wire.FEATURES_REPLY).getLong();
+        long datapathId =
+                sendRequest(socket, Wire.FEATURES_REQUEST, Wire.FEATURES_REPLY).getLong();
         if (datapathIds.add(datapathId)) {
             Files.copy(directory.resolve("rules/%016x".formatted(datapathId)), socket.getOutputStream());
             sendRequest(socket, Wire.BARRIER_REQUEST, Wire.BARRIER_REPLY);
@@ -119,11 +124,13 @@ record PreviousRelease(Path directory) {
     }
 
     private static void extractEntries(String prefix, Path outputDirectory) throws IOException {
-        try (ZipInputStream archive = new ZipInputStream(Resources.getResource("deployment-0.2.0.zip").openStream())) {
+        try (ZipInputStream archive =
+                new ZipInputStream(Resources.getResource("deployment-0.2.0.zip").openStream())) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
                 if (entry.getName().startsWith(prefix)) {
                     Path path = outputDirectory.resolve(entry.getName().substring(prefix.length()));
-                    Files.createDirectories(entry.isDirectory() ? path : path.resolve("..").normalize());
+                    Files.createDirectories(
+                            entry.isDirectory() ? path : path.resolve("..").normalize());
                     if (!entry.isDirectory()) {
                         Files.copy(archive, path, StandardCopyOption.REPLACE_EXISTING);
                     }

@@ -97,7 +97,8 @@ final class UpgradeIT {
     }
 
     private static void assertSameFlows(BulkheadClient client, PreviousRelease release) throws IOException {
-        for (JsonNode expected : new JsonMapper().readTree(release.getListingFile().toFile())) {
+        for (JsonNode expected :
+                new JsonMapper().readTree(release.getListingFile().toFile())) {
             String path = "/v1/flows/" + expected.path("id").asText();
             for (String field : List.of("revision", "spec", "state", "forwarding", "paths")) {
                 waitUntil(

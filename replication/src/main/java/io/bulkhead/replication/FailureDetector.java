@@ -42,7 +42,7 @@ final class FailureDetector {
         requestRunning = running;
     }
 
-    /** Records an accepted request from a leader, or a vote for a candidate. */
+    /** Records an accepted request from a leader, a vote for a candidate, or a handover to a successor. */
     synchronized void recordContact(String peerId, long nowNs) {
         leaderId = peerId;
         lastContactNs = nowNs;

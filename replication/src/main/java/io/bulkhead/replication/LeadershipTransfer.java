@@ -53,8 +53,11 @@ final class LeadershipTransfer {
         PeerClient client = Objects.requireNonNull(clients.get(peerId), peerId);
         try {
             awaitCaughtUp(client);
+            // Without a live leader, this replica would stand for election before the peer has won.
+            failureDetector.recordContact(peerId, System.nanoTime());
             client.requestElection(term);
         } catch (IOException e) {
+            failureDetector.recordDisconnection(peerId);
             LOGGER.warn("Cannot transfer term {} to {}: {}", term, peerId, e.toString());
         }
         RatisInternals.becomeFollower(division, term);

@@ -2,6 +2,7 @@ package io.bulkhead.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +43,31 @@ class LeadershipTransferTest extends GroupFixture {
             assertThat(group.awaitTermAfter(term).getValues()).isEqualTo(group.getCommittedValues());
             assertThat(group.awaitLeader()).isSameAs(successor);
         }
+    }
+
+    @Test
+    void formerLeaderDoesNotStandAgainstADistantSuccessor() throws Exception {
+        group.close();
+        group = new TestGroup(directory, 3, TestGroup.createTuning(Duration.ofSeconds(5)));
+        group.startAll();
+        // An ordinary election would prefer the lowest ID.
+        TestReplica leader = group.get(0);
+        TestReplica successor = group.get(2);
+        if (!group.awaitLeader().equals(leader)) {
+            group.awaitLeader()
+                    .getReplica()
+                    .transferLeadership(leader.getConfig().replicaId());
+            TestGroup.waitUntil(() -> leader.getTerm() != null);
+        }
+        long term = leader.getStatus().term();
+        group.getOthers(leader).forEach(group::awaitCaughtUp);
+        group.setDelay(leader, successor, Duration.ofMillis(20));
+        group.getOthers(successor).forEach(voter -> group.setDelay(successor, voter, Duration.ofMillis(400)));
+
+        leader.getReplica().transferLeadership(successor.getConfig().replicaId());
+
+        assertThat(group.awaitTermAfter(term).log().getTerm()).isEqualTo(term + 1);
+        assertThat(group.awaitLeader()).isSameAs(successor);
     }
 
     @Test

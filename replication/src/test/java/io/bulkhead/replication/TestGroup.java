@@ -107,6 +107,12 @@ final class TestGroup {
         links.forEach((ends, link) -> link.setBlocked(ends.stream().anyMatch(isolatedIndexes::get)));
     }
 
+    /** Delays the requests of {@code client} to {@code server}, and their replies. */
+    void setDelay(TestReplica client, TestReplica server, Duration delay) {
+        Objects.requireNonNull(links.get(List.of(replicas.indexOf(client), replicas.indexOf(server))))
+                .setDelay(delay);
+    }
+
     /** Stops {@code replica} without a last message to its peers. */
     void crash(TestReplica replica) throws Exception {
         setIsolated(replica, true);

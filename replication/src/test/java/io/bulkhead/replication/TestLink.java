@@ -5,10 +5,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 
 /** A TCP proxy from one replica to another, which can stop passing bytes without closing anything. */
 final class TestLink implements AutoCloseable {
@@ -16,6 +18,7 @@ final class TestLink implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private volatile boolean blocked;
+    private volatile Duration delay = Duration.ZERO;
 
     TestLink(InetSocketAddress target) throws IOException {
         threads.execute(() -> {
@@ -40,6 +43,10 @@ final class TestLink implements AutoCloseable {
             sockets.forEach(PeerConnection::abort);
         }
         this.blocked = blocked;
+    }
+
+    void setDelay(Duration delay) {
+        this.delay = delay;
     }
 
     @Override
@@ -67,6 +74,7 @@ final class TestLink implements AutoCloseable {
             destination.setTcpNoDelay(true);
             int length;
             while ((length = source.getInputStream().read(buffer)) >= 0) {
+                LockSupport.parkNanos(delay.toNanos());
                 if (!blocked) {
                     destination.getOutputStream().write(buffer, 0, length);
                 }
