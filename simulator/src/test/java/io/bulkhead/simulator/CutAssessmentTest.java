@@ -125,17 +125,16 @@ class CutAssessmentTest {
     @Test
     void reportListsEachRiskWithItsPlan() {
         PlanFixture fixture = new PlanFixture(1, TestNetworks.WIDE_KBPS, TestNetworks.WIDE_KBPS, 1);
-        fixture.installPlannedFlows();
+        fixture.addFlow(fixture.createFlow("a")); fixture.addFlow(fixture.createFlow("f")); fixture.waitUntilPlanned();
 
-        List<Contingency> contingencies = new OperationsClient(fixture.simulation)
+List<Contingency> contingencies = new OperationsClient(fixture.simulation)
                 .sendQuery(OperationQuery.newBuilder().setListContingencies(true))
                 .getContingencies()
                 .getContingenciesList();
 
         assertThat(contingencies)
                 .extracting(Contingency::getPathCount, Contingency::getPlanState, Contingency::getPlannedFlowCount)
-                .startsWith(tuple(6, Contingency.PlanState.READY, 6), tuple(6, Contingency.PlanState.NONE, 0))
-                .endsWith(tuple(1, Contingency.PlanState.NONE, 0));
+                .containsExactly(tuple(2, Contingency.PlanState.READY, 2), tuple(2, Contingency.PlanState.NONE, 0), tuple(2, Contingency.PlanState.NONE, 0));
     }
 
     @ParameterizedTest

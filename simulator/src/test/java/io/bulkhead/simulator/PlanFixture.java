@@ -136,12 +136,11 @@ final class PlanFixture implements DomainWrapper {
         return spec;
     }
 
-    /** Gives each source domain two flows with one path, and then one with a standby through c. */
+    /** Gives each source domain two flows with one path, and then one with a standby through c. Three are bidirectional. */
     void installPlannedFlows() {
         for (String source : List.of("a", "f")) {
             addFlow(createFlow(source).setSource(getEndpointId(source, 0)));
-            addFlow(createFlow(source).setDestination(getEndpointId("e", 1)));
-            addFlow(createFlow(source).addDiversity(Diversity.LINK));
+            addFlow(createFlow(source).setDestination(getEndpointId("e", 1)).setBidirectional(true)); addFlow(createFlow(source).addDiversity(Diversity.LINK).setBidirectional(source.equals("f")));
         }
         waitUntilPlanned();
     }

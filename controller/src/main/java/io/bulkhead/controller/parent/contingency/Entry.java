@@ -55,7 +55,13 @@ final class Entry {
     @Nullable
     Refusal refusal;
 
-    /** The same flow's entry in another plan. */
+    /**
+ * The entry of a bidirectional flow's other direction. The two are negotiated and invalidated together, and activated
+ * separately. If only one is committed, the engine aligns the flow, as when an ingress rejects an ordinary commit.
+ */
+@Nullable Entry opposite;
+
+/** The same flow's entry in another plan. */
     @Nullable
     Entry next;
 
@@ -75,14 +81,16 @@ final class Entry {
         return !flow.getPaths().isEmpty()
                 && flow.wasPlaced()
                 && flow.isLogged()
-                && !flow.isAwaitingIngress()
+                && flow.findAwaitedDirection() == null
                 && !flow.isDeleteRequested()
                 && flow.getGroup() == null
-                && !flow.getSpec().getBidirectional()
+                && flow.isAligned()
                 && !flow.getSpec().getPinned();
     }
 
-    boolean isCurrent() {
+    boolean isCurrent() { return isDirectionCurrent() && (opposite == null || opposite.isDirectionCurrent()); }
+
+private boolean isDirectionCurrent() {
         return flow.getEpoch() == epoch
                 && flow.getRevision() == revision
                 && !flow.isDeleteRequested()
@@ -125,7 +133,10 @@ final class Entry {
         return ingress.build();
     }
 
-    PlanEntryRecord createRecord() {
+    /** Both directions have the same versions. */
+long getRecordKey() { return flow.isReverse() ? -newPaths.get(0).getVersion() : newPaths.get(0).getVersion(); }
+
+PlanEntryRecord createRecord() {
         return PlanEntryRecord.newBuilder()
                 .setPlan(plan.id)
                 .setSlot(slot)

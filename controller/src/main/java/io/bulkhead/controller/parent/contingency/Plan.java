@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.contingency;
 
+import java.util.Objects;
+
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
@@ -71,13 +73,17 @@ final class Plan {
                 firstWitnesses != 0 && lastWitnesses != 0 ? paths : List.of(paths.get(firstWitnesses != 0 ? 0 : 1)));
         entry.witnesses = overlay.isTrial ? 0 : witnesses;
         index.addEntry(entry);
+if (flow.getReverse() != null && !overlay.isTrial) {
+entry.opposite = entries.addEntry(this, flow.getReverse(), entry.brokenPaths.stream().map(path -> Objects.requireNonNull(findReversedPath(path))).toList());
+entry.opposite.opposite = entry;
+entry.opposite.brokenPaths.forEach(path -> chargeOldPath(path, -1)); }
         entry.brokenPaths.forEach(path -> chargeOldPath(path, -1));
         return entry;
     }
 
-    /** Charges both directions of {@code path}. */
+    /** A trial has one entry for both directions of a flow. */
     private void chargeOldPath(Path path, long sign) {
-        overlay.chargePath(path.flow, path.getRecord(), sign * path.bandwidthKbps);
+        overlay.chargePath(path.direction, path.getRecord(), sign * path.bandwidthKbps);
         Path reversed = overlay.isTrial ? findReversedPath(path) : null;
         if (reversed != null) {
             overlay.chargePath(reversed.direction, reversed.getRecord(), sign * reversed.bandwidthKbps);
@@ -130,13 +136,12 @@ final class Plan {
         }
     }
 
-    /** Installs the agreed paths as dormant routes, and logs them. */
+    /** Installs the agreed paths as dormant routes, and logs them. The forward direction comes first. */
     void setPaths(Entry entry, List<PathRecord> agreedPaths, long nowNs) {
         List<PathRecord> paths = new ArrayList<>(agreedPaths.size());
         List<Route> routes = new ArrayList<>(agreedPaths.size());
         for (PathRecord agreed : agreedPaths) {
-            PathRecord.Builder path =
-                    agreed.toBuilder().setVersion(parent.counters().issueVersion());
+            PathRecord.Builder path = agreed.toBuilder().setVersion(entry.flow.isReverse() ? Objects.requireNonNull(entry.opposite).newPaths.get(paths.size()).getVersion() : parent.counters().issueVersion());
             if (agreed.hasRoute()) {
                 Route route = commits.acquireRoute(
                         agreed.getRoute(), QueueClasses.fromPriority(entry.flow.getPriority()), nowNs);
@@ -152,7 +157,7 @@ final class Plan {
         entry.plannedNs = nowNs;
         entries.setNewRoutes(entry);
         if (!paths.isEmpty()) {
-            parent.batch().put(LogBatch.PLAN_ENTRY_TABLE, paths.get(0).getVersion(), entry.createRecord());
+            parent.batch().put(LogBatch.PLAN_ENTRY_TABLE, entry.getRecordKey(), entry.createRecord());
             overlay.getOutbox(entry.flow.source.getDomain()).addIngresses(entry.createIngress());
         }
     }
@@ -193,7 +198,7 @@ final class Plan {
     void invalidateEntry(Entry entry) {
         if (entry.isLive()) {
             entries.markStale(entry);
-            staleEntries.add(entry);
+            staleEntries.add(entry); if (entry.opposite != null) { invalidateEntry(entry.opposite); }
         }
     }
 
@@ -296,10 +301,10 @@ final class Plan {
         entry.newRoutes.forEach(commits::releaseRoute);
         if (!entry.newPaths.isEmpty()) {
             parent.batch()
-                    .delete(LogBatch.PLAN_ENTRY_TABLE, entry.newPaths.get(0).getVersion());
+                    .delete(LogBatch.PLAN_ENTRY_TABLE, entry.getRecordKey());
         }
         entries.removeEntry(entry);
-        index.removeEntry(entry);
+        if (!entry.flow.isReverse()) { index.removeEntry(entry); }
     }
 
     /** Ends the plan in the domains. It is gone once its stale entries are. */

@@ -190,7 +190,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         Entry planned = plannedEntries.apply(flow);
         if (planned != null && planned.state == Entry.State.READY && planned.refusal == null && planned.isCurrent()) {
             entry.keepsSurvivor = planned.keepsSurvivor;
-            plan.setTrialPaths(entry, planned.newPaths, List.of());
+            plan.setTrialPaths(entry, planned.newPaths, planned.opposite == null ? List.of() : planned.opposite.newPaths);
             return false;
         }
         return !flow.getSpec().getPinned()
@@ -315,7 +315,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
             return;
         }
         plan.setPaths(attempt.entry, paths, nowNs);
-        installingEntries.add(attempt.entry, nowNs);
+        installingEntries.add(attempt.entry, nowNs); Entry reverse = attempt.entry.opposite; if (reverse != null) { reverse.keepsSurvivor = attempt.entry.keepsSurvivor; reverse.refusal = attempt.entry.refusal; plan.setPaths(reverse, reversePaths, nowNs); installingEntries.add(reverse, nowNs); }
     }
 
     @Override

@@ -62,8 +62,8 @@ public final class PlannedCommits {
     /** Domains on {@code brokenPaths} must have reported them failed, here and in {@link #recordCommit}. */
     public void refuseFlow(Flow flow, List<Path> brokenPaths, Refusal refusal, long nowNs) {
         markBroken(flow, brokenPaths, nowNs);
-        context.timeline.recordPhase(flow, RerouteTimeline.Phase.REFUSED, nowNs);
-        context.log.publishState(flow, FlowState.REFUSED, refusal);
+        context.timeline.recordPhase(flow.owner, RerouteTimeline.Phase.REFUSED, nowNs);
+        context.log.publishState(flow.owner, FlowState.REFUSED, refusal);
     }
 
     /** Records the commit of the flow's next epoch, which its ingress may have had since {@code sentNs}. */
@@ -81,7 +81,7 @@ public final class PlannedCommits {
         }
         FlowTask.of(flow).keptPaths = keptPaths;
         paths.beginCommit(flow, revision, created);
-        context.log.markDirty(flow);
+        context.log.markDirty(flow.owner);
     }
 
     /** Restores a commit that only a plan's records have. */
@@ -114,7 +114,7 @@ public final class PlannedCommits {
         for (Path path : brokenPaths) {
             if (path.getState() == PathState.LIVE) {
                 paths.markBroken(path);
-                failures.onPathLost(flow, nowNs);
+                failures.onPathLost(flow.owner, nowNs);
             }
         }
     }
