@@ -31,4 +31,5 @@ Paths return one at a time: a search over the links of both could cross from one
 
 A wrong guess was that a member of a diversity group could simply avoid the other members again. In 2 of 40 seeds that
 refused its own old path. The rule depends on the order of placement, since only a flow's own endpoint switches are
-exempt. A returning path now avoids only the paths that were placed since its loss.
+exempt. Avoiding only the paths with a newer version still failed 1 of 800 seeds, in which two members returned.
+A flow now logs which pairs of paths have existed together.

@@ -30,9 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A pinned flow returns to its own paths when they are repaired, and never takes any other. */
 class PinnedFlowTest {
-    static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 40));
-    }
+    /** In seed 578, two members of a diversity group lose a path each. */
+static LongStream listSeeds() { return LongStream.concat(LongStream.of(578), LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 40))); }
 
     /** The flows are placed during a drain, so that a new search would find shorter paths. */
     @ParameterizedTest

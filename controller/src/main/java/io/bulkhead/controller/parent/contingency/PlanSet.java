@@ -177,7 +177,7 @@ final class PlanSet implements RouteTable.Listener {
         Risk missing = null;
         // The lower threshold keeps a plan from coming and going with a few flows.
         for (RiskRanking.RankedRisk ranked :
-                Iterables.limit(ranking.listRisks(minFlowCount - minFlowCount / 4), MAX_PLAN_COUNT)) {
+                Iterables.limit(ranking.listCandidates(minFlowCount - minFlowCount / 4), MAX_PLAN_COUNT)) {
             Plan plan = unselectedPlans.get(ranked.risk());
             if (ranked.flowCount() > budget || (plan == null && ranked.flowCount() < minFlowCount)) {
                 continue;

@@ -71,8 +71,12 @@ final class RiskRanking {
         }
     }
 
-    /** Returns the risks of at least {@code minFlowCount} flows, the largest first. */
-    List<RankedRisk> listRisks(int minFlowCount) {
+    /** As {@link #listRisks}. The interior risks of one domain get at most one entry for each direction of a flow. */
+List<RankedRisk> listCandidates(int minFlowCount) {
+return listRisks(minFlowCount, parent.children().getAll().stream().mapToInt(child -> child.ingressFlows.size()).sum()); }
+
+/** Returns the risks of at least {@code minFlowCount} flows, the largest first. */
+List<RankedRisk> listRisks(int minFlowCount, int maxCountPerDomain) {
         applyPendingRisks();
         List<RankedRisk> risks = new ArrayList<>();
         RiskLoads loads = parent.routes().getRiskLoads();
@@ -92,14 +96,13 @@ final class RiskRanking {
             }
         }
         interiorRisks.forEach((domain, reported) -> {
-            // A risk counts for at most the flows that cross its domain, and all of them for one entry for each flow.
-            int remainingCount = countFlows(parent);
+            // A risk counts for at most the flows that cross its domain.
+int remainingCount = maxCountPerDomain;
             long maxFlowCount = domainPathCounts[domain]
                     + (long) parent.children().getChild(domain).ingressFlows.size();
             for (InteriorRisk risk : reported) {
                 int flowCount =
-                        (int) Longs.min(Integer.toUnsignedLong(risk.getFlowCount()), maxFlowCount, remainingCount);
-                if (flowCount >= minFlowCount) {
+                        (int) Longs.min(Integer.toUnsignedLong(risk.getFlowCount()), maxFlowCount, maxCountPerDomain); if (flowCount >= minFlowCount && flowCount <= remainingCount) {
                     remainingCount -= flowCount;
                     risks.add(new RankedRisk(
                             Risk.newBuilder()

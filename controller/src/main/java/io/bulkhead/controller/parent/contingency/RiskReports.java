@@ -39,7 +39,7 @@ public final class RiskReports {
     /** Returns the risks that carry a path, the largest first. */
     public ContingencyList listContingencies() {
         ContingencyList.Builder list = ContingencyList.newBuilder();
-        for (RiskRanking.RankedRisk ranked : plans.ranking.listRisks(1)) {
+        for (RiskRanking.RankedRisk ranked : plans.ranking.listRisks(1, Integer.MAX_VALUE)) {
             Contingency.Builder contingency =
                     list.addContingenciesBuilder().setRisk(ranked.risk()).setPathCount(ranked.flowCount());
             PlanBuilder builder = findBuilder(ranked.risk());

@@ -34,9 +34,7 @@ public final class DiversityGroup {
         return collectPaths().stream().anyMatch(path -> path.flow != flow && path.version > minVersion);
     }
 
-    long getNewestVersion() {
-        return collectPaths().stream().mapToLong(path -> path.version).max().orElse(0);
-    }
+    
 
     /** Returns the paths of all members but {@code flow}, and watches them for {@link #detectReleasedPath}. */
     List<GroupPath> collectPathsToAvoid(@Nullable Flow flow) {
@@ -55,7 +53,7 @@ public final class DiversityGroup {
     }
 
     /** Leaves out the paths from before a member joined: they were not placed for the group, and will be replaced. */
-    private List<Path> collectPaths() {
+    List<Path> collectPaths() {
         List<Path> paths = new ArrayList<>();
         for (Flow member : members) {
             for (Flow direction : member.getDirections()) {

@@ -1,12 +1,20 @@
 package io.bulkhead.controller.parent.state;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.RelatedPaths;
 import java.util.List;
 
 /** The paths that a pinned flow was placed on. It may return to those that it has lost, and take no other. */
 public final class PinnedPaths {
-    private PinnedPaths() {}
+    /** Each member has up to two paths in each direction. */
+private static final int MAX_PAIR_COUNT = 4 * 4 * DiversityGroup.MAX_MEMBER_COUNT;
+
+private PinnedPaths() {}
 
     /** Returns whether the flow may take only its pinned paths, unless an operator moves it. */
     public static boolean isPinned(Flow flow) {
@@ -25,29 +33,21 @@ public final class PinnedPaths {
         }
     }
 
-    /** Sets the version of the pinned record of {@code path} to that of the newest path in its diversity group. */
-    static void recordLoss(Path path) {
-        Flow flow = path.direction;
-        DiversityGroup group = flow.group;
-        if (group != null && !flow.pinnedPaths.isEmpty()) {
-            flow.pinnedPaths = flow.pinnedPaths.stream()
-                    .map(pinned -> path.hasSameLegs(pinned)
-                            ? pinned.toBuilder()
-                                    .setVersion(group.getNewestVersion())
-                                    .build()
-                            : pinned)
-                    .toList();
-        }
-    }
+    /** Remembers the paths of its diversity group that {@code path} existed beside. */
+static void recordLoss(Path path) {
+Flow flow = path.flow;
+if (flow.group != null && !flow.pinnedPaths.isEmpty()) {
+flow.groupPairIds = Stream.concat(flow.group.collectPaths().stream().filter(other -> other.flow != flow).map(other -> computePairId(path.getRecord(), other.getRecord())), flow.groupPairIds.stream()).distinct().limit(MAX_PAIR_COUNT).toList(); } }
 
-    /** Leaves out the group's paths that existed beside {@code lostPath}: it may cross the switch of a later member's endpoint. */
+private static long computePairId(PathRecord first, PathRecord second) {
+return Stream.of(first, second).mapToLong(path -> path.getFirstLegId() + path.getRoute().getLegIdsList().stream().mapToLong(Long::longValue).sum()).map(HashCommon::murmurHash3).sum(); }
+
+/** Leaves out the group's paths that existed beside {@code lostPath}: it may cross the switch of a later member's endpoint. */
     public static RelatedPaths getRelatedPaths(Flow flow, PathRecord lostPath) {
         RelatedPaths related = FlowRules.getRelatedPaths(flow);
-        return new RelatedPaths(
-                related.reversePaths(),
-                related.groupPaths().stream()
-                        .filter(path -> path.record().getVersion() > lostPath.getVersion())
-                        .toList());
+        Set<Long> pairIds = new HashSet<>();
+if (flow.group != null) { flow.group.members.forEach(member -> pairIds.addAll(member.groupPairIds)); }
+return new RelatedPaths(related.reversePaths(), related.groupPaths().stream().filter(path -> !pairIds.contains(computePairId(lostPath, path.record()))).toList());
     }
 
     /** Returns the live paths that every direction has. */

@@ -105,7 +105,7 @@ public final class PlannedCommits {
         for (Path path : brokenPaths) {
             if (path.getState() == PathState.BROKEN && path.route != null && path.route.isInUse()) {
                 paths.releasePath(path);
-                context.log.markDirty(flow);
+                context.log.markDirty(flow.owner);
             }
         }
     }
