@@ -42,7 +42,9 @@ class CutAssessmentTest {
     }
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 60));
+        return LongStream.concat(
+                LongStream.of(140, 654, 686, 1218),
+                LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 60)));
     }
 
     /** Capacity is ample, so that the order of the searches does not matter. Odd seeds have plans. */
@@ -125,16 +127,21 @@ class CutAssessmentTest {
     @Test
     void reportListsEachRiskWithItsPlan() {
         PlanFixture fixture = new PlanFixture(1, TestNetworks.WIDE_KBPS, TestNetworks.WIDE_KBPS, 1);
-        fixture.addFlow(fixture.createFlow("a")); fixture.addFlow(fixture.createFlow("f")); fixture.waitUntilPlanned();
+        fixture.addFlow(fixture.createFlow("a"));
+        fixture.addFlow(fixture.createFlow("f"));
+        fixture.waitUntilPlanned();
 
-List<Contingency> contingencies = new OperationsClient(fixture.simulation)
+        List<Contingency> contingencies = new OperationsClient(fixture.simulation)
                 .sendQuery(OperationQuery.newBuilder().setListContingencies(true))
                 .getContingencies()
                 .getContingenciesList();
 
         assertThat(contingencies)
                 .extracting(Contingency::getPathCount, Contingency::getPlanState, Contingency::getPlannedFlowCount)
-                .containsExactly(tuple(2, Contingency.PlanState.READY, 2), tuple(2, Contingency.PlanState.NONE, 0), tuple(2, Contingency.PlanState.NONE, 0));
+                .containsExactly(
+                        tuple(2, Contingency.PlanState.READY, 2),
+                        tuple(2, Contingency.PlanState.NONE, 0),
+                        tuple(2, Contingency.PlanState.NONE, 0));
     }
 
     @ParameterizedTest

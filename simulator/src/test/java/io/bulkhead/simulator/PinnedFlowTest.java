@@ -31,7 +31,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A pinned flow returns to its own paths when they are repaired, and never takes any other. */
 class PinnedFlowTest {
     /** In seed 578, two members of a diversity group lose a path each. */
-static LongStream listSeeds() { return LongStream.concat(LongStream.of(578), LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 40))); }
+    static LongStream listSeeds() {
+        return LongStream.concat(
+                LongStream.of(578), LongStream.rangeClosed(1, Long.getLong("bulkhead.operations.seeds", 40)));
+    }
 
     /** The flows are placed during a drain, so that a new search would find shorter paths. */
     @ParameterizedTest

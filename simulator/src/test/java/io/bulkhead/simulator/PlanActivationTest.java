@@ -1,22 +1,28 @@
 package io.bulkhead.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.PlanFixture.FLOW_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.Settings;
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Switch;
 import io.bulkhead.simulator.PlanFixture.Step;
+import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Operator;
+import io.bulkhead.simulator.runtime.Conditions;
+import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,7 +73,8 @@ class PlanActivationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "3, 18", "6, 36"}) void budgetLimitsTheEntries(int planBudget, int entryCount) {
+    @CsvSource({"0, 0", "3, 18", "6, 36"})
+    void budgetLimitsTheEntries(int planBudget, int entryCount) {
         PlanFixture fixture = new PlanFixture(1, 6 * FLOW_KBPS, 6 * FLOW_KBPS, planBudget);
         fixture.installPlannedFlows();
         assertThat(fixture.getParentMetric("plan_entries")).isBetween(entryCount * 3L / 4, (long) entryCount);
@@ -75,6 +82,32 @@ class PlanActivationTest {
         fixture.cutLinks("b");
 
         assertAllInstalled(fixture);
+    }
+
+    @Test
+    void detourOfALocalFlowSharesNoSrlgWithItsSurvivor() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 2);
+        Switch detour = builder.addDomain("b", 1).get(0);
+        String linkId = builder.addLink(switches.get(0), switches.get(1), 100, 2 * FLOW_KBPS, List.of());
+        builder.addLink(switches.get(0), switches.get(1), 200, 2 * FLOW_KBPS, List.of("duct"));
+        builder.addLink(switches.get(0), detour, 200, 2 * FLOW_KBPS, List.of());
+        builder.addLink(detour, switches.get(1), 200, 2 * FLOW_KBPS, List.of("duct"));
+        Scheduler scheduler = new Scheduler(1, null);
+        scheduler.setConditions(Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(20, 1)));
+        Simulation simulation = Simulation.start(scheduler, builder.build(), DomainWrapper.NONE);
+        FlowSpec flow = TestNetworks.createFlow(1, FLOW_KBPS).toBuilder()
+                .setDestination(getEndpointId("a", 1))
+                .addDiversity(Diversity.SRLG)
+                .build();
+        TestNetworks.installFlow(simulation, flow);
+        scheduler.runFor(5 * SECOND_NS);
+
+        simulation.fabric().setLinkCut(linkId, true, MILLISECOND_NS);
+        scheduler.runFor(SECOND_NS);
+        simulation.quiescence().waitUntilResolved();
+
+        assertThat(simulation.getOperator().findState(flow.getId())).isEqualTo(FlowState.REFUSED);
     }
 
     @Test

@@ -140,7 +140,8 @@ final class PlanFixture implements DomainWrapper {
     void installPlannedFlows() {
         for (String source : List.of("a", "f")) {
             addFlow(createFlow(source).setSource(getEndpointId(source, 0)));
-            addFlow(createFlow(source).setDestination(getEndpointId("e", 1)).setBidirectional(true)); addFlow(createFlow(source).addDiversity(Diversity.LINK).setBidirectional(source.equals("f")));
+            addFlow(createFlow(source).setDestination(getEndpointId("e", 1)).setBidirectional(true));
+            addFlow(createFlow(source).addDiversity(Diversity.LINK).setBidirectional(source.equals("f")));
         }
         waitUntilPlanned();
     }

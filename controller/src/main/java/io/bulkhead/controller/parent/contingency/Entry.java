@@ -56,12 +56,13 @@ final class Entry {
     Refusal refusal;
 
     /**
- * The entry of a bidirectional flow's other direction. The two are negotiated and invalidated together, and activated
- * separately. If only one is committed, the engine aligns the flow, as when an ingress rejects an ordinary commit.
- */
-@Nullable Entry opposite;
+     * The entry of a bidirectional flow's other direction. The two are negotiated and invalidated together, and activated
+     * separately. If only one is committed, the engine aligns the flow, as when an ingress rejects an ordinary commit.
+     */
+    @Nullable
+    Entry opposite;
 
-/** The same flow's entry in another plan. */
+    /** The same flow's entry in another plan. */
     @Nullable
     Entry next;
 
@@ -88,9 +89,11 @@ final class Entry {
                 && !flow.getSpec().getPinned();
     }
 
-    boolean isCurrent() { return isDirectionCurrent() && (opposite == null || opposite.isDirectionCurrent()); }
+    boolean isCurrent() {
+        return isDirectionCurrent() && (opposite == null || opposite.isDirectionCurrent());
+    }
 
-private boolean isDirectionCurrent() {
+    private boolean isDirectionCurrent() {
         return flow.getEpoch() == epoch
                 && flow.getRevision() == revision
                 && !flow.isDeleteRequested()
@@ -134,9 +137,13 @@ private boolean isDirectionCurrent() {
     }
 
     /** Both directions have the same versions. */
-long getRecordKey() { return flow.isReverse() ? -newPaths.get(0).getVersion() : newPaths.get(0).getVersion(); }
+    long getRecordKey() {
+        return flow.isReverse()
+                ? -newPaths.get(0).getVersion()
+                : newPaths.get(0).getVersion();
+    }
 
-PlanEntryRecord createRecord() {
+    PlanEntryRecord createRecord() {
         return PlanEntryRecord.newBuilder()
                 .setPlan(plan.id)
                 .setSlot(slot)

@@ -1,7 +1,5 @@
 package io.bulkhead.controller.parent.contingency;
 
-import java.util.Objects;
-
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
@@ -21,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -73,10 +72,16 @@ final class Plan {
                 firstWitnesses != 0 && lastWitnesses != 0 ? paths : List.of(paths.get(firstWitnesses != 0 ? 0 : 1)));
         entry.witnesses = overlay.isTrial ? 0 : witnesses;
         index.addEntry(entry);
-if (flow.getReverse() != null && !overlay.isTrial) {
-entry.opposite = entries.addEntry(this, flow.getReverse(), entry.brokenPaths.stream().map(path -> Objects.requireNonNull(findReversedPath(path))).toList());
-entry.opposite.opposite = entry;
-entry.opposite.brokenPaths.forEach(path -> chargeOldPath(path, -1)); }
+        if (flow.getReverse() != null && !overlay.isTrial) {
+            entry.opposite = entries.addEntry(
+                    this,
+                    flow.getReverse(),
+                    entry.brokenPaths.stream()
+                            .map(path -> Objects.requireNonNull(findReversedPath(path)))
+                            .toList());
+            entry.opposite.opposite = entry;
+            entry.opposite.brokenPaths.forEach(path -> chargeOldPath(path, -1));
+        }
         entry.brokenPaths.forEach(path -> chargeOldPath(path, -1));
         return entry;
     }
@@ -141,7 +146,14 @@ entry.opposite.brokenPaths.forEach(path -> chargeOldPath(path, -1)); }
         List<PathRecord> paths = new ArrayList<>(agreedPaths.size());
         List<Route> routes = new ArrayList<>(agreedPaths.size());
         for (PathRecord agreed : agreedPaths) {
-            PathRecord.Builder path = agreed.toBuilder().setVersion(entry.flow.isReverse() ? Objects.requireNonNull(entry.opposite).newPaths.get(paths.size()).getVersion() : parent.counters().issueVersion());
+            PathRecord.Builder path = agreed.toBuilder()
+                    .setVersion(
+                            entry.flow.isReverse()
+                                    ? Objects.requireNonNull(entry.opposite)
+                                            .newPaths
+                                            .get(paths.size())
+                                            .getVersion()
+                                    : parent.counters().issueVersion());
             if (agreed.hasRoute()) {
                 Route route = commits.acquireRoute(
                         agreed.getRoute(), QueueClasses.fromPriority(entry.flow.getPriority()), nowNs);
@@ -198,7 +210,10 @@ entry.opposite.brokenPaths.forEach(path -> chargeOldPath(path, -1)); }
     void invalidateEntry(Entry entry) {
         if (entry.isLive()) {
             entries.markStale(entry);
-            staleEntries.add(entry); if (entry.opposite != null) { invalidateEntry(entry.opposite); }
+            staleEntries.add(entry);
+            if (entry.opposite != null) {
+                invalidateEntry(entry.opposite);
+            }
         }
     }
 
@@ -300,11 +315,12 @@ entry.opposite.brokenPaths.forEach(path -> chargeOldPath(path, -1)); }
         }
         entry.newRoutes.forEach(commits::releaseRoute);
         if (!entry.newPaths.isEmpty()) {
-            parent.batch()
-                    .delete(LogBatch.PLAN_ENTRY_TABLE, entry.getRecordKey());
+            parent.batch().delete(LogBatch.PLAN_ENTRY_TABLE, entry.getRecordKey());
         }
         entries.removeEntry(entry);
-        if (!entry.flow.isReverse()) { index.removeEntry(entry); }
+        if (!entry.flow.isReverse()) {
+            index.removeEntry(entry);
+        }
     }
 
     /** Ends the plan in the domains. It is gone once its stale entries are. */

@@ -190,7 +190,8 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         Entry planned = plannedEntries.apply(flow);
         if (planned != null && planned.state == Entry.State.READY && planned.refusal == null && planned.isCurrent()) {
             entry.keepsSurvivor = planned.keepsSurvivor;
-            plan.setTrialPaths(entry, planned.newPaths, planned.opposite == null ? List.of() : planned.opposite.newPaths);
+            plan.setTrialPaths(
+                    entry, planned.newPaths, planned.opposite == null ? List.of() : planned.opposite.newPaths);
             return false;
         }
         return !flow.getSpec().getPinned()
@@ -241,11 +242,13 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         BitSet avoidedLinks = new BitSet(0);
         avoidedLinks.set(0, parent.topology().getLinkCount(), attempt.staysInterior);
         Path survivor = attempt.entry.findSurvivor();
+        // Only its domain knows the shared SRLGs of a path that the domain placed.
+        boolean keepsSurvivor = survivor != null && (survivor.isPlacedHere() || attempt.staysInterior);
         Path credited = attempt.findCreditedPath();
         attempt.relatedPaths = isTrial ? plan.getRelatedPaths(attempt.entry) : RelatedPaths.NONE;
         Negotiation.Options options = new Negotiation.Options(
                 credited == null ? List.of() : List.of(credited.getRecord()),
-                survivor == null ? null : survivor.getRecord(),
+                survivor != null && keepsSurvivor ? survivor.getRecord() : null,
                 attempt.isSinglePath,
                 avoidedDomains,
                 avoidedLinks);
@@ -315,7 +318,14 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
             return;
         }
         plan.setPaths(attempt.entry, paths, nowNs);
-        installingEntries.add(attempt.entry, nowNs); Entry reverse = attempt.entry.opposite; if (reverse != null) { reverse.keepsSurvivor = attempt.entry.keepsSurvivor; reverse.refusal = attempt.entry.refusal; plan.setPaths(reverse, reversePaths, nowNs); installingEntries.add(reverse, nowNs); }
+        installingEntries.add(attempt.entry, nowNs);
+        Entry reverse = attempt.entry.opposite;
+        if (reverse != null) {
+            reverse.keepsSurvivor = attempt.entry.keepsSurvivor;
+            reverse.refusal = attempt.entry.refusal;
+            plan.setPaths(reverse, reversePaths, nowNs);
+            installingEntries.add(reverse, nowNs);
+        }
     }
 
     @Override

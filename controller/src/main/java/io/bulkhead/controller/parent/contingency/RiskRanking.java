@@ -72,11 +72,16 @@ final class RiskRanking {
     }
 
     /** As {@link #listRisks}. The interior risks of one domain get at most one entry for each direction of a flow. */
-List<RankedRisk> listCandidates(int minFlowCount) {
-return listRisks(minFlowCount, parent.children().getAll().stream().mapToInt(child -> child.ingressFlows.size()).sum()); }
+    List<RankedRisk> listCandidates(int minFlowCount) {
+        return listRisks(
+                minFlowCount,
+                parent.children().getAll().stream()
+                        .mapToInt(child -> child.ingressFlows.size())
+                        .sum());
+    }
 
-/** Returns the risks of at least {@code minFlowCount} flows, the largest first. */
-List<RankedRisk> listRisks(int minFlowCount, int maxCountPerDomain) {
+    /** Returns the risks of at least {@code minFlowCount} flows, the largest first. */
+    List<RankedRisk> listRisks(int minFlowCount, int maxCountPerDomain) {
         applyPendingRisks();
         List<RankedRisk> risks = new ArrayList<>();
         RiskLoads loads = parent.routes().getRiskLoads();
@@ -97,12 +102,13 @@ List<RankedRisk> listRisks(int minFlowCount, int maxCountPerDomain) {
         }
         interiorRisks.forEach((domain, reported) -> {
             // A risk counts for at most the flows that cross its domain.
-int remainingCount = maxCountPerDomain;
+            int remainingCount = maxCountPerDomain;
             long maxFlowCount = domainPathCounts[domain]
                     + (long) parent.children().getChild(domain).ingressFlows.size();
             for (InteriorRisk risk : reported) {
                 int flowCount =
-                        (int) Longs.min(Integer.toUnsignedLong(risk.getFlowCount()), maxFlowCount, maxCountPerDomain); if (flowCount >= minFlowCount && flowCount <= remainingCount) {
+                        (int) Longs.min(Integer.toUnsignedLong(risk.getFlowCount()), maxFlowCount, maxCountPerDomain);
+                if (flowCount >= minFlowCount && flowCount <= remainingCount) {
                     remainingCount -= flowCount;
                     risks.add(new RankedRisk(
                             Risk.newBuilder()

@@ -34,8 +34,6 @@ public final class DiversityGroup {
         return collectPaths().stream().anyMatch(path -> path.flow != flow && path.version > minVersion);
     }
 
-    
-
     /** Returns the paths of all members but {@code flow}, and watches them for {@link #detectReleasedPath}. */
     List<GroupPath> collectPathsToAvoid(@Nullable Flow flow) {
         List<Path> paths = collectPaths();

@@ -52,7 +52,8 @@ public final class Flow {
     // The paths.
     final List<Path> heldPaths = new ArrayList<>(2);
     List<Path> livePaths = List.of();
-    List<PathRecord> pinnedPaths = List.of(); List<Long> groupPairIds = List.of();
+    List<PathRecord> pinnedPaths = List.of();
+    List<Long> groupPairIds = List.of();
     long pathsRevision;
     IngressState ingressState = IngressState.SETTLED;
     long epoch;

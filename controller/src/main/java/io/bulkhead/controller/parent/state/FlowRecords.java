@@ -30,7 +30,8 @@ public final class FlowRecords {
         if (flow.pinnedPaths.size() > flow.livePaths.size() && !flow.isDeleteRequested) {
             record.addAllPinnedPaths(flow.pinnedPaths);
         }
-        flow.groupPairIds.forEach(record::addGroupPairIds); if (flow.refusal != null) {
+        flow.groupPairIds.forEach(record::addGroupPairIds);
+        if (flow.refusal != null) {
             record.setRefusal(flow.refusal);
         }
         if (flow.health != null) {
@@ -88,7 +89,8 @@ public final class FlowRecords {
         flow.groupRevision = record.getGroupRevision();
         paths.restorePaths(flow, record, nowNs);
         flow.pinnedPaths = record.getPinnedPathsList();
-        flow.groupPairIds = List.copyOf(record.getGroupPairIdsList()); PinnedPaths.recordPlacement(flow);
+        flow.groupPairIds = List.copyOf(record.getGroupPairIdsList());
+        PinnedPaths.recordPlacement(flow);
         if (record.hasReverse()) {
             Flow reverse = new Flow(record.getReverse().getKey(), flow);
             paths.restorePaths(reverse, record.getReverse(), nowNs);

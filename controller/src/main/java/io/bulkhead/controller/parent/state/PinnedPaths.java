@@ -1,20 +1,19 @@
 package io.bulkhead.controller.parent.state;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.stream.Stream;
-
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.RelatedPaths;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The paths that a pinned flow was placed on. It may return to those that it has lost, and take no other. */
 public final class PinnedPaths {
     /** Each member has up to two paths in each direction. */
-private static final int MAX_PAIR_COUNT = 4 * 4 * DiversityGroup.MAX_MEMBER_COUNT;
+    private static final int MAX_PAIR_COUNT = 4 * 4 * DiversityGroup.MAX_MEMBER_COUNT;
 
-private PinnedPaths() {}
+    private PinnedPaths() {}
 
     /** Returns whether the flow may take only its pinned paths, unless an operator moves it. */
     public static boolean isPinned(Flow flow) {
@@ -34,20 +33,42 @@ private PinnedPaths() {}
     }
 
     /** Remembers the paths of its diversity group that {@code path} existed beside. */
-static void recordLoss(Path path) {
-Flow flow = path.flow;
-if (flow.group != null && !flow.pinnedPaths.isEmpty()) {
-flow.groupPairIds = Stream.concat(flow.group.collectPaths().stream().filter(other -> other.flow != flow).map(other -> computePairId(path.getRecord(), other.getRecord())), flow.groupPairIds.stream()).distinct().limit(MAX_PAIR_COUNT).toList(); } }
+    static void recordLoss(Path path) {
+        Flow flow = path.flow;
+        if (flow.group != null && !flow.pinnedPaths.isEmpty()) {
+            flow.groupPairIds = Stream.concat(
+                            flow.group.collectPaths().stream()
+                                    .filter(other -> other.flow != flow)
+                                    .map(other -> computePairId(path.getRecord(), other.getRecord())),
+                            flow.groupPairIds.stream())
+                    .distinct()
+                    .limit(MAX_PAIR_COUNT)
+                    .toList();
+        }
+    }
 
-private static long computePairId(PathRecord first, PathRecord second) {
-return Stream.of(first, second).mapToLong(path -> path.getFirstLegId() + path.getRoute().getLegIdsList().stream().mapToLong(Long::longValue).sum()).map(HashCommon::murmurHash3).sum(); }
+    private static long computePairId(PathRecord first, PathRecord second) {
+        return Stream.of(first, second)
+                .mapToLong(path -> path.getFirstLegId()
+                        + path.getRoute().getLegIdsList().stream()
+                                .mapToLong(Long::longValue)
+                                .sum())
+                .map(HashCommon::murmurHash3)
+                .sum();
+    }
 
-/** Leaves out the group's paths that existed beside {@code lostPath}: it may cross the switch of a later member's endpoint. */
+    /** Leaves out the group's paths that existed beside {@code lostPath}: it may cross the switch of a later member's endpoint. */
     public static RelatedPaths getRelatedPaths(Flow flow, PathRecord lostPath) {
         RelatedPaths related = FlowRules.getRelatedPaths(flow);
         Set<Long> pairIds = new HashSet<>();
-if (flow.group != null) { flow.group.members.forEach(member -> pairIds.addAll(member.groupPairIds)); }
-return new RelatedPaths(related.reversePaths(), related.groupPaths().stream().filter(path -> !pairIds.contains(computePairId(lostPath, path.record()))).toList());
+        if (flow.group != null) {
+            flow.group.members.forEach(member -> pairIds.addAll(member.groupPairIds));
+        }
+        return new RelatedPaths(
+                related.reversePaths(),
+                related.groupPaths().stream()
+                        .filter(path -> !pairIds.contains(computePairId(lostPath, path.record())))
+                        .toList());
     }
 
     /** Returns the live paths that every direction has. */
