@@ -20,6 +20,7 @@ final class InheritedLosses {
     private final RegionContext context;
     private final InheritedRoutes routes;
     private final LossAttribution attribution;
+    private final CulpritSets culpritSets;
 
     /** By child: the losses of this window that it could have caused or invented. */
     private final int[] lossCounts;
@@ -32,7 +33,9 @@ final class InheritedLosses {
     /** The losses of this window on routes that delivered nothing, less the others. */
     private int totalLossBalance;
 
-    InheritedLosses(RegionContext context, InheritedRoutes routes, LossAttribution attribution) {
+    InheritedLosses(
+            RegionContext context, InheritedRoutes routes, LossAttribution attribution, CulpritSets culpritSets) {
+        this.culpritSets = culpritSets;
         this.context = context;
         this.routes = routes;
         this.attribution = attribution;
@@ -54,13 +57,13 @@ final class InheritedLosses {
     }
 
     /** Returns the index in {@code route.domains} of the first that missed the packets, or -1. */
-    private static int findObserverIndex(Route route, LossNotice notice) {
+    private int findObserverIndex(Route route, LossNotice notice) {
         if (route.getSilentObserverIndex() > 0) {
             return route.getSilentObserverIndex();
         }
         for (int index = 0; notice.hasObserverPort() && index < route.links.length; index++) {
             if (route.getPort(index) == notice.getObserverPort()) {
-                return index + 1;
+                return ObservationRelay.findCountingIndex(context, route, index + 1);
             }
         }
         return -1;
@@ -105,6 +108,11 @@ final class InheritedLosses {
                         || context.trust().isSuspect(child.number)
                         || context.trust().getExcludedDomains().get(child.number))
                 .toList();
+        if (culprits.size() > 1
+                && totalLossBalance > 0
+                && culprits.stream().allMatch(child -> child.getSession() != null && !child.isRegion)) {
+            culpritSets.addSet(culprits.stream().map(child -> child.number).toList(), nowNs);
+        }
         String detail = "the group above saw " + maxCount + " routes through it lose packets";
         for (Child child : known.isEmpty() ? culprits : known) {
             if (child.getSession() != null) {

@@ -165,25 +165,37 @@ final class ObservationRelay {
     private int findReportedPort(Route route, int exit) {
         if (route.links.length == 0 || route.links[0] != exit) {
             int index = route.findLinkIndex(exit ^ 1);
-            if (index < 0 || (!isTrusted(route.domains[index + 1]) && hasNextChild(route, index + 1))) {
-                return Route.NO_PORT;
+            int entryIndex = index;
+            while (entryIndex >= 0 && !topology.isOuterLink(route.getPort(entryIndex))) {
+                entryIndex--;
             }
-            while (index > 0 && !topology.isOuterLink(route.getPort(index)) && !isTrusted(route.domains[index])) {
-                index--;
-            }
-            return topology.isOuterLink(route.getPort(index)) ? route.getPort(index) : Route.NO_PORT;
+            return entryIndex >= 0 && findCountingIndex(context, route, entryIndex + 1) == index + 1
+                    ? route.getPort(entryIndex)
+                    : Route.NO_PORT;
         }
         int outsideIndex = route.findDomainIndex(topology.getOutsideDomain());
         return outsideIndex < 0 ? Route.NO_PORT : route.getPort(outsideIndex - 1);
     }
 
-    private boolean isTrusted(int domain) {
+    /** Returns the index in {@code route.domains} of the child that counts for the leg which begins at {@code firstIndex}. */
+    static int findCountingIndex(RegionContext context, Route route, int firstIndex) {
+        int index = firstIndex;
+        while (route.domains[index] != context.topology().getOutsideDomain()
+                && !isTrusted(context, route.domains[index])
+                && hasNextChild(context, route, index)) {
+            index++;
+        }
+        return index;
+    }
+
+    private static boolean isTrusted(RegionContext context, int domain) {
         return context.children().findSession(domain) != null
                 && !context.trust().isSuspect(domain)
                 && !context.trust().getExcludedDomains().get(domain);
     }
 
-    private boolean hasNextChild(Route route, int domainIndex) {
-        return domainIndex < route.links.length && route.domains[domainIndex + 1] != topology.getOutsideDomain();
+    private static boolean hasNextChild(RegionContext context, Route route, int domainIndex) {
+        return domainIndex < route.links.length
+                && route.domains[domainIndex + 1] != context.topology().getOutsideDomain();
     }
 }

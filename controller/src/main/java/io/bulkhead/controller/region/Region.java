@@ -81,10 +81,11 @@ public final class Region implements Uplink.Child {
 
         this.context = context;
         holds = new RegionHolds(context, legs);
-        planner = new RegionPlanner(context, legs, holds, report);
+        CulpritSets culpritSets = new CulpritSets();
+        planner = new RegionPlanner(context, legs, holds, report, culpritSets);
         routes = new InheritedRoutes(context, store, legs, report);
         flows = new InheritedFlows(context, routes, planner, report);
-        losses = new InheritedLosses(context, routes, attribution);
+        losses = new InheritedLosses(context, routes, attribution, culpritSets);
         relay = new ObservationRelay(context, routes, monitor, report);
         impairments = new ImpairmentRelay(context, report);
         context.routes().addListener(impairments);

@@ -13,6 +13,7 @@ import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
+import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.RegionNegotiation;
 import io.bulkhead.routing.RegionRequest;
 import io.bulkhead.routing.Step;
@@ -107,6 +108,7 @@ final class RegionPlanner {
     private final RegionHolds holds;
     private final UpwardReport report;
     private final BlockedLinks blockedLinks;
+    private final CulpritSets culpritSets;
     private final Long2ObjectMap<Request> requests = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Request> requestsByReverseKey = new Long2ObjectOpenHashMap<>();
     private final ArrayDeque<Request> unstartedRequests = new ArrayDeque<>();
@@ -120,7 +122,9 @@ final class RegionPlanner {
     private long checkedNs;
     private int runningSearchCount;
 
-    RegionPlanner(RegionContext context, RegionLegs legs, RegionHolds holds, UpwardReport report) {
+    RegionPlanner(
+            RegionContext context, RegionLegs legs, RegionHolds holds, UpwardReport report, CulpritSets culpritSets) {
+        this.culpritSets = culpritSets;
         this.context = context;
         this.legs = legs;
         this.holds = holds;
@@ -370,6 +374,14 @@ final class RegionPlanner {
             request.negotiation = null;
             return;
         }
+        List<Integer> culprits = culpritSets.findCrossedSet(
+                domain -> ask.domains().get(domain) && !request.resolved.hasEndpointIn(domain), nowNs);
+        if (!culprits.isEmpty()) {
+            Objects.requireNonNull(request.negotiation).dropDomain(selectAvoidable(culprits, ask));
+            holdLinks(request, IntArrays.EMPTY_ARRAY);
+            queueSearch(request);
+            return;
+        }
         boolean isDryRun = request.reserve.getDryRun();
         if (!isDryRun && !holdLinks(request, ask.directedLinks())) {
             queueSearch(request);
@@ -385,6 +397,18 @@ final class RegionPlanner {
                 .setExcludesImpairedLinks(request.reserve.getExcludesImpairedLinks());
         request.round = context.rounds()
                 .beginRound(template, ask.requests(), (round, lastDomain) -> onAnswered(request, round), nowNs);
+    }
+
+    /** Prefers a domain in the middle of a leg, since the parent has chosen the ports at its ends. */
+    private int selectAvoidable(List<Integer> domains, Step.Ask ask) {
+        BoundaryTopology topology = context.topology();
+        return domains.stream()
+                .filter(domain -> Arrays.stream(ask.directedLinks())
+                                .filter(link -> topology.findExit(domain, link >> 1) >= 0)
+                                .count()
+                        > 1)
+                .findFirst()
+                .orElse(domains.get(0));
     }
 
     /** Returns false, and keeps the earlier links, if {@code links} no longer have room. */

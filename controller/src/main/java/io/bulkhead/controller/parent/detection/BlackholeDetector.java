@@ -211,12 +211,15 @@ final class BlackholeDetector implements RouteChecks.Listener {
         }
     }
 
+    /** Each of a region's own ports may lead to another neighbour, so all but the first get numbers of their own. */
     private BitSet findNeighbours(int domain) {
         BitSet neighbours = new BitSet();
         for (int link = 0; link < topology.getLinkCount(); link++) {
             int exit = topology.findExit(domain, link);
             if (exit >= 0) {
-                neighbours.set(topology.getToDomain(exit));
+                int neighbour = topology.getToDomain(exit);
+                boolean isFurtherOuterPort = neighbour == topology.getOutsideDomain() && neighbours.get(neighbour);
+                neighbours.set(isFurtherOuterPort ? topology.getDomainCount() + link : neighbour);
             }
         }
         return neighbours;
