@@ -123,7 +123,7 @@ class PlanContainmentTest {
         neighbours.forEach(id -> chains.addAll(List.of("200 " + id + " x", "200 " + id + " h")));
         ChainFixture fixture = createFixture(8, chains.toArray(String[]::new));
         neighbours.forEach(id -> fixture.putFlow(fixture.createFlow(id, "x"), 0));
-        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e").setBidirectional(true), 10_000);
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e").setDiversityGroup("unplanned"), 10_000);
         editPlanReports(fixture.liar.getScript("x"), PlanReport.Builder::clearReady);
         List<String> remaining = new ArrayList<>(neighbours);
         fixture.liar.getScript("x").commandFilter = commands -> {

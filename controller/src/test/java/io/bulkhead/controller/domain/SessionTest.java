@@ -159,6 +159,20 @@ class SessionTest {
     }
 
     @Test
+    void renewsTokenAfterFlapWithinOneStep() {
+        long firstToken = domain.getPortStatus(EAST).getSentToken();
+
+        domain.dataPlane.getListener().onPortStatus(LAST_SWITCH, EAST, false);
+        domain.dataPlane.getListener().onPortStatus(LAST_SWITCH, EAST, true);
+        domain.settle();
+
+        assertThat(domain.getPortStatus(EAST).getDown()).isFalse();
+        assertThat(domain.getPortStatus(EAST).getSentToken()).isZero();
+        domain.runFor(Damper.INITIAL_DELAY_NS);
+        assertThat(domain.getPortStatus(EAST).getSentToken()).isNotIn(0L, firstToken);
+    }
+
+    @Test
     void limitsRateOfNeighbourFramesAndOfTokenReports() {
         int reportCount = domain.getReports().size();
         domain.dataPlane.getListener().onNeighbourMessage(EAST, new byte[] {-1});
