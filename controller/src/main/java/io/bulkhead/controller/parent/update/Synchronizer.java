@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,7 @@ final class Synchronizer {
         } else if (isMissing) {
             // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
             failures.failRoute(route, nowNs);
-        } else if (!expected.equals(actual)) {
+        } else if (!Objects.equals(expected, actual)) {
             session.getOutbox().addHops(expected);
         }
     }
