@@ -6,11 +6,17 @@ import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.RewritingHandler;
+import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.simulator.PlanFixture.Step;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Operator;
@@ -108,6 +114,59 @@ class PlanActivationTest {
         simulation.quiescence().waitUntilResolved();
 
         assertThat(simulation.getOperator().findState(flow.getId())).isEqualTo(FlowState.REFUSED);
+    }
+
+    /** Domain b reports the route that fills a-b just before the risk whose plan needs that link. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void routeThatFailedJustBeforeIsShutBeforeGo(int seed) {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> a = builder.addDomain("a", 1);
+        List<Switch> b = builder.addDomain("b", 3);
+        List<String> cutLinkIds = List.of(
+                builder.addLink(b.get(0), b.get(1), 100, 9 * FLOW_KBPS, List.of("duct")),
+                builder.addLink(b.get(0), b.get(2), 100, 9 * FLOW_KBPS, List.of("duct")));
+        builder.addLink(a.get(0), b.get(0), 100, FLOW_KBPS, List.of());
+        builder.addLink(b.get(2), a.get(0), 900, FLOW_KBPS, List.of());
+        Scheduler scheduler = new Scheduler(seed, null);
+        scheduler.setConditions(Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(20, 1)));
+        Simulation simulation = Simulation.start(scheduler, builder.build(), new DomainWrapper() {
+            @Override
+            public PeerHandler<ParentMessage, ChildMessage> wrapParentHandler(
+                    String domainId, PeerHandler<ParentMessage, ChildMessage> handler) {
+                return new RewritingHandler<>(
+                        handler,
+                        (message, receiver) -> receiver.accept(message),
+                        PlanActivationTest::sendPlanReportsLast);
+            }
+        });
+        FlowSpec entering = TestNetworks.createFlow(1, FLOW_KBPS).toBuilder()
+                .setDestination(getEndpointId("b", 1))
+                .build();
+        FlowSpec local = TestNetworks.createFlow(2, FLOW_KBPS).toBuilder()
+                .setSource(getEndpointId("b", 2))
+                .setDestination(getEndpointId("b", 0))
+                .build();
+        TestNetworks.installFlow(simulation, entering);
+        TestNetworks.installFlow(simulation, local);
+        scheduler.runFor(5 * SECOND_NS);
+
+        cutLinkIds.forEach(id -> simulation.fabric().setLinkCut(id, true, 0));
+        scheduler.runFor(SECOND_NS);
+
+        assertThat(simulation.cluster().getGroup(Network.PARENT_GROUP).collectMetrics())
+                .containsEntry("bulkhead_plan_commits_total", 1.0);
+        assertThat(simulation.getOperator().findState(local.getId())).isEqualTo(FlowState.INSTALLED);
+    }
+
+    private static void sendPlanReportsLast(ChildMessage message, Connection<ChildMessage> connection) {
+        if (message.getReport().getFailedRoutesCount() > 0
+                && message.getReport().getPlansCount() > 0) {
+            connection.send(message.toBuilder()
+                    .setReport(message.getReport().toBuilder().clearPlans())
+                    .build());
+        }
+        connection.send(message);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -27,13 +28,20 @@ final class Admission {
 
     private final BoundaryTopology topology;
     private final EntryTable entries;
+    private final List<RecentFailures.Failure> earlierFailures;
 
     // By directed link.
     private final long[] residualsKbps;
     private final long[] freedKbps;
 
     /** The routes of {@code offeredLabels} keep their entries and their capacity. */
-    Admission(ParentContext parent, Plan plan, long failedWitnesses, IntSet offeredLabels) {
+    Admission(
+            ParentContext parent,
+            Plan plan,
+            long failedWitnesses,
+            IntSet offeredLabels,
+            List<RecentFailures.Failure> earlierFailures) {
+        this.earlierFailures = earlierFailures;
         topology = parent.topology();
         entries = plan.entries;
         triggeredSlots = entries.findTriggeredSlots(failedWitnesses);
@@ -41,6 +49,11 @@ final class Admission {
         residualsKbps = parent.ledger().copyResidualsKbps();
         freedKbps = new long[residualsKbps.length];
         freeBrokenPaths(failedWitnesses, offeredLabels);
+        for (RecentFailures.Failure failure : earlierFailures) {
+            for (int link : failure.route().links) {
+                freedKbps[link] += failure.rateKbps();
+            }
+        }
         candidates = (BitSet) triggeredSlots.clone();
         candidates.and(entries.committableSlots);
 
@@ -137,6 +150,14 @@ final class Admission {
                         .addRouteLabels(isShut ? -entries.labels.getInt(route) : entries.labels.getInt(route))
                         .addEntryPorts(link >> 1)
                         .addChangesKbps(changesKbps[route]);
+            }
+        }
+        for (RecentFailures.Failure failure : earlierFailures) {
+            for (int link : failure.route().links) {
+                builders[topology.getToDomain(link)]
+                        .addRouteLabels(-failure.route().label)
+                        .addEntryPorts(link >> 1)
+                        .addChangesKbps(-failure.rateKbps());
             }
         }
         for (int slot = admittedSlots.nextSetBit(0); slot >= 0; slot = admittedSlots.nextSetBit(slot + 1)) {

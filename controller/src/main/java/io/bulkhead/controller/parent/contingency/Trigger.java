@@ -39,6 +39,7 @@ final class Trigger {
     private final ParentContext parent;
     private final UpdateEngine engine;
     private final PlanSet plans;
+    private final RecentFailures recentFailures;
 
     /** By domain: how often its reports may suspend the engine. */
     private final TokenBucket[] suspensionLimits;
@@ -59,6 +60,7 @@ final class Trigger {
         this.parent = parent;
         this.engine = engine;
         this.plans = plans;
+        recentFailures = new RecentFailures(parent);
         suspensionLimits = new TokenBucket[parent.topology().getDomainCount()];
         Arrays.setAll(
                 suspensionLimits,
@@ -149,7 +151,8 @@ final class Trigger {
                         parent,
                         selected,
                         selected.overlay.getFailedWitnesses(),
-                        engine.plannedCommits.collectOfferedLabels());
+                        engine.plannedCommits.collectOfferedLabels(),
+                        recentFailures.listFailures());
         if (selected == null || admission == null || admission.admittedSlots.isEmpty()) {
             endSuspension(nowNs);
             return;
