@@ -1,5 +1,6 @@
 package io.bulkhead.attestation;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -33,6 +34,9 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     /** The replicas read about this many inputs a second, and the next session would wait behind them. */
     private static final long MAX_ABANDONED_INPUT_COUNT = 1_000;
 
+    /** Inputs are signed on the thread that also reads the outputs, which would wait behind a longer queue. */
+    private static final int MAX_WRITABLE_UNSIGNED_COUNT = 64;
+
     private final long generation;
     private final long number;
     private final ReplicaLinks links;
@@ -45,7 +49,8 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     private final Set<String> reportedReplicas = new HashSet<>();
 
     private final AtomicLong processedBytes = new AtomicLong();
-    private volatile long acknowledgedBytes;
+    private final AtomicInteger unsignedCount = new AtomicInteger();
+ private volatile long acknowledgedBytes;
     private volatile boolean isClosedByListener;
     private boolean hasEnded;
     private long sentCount;
@@ -72,13 +77,13 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     @Override
     public void send(O message) {
         if (!isClosedByListener) {
-            clientExecutor.execute(() -> sendInput(SessionInput.newBuilder().setMessage(message.toByteString())));
+            unsignedCount.incrementAndGet(); clientExecutor.execute(() -> { unsignedCount.decrementAndGet(); sendInput(SessionInput.newBuilder().setMessage(message.toByteString())); });
         }
     }
 
     @Override
     public boolean isWritable() {
-        return links.isWritable();
+        return links.isWritable() && unsignedCount.get() < MAX_WRITABLE_UNSIGNED_COUNT;
     }
 
     @Override

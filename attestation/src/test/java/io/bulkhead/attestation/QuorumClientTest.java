@@ -157,7 +157,20 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     }
 
     @Test
-    void acknowledgesLargeMessages() throws InvalidProtocolBufferException {
+    void isNotWritableWhileManyMessagesAwaitTheirSignature() {
+        List.of(first, second).forEach(replica -> replica.sendMessage(0, "a"));
+        Connection<StringValue> connection = Objects.requireNonNull(session);
+
+        for (int count = 0; count < 1_000; count++) {
+            connection.send(StringValue.of("flood"));
+        }
+
+        assertThat(connection.isWritable()).isFalse();
+        runTasks();
+        assertThat(connection.isWritable()).isTrue();
+    }
+
+    @Test void acknowledgesLargeMessages() throws InvalidProtocolBufferException {
         List.of(first, second).forEach(replica -> replica.sendMessage(0, "x".repeat(1 << 20)));
 
         assertThat(SessionInput.parseFrom(first.getLastInput().getBody()).getAcknowledgedBytes())

@@ -1,5 +1,14 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.FlowKey;
+import java.util.Objects;
+import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.model.Diversity;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +35,53 @@ class DeadlineEvasionTest {
         fixture.putFlow(FLOW, 2_000);
 
         assertThat(fixture.deliversPacket(FLOW)).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALL", "FALSE_ACK", "PORT_FLAP"})
+    void flowThatNeedsTheLiarIsRefusedAfterOneDeadline(Behavior behavior) {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
+        FlowSpec flow = FLOW.toBuilder().addExcludeDomains("c").build();
+        fixture.simulation.cluster().setLie("b", Optional.of(Lie.of(behavior)));
+
+        fixture.putFlow(flow, 950);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.PENDING);
+        fixture.runForMs(550);
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+
+        fixture.simulation.cluster().setLie("b", Optional.empty()); fixture.simulation.getOperator().releaseDomain("b"); fixture.runForMs(1_500);
+        assertThat(fixture.deliversPacket(flow)).isTrue();
+    }
+
+    @Test
+    void diverseFlowThatNeedsTheLiarGetsOnePathAfterOneDeadline() {
+        NetworkBuilder builder = new NetworkBuilder();
+        Switch source = builder.addDomain("a", 1).get(0);
+        Switch destination = builder.addDomain("e", 1).get(0);
+        for (String id : List.of("b", "c")) {
+            Switch transit = builder.addDomain(id, 1).get(0);
+            builder.addLink(source, transit, 500, 100_000, List.of());
+            builder.addLink(source, transit, 600, 100_000, List.of());
+            builder.addLink(transit, destination, 500, 100_000, List.of());
+        }
+        ContainmentFixture fixture = new ContainmentFixture(builder.build());
+        FlowSpec flow = FLOW.toBuilder()
+                
+                .setDestination(NetworkBuilder.getEndpointId("e", 0))
+                .addDiversity(Diversity.LINK)
+                .build();
+        fixture.installFlow(flow);
+        fixture.simulation.cluster().setLie("b", Optional.of(Lie.of(Behavior.STALL)));
+
+        Fabric fabric = fixture.simulation.fabric();
+        for (boolean isStandby : List.of(false, true)) {
+            Walk walk = Objects.requireNonNull(fabric.walkTables(FlowKey.of(flow), isStandby));
+            fabric.setLinkCut(walk.wires().get(0).link().id(), true, Scheduler.MILLISECOND_NS);
+        }
+        fixture.runForMs(1_500);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+        assertThat(fixture.deliversPacket(flow)).isTrue();
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.SetQuarantine;
+import org.junit.jupiter.api.Test;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -180,5 +183,25 @@ class LiarRecoveryTest {
 
         assertThat(flows).allMatch(flow -> fixture.getRecord(flow).getState() == FlowState.INSTALLED);
         assertThat(flows).allMatch(fixture::deliversPacket);
+    }
+
+    @Test
+    void releasedRegionDiscardsItsEvidenceButKeepsAnOperatorsQuarantine() {
+        ContainmentFixture fixture = createFixture(Liar.DOMAIN_IN_ROUTING_REGION, 200, 100_000);
+        fixture.compromiseDomain("c");
+        fixture.simulation.getOperator().sendRequest(
+                GatewayMessage.newBuilder().setSetQuarantine(SetQuarantine.newBuilder().setDomain("c").setQuarantined(true)), reply -> {});
+        startLie(fixture, "b", Behavior.PHANTOM_PORTS);
+        fixture.runForMs(500);
+        fixture.simulation.cluster().setLie("b", Optional.empty());
+        FlowSpec throughB = createFlow(1, "a", "e").toBuilder().addExcludeDomains("c").build();
+        FlowSpec throughC = createFlow(2, "a", "e").toBuilder().addExcludeDomains("b").build();
+        List.of(throughB, throughC).forEach(flow -> fixture.putFlow(flow, 1_000));
+        assertThat(fixture.getRecord(throughB).getState()).isEqualTo(FlowState.REFUSED);
+
+        releaseLiar(fixture, "all");
+
+        assertThat(fixture.deliversPacket(throughB)).isTrue();
+        assertThat(fixture.getRecord(throughC).getState()).isEqualTo(FlowState.REFUSED);
     }
 }

@@ -70,11 +70,11 @@ final class ActiveUpdates {
         endUpdate(update, Update.Phase.CANCELLED);
     }
 
-    /** Cancels an update that a fault has overtaken, and starts another: at once the first time, then later. */
+    /** Cancels an update that a fault has overtaken, and starts another: at once the first time, or after a long wait. */
     void restartUpdate(Update update, long nowNs) {
         cancelUpdate(update);
         FlowTask task = FlowTask.of(update.flow);
-        if (task.failedUpdateCount == 0) {
+        if (task.failedUpdateCount == 0 || nowNs - update.startNs >= context.settings.deadlineNs() / 2) {
             task.failedUpdateCount++;
             context.schedule.scheduleFlow(update.flow);
         } else {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import java.util.Arrays;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
@@ -10,7 +11,8 @@ import java.util.Comparator;
 
 /**
  * What the searches of one update leave out. The first avoids every last resort, and the last none. Those between avoid
- * one each, so that an honest domain which the flow cannot do without does not bring a liar back in.
+ * one each, so that an honest domain which the flow cannot do without does not bring a liar back in. The last is
+ * omitted if a domain has just used up its deadline.
  */
 final class Avoidance {
     private static final int MAX_SINGLE_COUNT = 3;
@@ -20,8 +22,16 @@ final class Avoidance {
     private final BitSet lastResorts;
     private final int[] singles;
 
+    /** The first of {@link #singles} with about the highest penalty. A domain that caused every failure is one of them. */
+    private final int culpritCount;
+
     /** It excludes a domain or link on evidence that will expire. */
     final boolean isTemporary;
+
+    private final boolean isCulpritOverdue;
+
+    /** A search that admitted every last resort would probably wait for one of them. */
+    final boolean hasLateLastResort;
 
     private int level;
 
@@ -33,9 +43,9 @@ final class Avoidance {
         if (task.history != null) {
             task.history.removeExpired(nowNs);
             task.history.removeExplained(parent.trust()::isSuspect);
-            task.history = task.history.isEmpty() ? null : task.history;
+            task.history = task.history.isEmpty() || task.history.isObsolete(parent.trust()) ? null : task.history;
         }
-        isTemporary = task.history != null
+        boolean hasExclusions = task.history != null
                 && task.history.addAvoided(
                         domain -> parent.children().getChild(domain).isRegion,
                         excludedDomains,
@@ -47,14 +57,24 @@ final class Avoidance {
         lastResorts.andNot(excludedDomains);
         lastResorts.clear(flow.source.getDomain());
         lastResorts.clear(flow.destination.getDomain());
-        singles = lastResorts.cardinality() < 2
-                ? IntArrays.EMPTY_ARRAY
-                : lastResorts.stream()
-                        .boxed()
-                        .sorted(Comparator.comparingInt(domain -> -FailureHistory.getPenalty(flow, domain)))
-                        .limit(MAX_SINGLE_COUNT)
-                        .mapToInt(Integer::intValue)
-                        .toArray();
+        int[] ranked = lastResorts.isEmpty() ? IntArrays.EMPTY_ARRAY : lastResorts.stream().boxed()
+                .sorted(Comparator.<Integer>comparingInt(domain -> -FailureHistory.getPenalty(flow, domain)).thenComparingDouble(domain -> -parent.children().getChild(domain).getImplicationScore(nowNs)))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        culpritCount = countCulprits(flow, ranked);
+        isCulpritOverdue = culpritCount > 0 && FailureHistory.isOverdue(flow, parent.children().getChild(ranked[0]), nowNs);
+        isTemporary = hasExclusions || isCulpritOverdue;
+        hasLateLastResort = culpritCount > 0 || (ranked.length > 0 && Arrays.stream(ranked).anyMatch(domain -> parent.trust().isSlow(domain, nowNs)));
+        singles = IntArrays.trim(ranked, isCulpritOverdue ? culpritCount : Math.max(MAX_SINGLE_COUNT, culpritCount));
+    }
+
+    private static int countCulprits(Flow flow, int[] ranked) {
+        int count = 0;
+        while (count < ranked.length && FailureHistory.getPenalty(flow, ranked[count]) >= Math.max(FailureHistory.LAST_RESORT_PENALTY,
+                FailureHistory.getPenalty(flow, ranked[0]) - FailureHistory.LAST_RESORT_PENALTY)) {
+            count++;
+        }
+        return count;
     }
 
     private void avoidImpairment(Path path) {
@@ -88,18 +108,28 @@ final class Avoidance {
         return avoided;
     }
 
-    /** Admits other last resorts, or returns false if the last search admitted all. */
+    /** Returns the domain with the highest penalty if the flow needs each of the possible culprits, or -1. */
+    int findUnavoidableCulprit() {
+        return culpritCount > 0 && level > Math.min(culpritCount, getLastAvoidingLevel()) ? singles[0] : -1;
+    }
+
+    /** Admits other last resorts, or returns false if no further search is allowed. */
     boolean widen() {
-        boolean canWiden = !admitsLastResorts();
-        level++;
+        boolean canWiden = !admitsLastResorts() && !(isCulpritOverdue && level == getLastAvoidingLevel());
+ level += canWiden ? 1 : 0;
         return canWiden;
     }
 
     void setAdmitsLastResorts(boolean admitsAll) {
-        level = admitsAll ? singles.length + 1 : 0;
+        level = admitsAll ? getLastAvoidingLevel() + 1 : 0;
     }
 
     private boolean admitsLastResorts() {
-        return level > singles.length || lastResorts.isEmpty();
+        return level > getLastAvoidingLevel() || lastResorts.isEmpty();
+    }
+
+    /** With one last resort, the first search is the one that avoids it alone. */
+    private int getLastAvoidingLevel() {
+        return lastResorts.cardinality() < 2 ? 0 : singles.length;
     }
 }

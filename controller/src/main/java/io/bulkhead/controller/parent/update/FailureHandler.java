@@ -61,7 +61,8 @@ public final class FailureHandler {
     }
 
     private void chargeDomains(Route route, int fromIndex, int toIndex, long nowNs) {
-        for (Path path : route.isInUse() ? route.paths : List.<Path>of()) {
+        if (route.isInUse() && !route.isVerified()) { implicateDomains(route, fromIndex, toIndex, nowNs); }
+for (Path path : route.isInUse() ? route.paths : List.<Path>of()) {
             if (nowNs - path.createdNs < YOUNG_PATH_NS || path.getState() == PathState.PREPARING) {
                 FlowTask task = FlowTask.of(path.flow);
                 task.failedUpdateCount++;
@@ -75,8 +76,15 @@ public final class FailureHandler {
         }
     }
 
+    private void implicateDomains(Route route, int fromIndex, int toIndex, long nowNs) {
+        for (int index = fromIndex; index <= toIndex; index++) {
+            context.children.getChild(route.domains[index]).recordImplication(nowNs);
+        }
+    }
+
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
     public void failLossyRoute(Route route, int fromIndex, int toIndex, long nowNs) {
+ implicateDomains(route, fromIndex, toIndex, nowNs);
         for (Path path : route.paths) {
             FailureHistory.blameDomains(path.flow, route, fromIndex, toIndex, nowNs);
             if (toIndex > 0) {

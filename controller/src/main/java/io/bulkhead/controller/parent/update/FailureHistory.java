@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
@@ -18,10 +20,14 @@ final class FailureHistory {
     private static final long DOMAIN_LIFETIME_NS = 5_000 * Timing.MS;
     private static final long LINK_LIFETIME_NS = 3_000 * Timing.MS;
 
+    /** A flow's next wait for an overdue domain would hold capacity that the other flows of the failure can use. */
+    private static final long OVERDUE_LIFETIME_NS = 1_000 * Timing.MS;
+
     // Penalties are in thousandths of a deadline.
     static final int DEADLINE_PENALTY = 1_000;
     static final int LAST_RESORT_PENALTY = DEADLINE_PENALTY / 4;
-    private static final int EXCLUDING_PENALTY = 2 * DEADLINE_PENALTY;
+    private static final int EXCLUDING_MULTIPLE = 2;
+ private static final int EXCLUDING_PENALTY = EXCLUDING_MULTIPLE * DEADLINE_PENALTY;
 
     /** A fiber cut can end two attempts through an honest domain, so only the third makes it a last resort. */
     private static final int MIN_INTERRUPTION_PENALTY = LAST_RESORT_PENALTY / 3 + 1;
@@ -30,6 +36,18 @@ final class FailureHistory {
 
     private final Int2ObjectMap<Penalty> penalties = new Int2ObjectArrayMap<>(2);
     private final Int2LongMap linkFailureTimesNs = new Int2LongArrayMap();
+
+    /** A region needs the first failures to find out which of its domains to avoid, so it has two deadlines. */
+    static int getAllowedPenalty(boolean isRegion) {
+        return (isRegion ? 2 : 1) * DEADLINE_PENALTY;
+    }
+
+    /** Returns whether {@code child} has just used up its time for the flow. */
+    static boolean isOverdue(Flow flow, Child child, long nowNs) {
+        FailureHistory history = FlowTask.of(flow).history;
+        Penalty penalty = history == null ? null : history.penalties.get(child.number);
+        return penalty != null && penalty.value() >= getAllowedPenalty(child.isRegion) && nowNs - penalty.atNs() < OVERDUE_LIFETIME_NS;
+    }
 
     /** Charges a whole deadline: the domain missed one, or may have lost packets. */
     static void blameDomain(Flow flow, int domain, long nowNs) {
@@ -86,6 +104,12 @@ final class FailureHistory {
         }
     }
 
+    /** An operator has released a domain since it failed, which excuses the neighbours and links that were blamed with it. */
+    boolean isObsolete(TrustRegistry trust) {
+        return penalties.int2ObjectEntrySet().stream()
+                .anyMatch(entry -> trust.getReleasedNs(entry.getIntKey()) >= entry.getValue().atNs());
+    }
+
     boolean isEmpty() {
         return penalties.isEmpty() && linkFailureTimesNs.isEmpty();
     }
@@ -96,8 +120,7 @@ final class FailureHistory {
         for (Int2ObjectMap.Entry<Penalty> entry : penalties.int2ObjectEntrySet()) {
             int domain = entry.getIntKey();
             int penalty = entry.getValue().value();
-            // A region needs the first failures to find out which of its domains to avoid.
-            if (penalty >= (isRegion.test(domain) ? 2 : 1) * EXCLUDING_PENALTY) {
+            if (penalty >= EXCLUDING_MULTIPLE * getAllowedPenalty(isRegion.test(domain))) {
                 excludedDomains.set(domain);
                 hasExcluded = true;
             } else if (penalty >= LAST_RESORT_PENALTY) {

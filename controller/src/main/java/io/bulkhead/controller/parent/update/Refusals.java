@@ -175,10 +175,24 @@ final class Refusals {
             if (nowNs - update.roundStartNs - congestionNs > context.settings.deadlineNs()) {
                 context.parent.trust().markSlow(domain, nowNs);
                 blameDomain(update, domain, "does not answer in time", nowNs);
-            } else {
-                updates.interruptUpdate(update, domain, nowNs);
-            }
+            } else { updates.interruptUpdate(update, domain, nowNs); } }
+        for (Update update : updates.findUpdates(candidate -> hasUsedUpDeadline(candidate, nowNs))) {
+            int domain = update.avoidance.findUnavoidableCulprit();
+            publishUnavailable(update.flow, children.getChild(domain), "completes no update in time");
+            updates.interruptUpdate(update, domain, nowNs);
+            // Without a backoff, since a diverse flow can now get a single path.
+            context.schedule.invalidateFlow(update.flow);
         }
+    }
+
+    /** A domain that has ended earlier attempts, and that the flow cannot avoid, has only the rest of its deadline. */
+    private boolean hasUsedUpDeadline(Update update, long nowNs) {
+        int domain = update.avoidance.findUnavoidableCulprit();
+        if (domain < 0 || !update.hasDomain(domain) || update.revision != update.flow.getRevision()) {
+            return false;
+        }
+        int remainingPenalty = FailureHistory.getAllowedPenalty(children.getChild(domain).isRegion) - FailureHistory.getPenalty(update.flow, domain);
+        return remainingPenalty > 0 && updates.computePenalty(nowNs - update.startNs) >= remainingPenalty;
     }
 
     /** A transit domain has one deadline for all its rounds, so answering just before each timeout gains it nothing. */

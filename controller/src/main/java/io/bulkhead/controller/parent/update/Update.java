@@ -107,7 +107,7 @@ final class Update extends Attempt {
     void setTrial(boolean isTrial) {
         isDryRun = isTrial;
         isSinglePath = isTrial && flow.isDisconnected();
-        avoidance.setAdmitsLastResorts(isTrial);
+        avoidance.setAdmitsLastResorts(isTrial && !avoidance.hasLateLastResort);
     }
 
     void addPenalty(int domain, int penalty) {
