@@ -1,6 +1,5 @@
 package io.bulkhead.attestation;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -16,6 +15,7 @@ import io.bulkhead.transport.Role;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +50,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
 
     private final AtomicLong processedBytes = new AtomicLong();
     private final AtomicInteger unsignedCount = new AtomicInteger();
- private volatile long acknowledgedBytes;
+    private volatile long acknowledgedBytes;
     private volatile boolean isClosedByListener;
     private boolean hasEnded;
     private long sentCount;
@@ -77,7 +77,11 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     @Override
     public void send(O message) {
         if (!isClosedByListener) {
-            unsignedCount.incrementAndGet(); clientExecutor.execute(() -> { unsignedCount.decrementAndGet(); sendInput(SessionInput.newBuilder().setMessage(message.toByteString())); });
+            unsignedCount.incrementAndGet();
+            clientExecutor.execute(() -> {
+                unsignedCount.decrementAndGet();
+                sendInput(SessionInput.newBuilder().setMessage(message.toByteString()));
+            });
         }
     }
 

@@ -170,7 +170,8 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
         assertThat(connection.isWritable()).isTrue();
     }
 
-    @Test void acknowledgesLargeMessages() throws InvalidProtocolBufferException {
+    @Test
+    void acknowledgesLargeMessages() throws InvalidProtocolBufferException {
         List.of(first, second).forEach(replica -> replica.sendMessage(0, "x".repeat(1 << 20)));
 
         assertThat(SessionInput.parseFrom(first.getLastInput().getBody()).getAcknowledgedBytes())

@@ -1,27 +1,28 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.simulator.network.Fabric;
-import io.bulkhead.simulator.network.FlowKey;
-import java.util.Objects;
-import io.bulkhead.simulator.runtime.Scheduler;
-import io.bulkhead.model.network.Switch;
-import io.bulkhead.simulator.network.Walk;
-import io.bulkhead.model.Diversity;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.adversary.Behavior;
 import io.bulkhead.adversary.Lie;
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.TrustState;
+import io.bulkhead.simulator.network.Fabric;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Domain b tells the lab's lies that stay just inside the parent's limits. */
 class DeadlineEvasionTest {
@@ -49,7 +50,9 @@ class DeadlineEvasionTest {
         fixture.runForMs(550);
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
 
-        fixture.simulation.cluster().setLie("b", Optional.empty()); fixture.simulation.getOperator().releaseDomain("b"); fixture.runForMs(1_500);
+        fixture.simulation.cluster().setLie("b", Optional.empty());
+        fixture.simulation.getOperator().releaseDomain("b");
+        fixture.runForMs(1_500);
         assertThat(fixture.deliversPacket(flow)).isTrue();
     }
 
@@ -66,7 +69,6 @@ class DeadlineEvasionTest {
         }
         ContainmentFixture fixture = new ContainmentFixture(builder.build());
         FlowSpec flow = FLOW.toBuilder()
-                
                 .setDestination(NetworkBuilder.getEndpointId("e", 0))
                 .addDiversity(Diversity.LINK)
                 .build();
@@ -82,6 +84,43 @@ class DeadlineEvasionTest {
 
         assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
         assertThat(fixture.deliversPacket(flow)).isTrue();
+    }
+
+    @Test
+    void failingUpdatesOfAFlowIntoTheLiarYieldTheirCapacity() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> source = builder.addDomain("a", 2);
+        List<Switch> destination = builder.addDomain("e", 2);
+        List<Switch> liar = builder.addDomain("b", 2);
+        builder.addLink(source.get(0), source.get(1), 100, 1_500, List.of());
+        builder.addLink(source.get(1), destination.get(0), 500, 100_000, List.of());
+        builder.addLink(destination.get(0), destination.get(1), 100, 100_000, List.of());
+        builder.addLink(source.get(1), liar.get(0), 500, 100_000, List.of());
+        builder.addLink(liar.get(0), liar.get(1), 100, 100_000, List.of());
+        builder.addLink(builder.addDomain("c", 1).get(0), liar.get(0), 500, 100_000, List.of());
+        ContainmentFixture fixture = new ContainmentFixture(builder.build());
+        fixture.simulation.cluster().setLie("b", Optional.of(Lie.of(Behavior.PORT_FLAP)));
+        fixture.putFlow(createFlow(3, "c", "b"), 300);
+        fixture.putFlow(createFlow(2, "a", "b"), 350);
+
+        fixture.putFlow(FLOW, 2_000);
+
+        assertThat(fixture.deliversPacket(FLOW)).isTrue();
+    }
+
+    @Test
+    void refusedFlowIsInstalledThroughASlowDomainThatItNeeds() {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
+        FlowSpec flow = FLOW.toBuilder().addExcludeDomains("c").build();
+        ScriptedLiar.Script script = fixture.compromiseDomain("b");
+        script.reportFilter = report -> {
+            fixture.scheduler.schedule(700 * Scheduler.MILLISECOND_NS, () -> script.sendReport(report.toBuilder()));
+            return Report.getDefaultInstance();
+        };
+
+        fixture.putFlow(flow, 8_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
     }
 
     @Test

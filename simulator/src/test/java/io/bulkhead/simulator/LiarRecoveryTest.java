@@ -1,8 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.protocol.GatewayMessage;
-import io.bulkhead.protocol.SetQuarantine;
-import org.junit.jupiter.api.Test;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -15,12 +12,15 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.model.network.Switch;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -189,13 +189,21 @@ class LiarRecoveryTest {
     void releasedRegionDiscardsItsEvidenceButKeepsAnOperatorsQuarantine() {
         ContainmentFixture fixture = createFixture(Liar.DOMAIN_IN_ROUTING_REGION, 200, 100_000);
         fixture.compromiseDomain("c");
-        fixture.simulation.getOperator().sendRequest(
-                GatewayMessage.newBuilder().setSetQuarantine(SetQuarantine.newBuilder().setDomain("c").setQuarantined(true)), reply -> {});
+        fixture.simulation
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder()
+                                .setSetQuarantine(SetQuarantine.newBuilder()
+                                        .setDomain("c")
+                                        .setQuarantined(true)),
+                        reply -> {});
         startLie(fixture, "b", Behavior.PHANTOM_PORTS);
         fixture.runForMs(500);
         fixture.simulation.cluster().setLie("b", Optional.empty());
-        FlowSpec throughB = createFlow(1, "a", "e").toBuilder().addExcludeDomains("c").build();
-        FlowSpec throughC = createFlow(2, "a", "e").toBuilder().addExcludeDomains("b").build();
+        FlowSpec throughB =
+                createFlow(1, "a", "e").toBuilder().addExcludeDomains("c").build();
+        FlowSpec throughC =
+                createFlow(2, "a", "e").toBuilder().addExcludeDomains("b").build();
         List.of(throughB, throughC).forEach(flow -> fixture.putFlow(flow, 1_000));
         assertThat(fixture.getRecord(throughB).getState()).isEqualTo(FlowState.REFUSED);
 

@@ -76,7 +76,11 @@ public final class Quarantines {
     }
 
     /** For a region that has been released: it may have told its children lies, ignored them, or blamed them for its faults. */
- public void resynchronizeChildren() { for (Child child : children.getAll()) { trust.discardEvidence(child.number); resynchronizeChild(child); }
+    public void resynchronizeChildren() {
+        for (Child child : children.getAll()) {
+            trust.discardEvidence(child.number);
+            resynchronizeChild(child);
+        }
     }
 
     /** What the child has claimed may be false or damped. A new session replaces all of it. */

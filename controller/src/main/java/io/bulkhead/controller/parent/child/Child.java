@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Child {
     private static final long IMPLICATION_DECAY_NS = 5_000 * Timing.MS;
 
- public final int number;
+    public final int number;
     public final String id;
     public final boolean isRegion;
 
@@ -45,8 +45,8 @@ public final class Child {
     private long maxHeapBytes;
     private long activationDelayNs;
     private long activationDelayedNs;
- private double implicationScore;
- private long implicatedNs;
+    private double implicationScore;
+    private long implicatedNs;
     private List<ChildAlarm> alarms = List.of();
 
     /** What a region says of the domains in it, unchecked. */
@@ -60,7 +60,7 @@ public final class Child {
         id = entry.getId();
         isRegion = entry.getMemberDomainsCount() > 0;
         sessionLostNs = nowNs;
- implicatedNs = nowNs;
+        implicatedNs = nowNs;
         lastFlowStatusNs = nowNs;
         foreignStatusLimit = new TokenBucket(500, 1_000 * Timing.MS);
         planLimit = new TokenBucket(8, 60_000 * Timing.MS);

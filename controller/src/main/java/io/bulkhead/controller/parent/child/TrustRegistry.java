@@ -67,7 +67,7 @@ public final class TrustRegistry {
         int exclusionCount;
 
         long slowUntilNs = Long.MIN_VALUE;
- long releasedNs = Long.MIN_VALUE;
+        long releasedNs = Long.MIN_VALUE;
 
         /** The first evidence of each kind, so that a liar cannot fill the log. */
         final Map<String, Evidence> evidence = new LinkedHashMap<>();
@@ -254,14 +254,21 @@ public final class TrustRegistry {
     }
 
     public void release(int domain) {
-        states[domain] = new DomainTrustState(); states[domain].releasedNs = environment.getTimeNs(); write(domain); }
+        states[domain] = new DomainTrustState();
+        states[domain].releasedNs = environment.getTimeNs();
+        write(domain);
+    }
 
     /** Discards all that this parent has concluded about the domain, unless an operator has quarantined it. */
     public void discardEvidence(int domain) {
-        if (!hasEvidence(domain, OPERATOR_EVIDENCE)) { release(domain); }
+        if (!hasEvidence(domain, OPERATOR_EVIDENCE)) {
+            release(domain);
+        }
     }
 
-    public long getReleasedNs(int domain) { return states[domain].releasedNs; }
+    public long getReleasedNs(int domain) {
+        return states[domain].releasedNs;
+    }
 
     /** Lets exclusion, suspicion and slowness lapse. */
     public void refresh(long nowNs) {

@@ -74,7 +74,9 @@ final class ActiveUpdates {
     void restartUpdate(Update update, long nowNs) {
         cancelUpdate(update);
         FlowTask task = FlowTask.of(update.flow);
-        if (task.failedUpdateCount == 0 || nowNs - update.startNs >= context.settings.deadlineNs() / 2) {
+        boolean wasDelayedInTransit =
+                task.history != null && nowNs - update.startNs >= context.settings.deadlineNs() / 2;
+        if (task.failedUpdateCount == 0 || wasDelayedInTransit) {
             task.failedUpdateCount++;
             context.schedule.scheduleFlow(update.flow);
         } else {

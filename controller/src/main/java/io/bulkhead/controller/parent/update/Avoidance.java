@@ -1,11 +1,11 @@
 package io.bulkhead.controller.parent.update;
 
-import java.util.Arrays;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 
@@ -57,21 +57,33 @@ final class Avoidance {
         lastResorts.andNot(excludedDomains);
         lastResorts.clear(flow.source.getDomain());
         lastResorts.clear(flow.destination.getDomain());
-        int[] ranked = lastResorts.isEmpty() ? IntArrays.EMPTY_ARRAY : lastResorts.stream().boxed()
-                .sorted(Comparator.<Integer>comparingInt(domain -> -FailureHistory.getPenalty(flow, domain)).thenComparingDouble(domain -> -parent.children().getChild(domain).getImplicationScore(nowNs)))
-                .mapToInt(Integer::intValue)
-                .toArray();
+        int[] ranked = lastResorts.isEmpty()
+                ? IntArrays.EMPTY_ARRAY
+                : lastResorts.stream()
+                        .boxed()
+                        .sorted(Comparator.<Integer>comparingInt(domain -> -FailureHistory.getPenalty(flow, domain))
+                                .thenComparingDouble(domain ->
+                                        -parent.children().getChild(domain).getImplicationScore(nowNs)))
+                        .mapToInt(Integer::intValue)
+                        .toArray();
         culpritCount = countCulprits(flow, ranked);
-        isCulpritOverdue = culpritCount > 0 && FailureHistory.isOverdue(flow, parent.children().getChild(ranked[0]), nowNs);
+        isCulpritOverdue = culpritCount > 0
+                && FailureHistory.isOverdue(flow, parent.children().getChild(ranked[0]), nowNs);
         isTemporary = hasExclusions || isCulpritOverdue;
-        hasLateLastResort = culpritCount > 0 || (ranked.length > 0 && Arrays.stream(ranked).anyMatch(domain -> parent.trust().isSlow(domain, nowNs)));
+        hasLateLastResort = culpritCount > 0
+                || (ranked.length > 0
+                        && Arrays.stream(ranked)
+                                .anyMatch(domain -> parent.trust().isSlow(domain, nowNs)));
         singles = IntArrays.trim(ranked, isCulpritOverdue ? culpritCount : Math.max(MAX_SINGLE_COUNT, culpritCount));
     }
 
     private static int countCulprits(Flow flow, int[] ranked) {
         int count = 0;
-        while (count < ranked.length && FailureHistory.getPenalty(flow, ranked[count]) >= Math.max(FailureHistory.LAST_RESORT_PENALTY,
-                FailureHistory.getPenalty(flow, ranked[0]) - FailureHistory.LAST_RESORT_PENALTY)) {
+        while (count < ranked.length
+                && FailureHistory.getPenalty(flow, ranked[count])
+                        >= Math.max(
+                                FailureHistory.LAST_RESORT_PENALTY,
+                                FailureHistory.getPenalty(flow, ranked[0]) - FailureHistory.LAST_RESORT_PENALTY)) {
             count++;
         }
         return count;
@@ -116,7 +128,7 @@ final class Avoidance {
     /** Admits other last resorts, or returns false if no further search is allowed. */
     boolean widen() {
         boolean canWiden = !admitsLastResorts() && !(isCulpritOverdue && level == getLastAvoidingLevel());
- level += canWiden ? 1 : 0;
+        level += canWiden ? 1 : 0;
         return canWiden;
     }
 

@@ -10,8 +10,10 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes broken routes and paths out of service, has impaired ones replaced, and finds the flows that they affect. */
@@ -26,6 +28,9 @@ public final class FailureHandler {
 
     /** Publishing every damaged flow of a storm at once would double its writes and events. */
     private static final int MAX_SLOW_REPAIRS_PER_CHECK = 256;
+
+    /** Above the rounding errors and the remains of old failures in two implication scores. */
+    private static final double MIN_SCORE_LEAD = 0.5;
 
     private static final int MAX_PENDING_DELAY_MULTIPLE = 5;
 
@@ -61,8 +66,10 @@ public final class FailureHandler {
     }
 
     private void chargeDomains(Route route, int fromIndex, int toIndex, long nowNs) {
-        if (route.isInUse() && !route.isVerified()) { implicateDomains(route, fromIndex, toIndex, nowNs); }
-for (Path path : route.isInUse() ? route.paths : List.<Path>of()) {
+        if (route.isInUse() && !route.isVerified()) {
+            implicateDomains(route, fromIndex, toIndex, nowNs);
+        }
+        for (Path path : route.isInUse() ? route.paths : List.<Path>of()) {
             if (nowNs - path.createdNs < YOUNG_PATH_NS || path.getState() == PathState.PREPARING) {
                 FlowTask task = FlowTask.of(path.flow);
                 task.failedUpdateCount++;
@@ -76,15 +83,35 @@ for (Path path : route.isInUse() ? route.paths : List.<Path>of()) {
         }
     }
 
+    /** An endpoint's domain cannot be avoided, and would otherwise hold its flows' capacity in one update after another. */
     private void implicateDomains(Route route, int fromIndex, int toIndex, long nowNs) {
-        for (int index = fromIndex; index <= toIndex; index++) {
-            context.children.getChild(route.domains[index]).recordImplication(nowNs);
+        int[] domains = Arrays.copyOfRange(route.domains, fromIndex, toIndex + 1);
+        Arrays.stream(domains)
+                .forEach(domain -> context.children.getChild(domain).recordImplication(nowNs));
+        for (Path path : route.paths) {
+            Update update = FlowTask.of(path.flow).update;
+            if (path.getState() == PathState.PREPARING
+                    && update != null
+                    && updates.computePenalty(nowNs - update.roundStartNs) >= FailureHistory.LAST_RESORT_PENALTY
+                    && getMaxScore(domains, path.flow::hasEndpointIn, nowNs)
+                            > MIN_SCORE_LEAD
+                                    + getMaxScore(domains, domain -> !path.flow.hasEndpointIn(domain), nowNs)) {
+                FlowTask.of(path.flow).pausedUntilNs = nowNs + context.settings.deadlineNs();
+            }
         }
+    }
+
+    private double getMaxScore(int[] domains, IntPredicate filter, long nowNs) {
+        return Arrays.stream(domains)
+                .filter(filter)
+                .mapToDouble(domain -> context.children.getChild(domain).getImplicationScore(nowNs))
+                .max()
+                .orElse(0);
     }
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
     public void failLossyRoute(Route route, int fromIndex, int toIndex, long nowNs) {
- implicateDomains(route, fromIndex, toIndex, nowNs);
+        implicateDomains(route, fromIndex, toIndex, nowNs);
         for (Path path : route.paths) {
             FailureHistory.blameDomains(path.flow, route, fromIndex, toIndex, nowNs);
             if (toIndex > 0) {

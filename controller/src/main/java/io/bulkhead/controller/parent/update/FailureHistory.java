@@ -27,7 +27,7 @@ final class FailureHistory {
     static final int DEADLINE_PENALTY = 1_000;
     static final int LAST_RESORT_PENALTY = DEADLINE_PENALTY / 4;
     private static final int EXCLUDING_MULTIPLE = 2;
- private static final int EXCLUDING_PENALTY = EXCLUDING_MULTIPLE * DEADLINE_PENALTY;
+    private static final int EXCLUDING_PENALTY = EXCLUDING_MULTIPLE * DEADLINE_PENALTY;
 
     /** A fiber cut can end two attempts through an honest domain, so only the third makes it a last resort. */
     private static final int MIN_INTERRUPTION_PENALTY = LAST_RESORT_PENALTY / 3 + 1;
@@ -46,7 +46,9 @@ final class FailureHistory {
     static boolean isOverdue(Flow flow, Child child, long nowNs) {
         FailureHistory history = FlowTask.of(flow).history;
         Penalty penalty = history == null ? null : history.penalties.get(child.number);
-        return penalty != null && penalty.value() >= getAllowedPenalty(child.isRegion) && nowNs - penalty.atNs() < OVERDUE_LIFETIME_NS;
+        return penalty != null
+                && penalty.value() >= getAllowedPenalty(child.isRegion)
+                && nowNs - penalty.atNs() < OVERDUE_LIFETIME_NS;
     }
 
     /** Charges a whole deadline: the domain missed one, or may have lost packets. */
@@ -107,7 +109,8 @@ final class FailureHistory {
     /** An operator has released a domain since it failed, which excuses the neighbours and links that were blamed with it. */
     boolean isObsolete(TrustRegistry trust) {
         return penalties.int2ObjectEntrySet().stream()
-                .anyMatch(entry -> trust.getReleasedNs(entry.getIntKey()) >= entry.getValue().atNs());
+                .anyMatch(entry -> trust.getReleasedNs(entry.getIntKey())
+                        >= entry.getValue().atNs());
     }
 
     boolean isEmpty() {

@@ -27,6 +27,7 @@ final class FlowTask implements Flow.Attachment {
     int failedUpdateCount;
 
     long compliantSinceNs = Long.MIN_VALUE;
+    long lastUpdateNs = Long.MIN_VALUE;
 
     /** A request has cancelled an update since the flow was last compliant. */
     boolean hasLostUpdateToRequest;
@@ -63,6 +64,9 @@ final class FlowTask implements Flow.Attachment {
 
     @Nullable
     FlowHealth destinationHealth;
+
+    /** No update starts before this time, so that refused flows can take the capacity that the last one held. */
+    long pausedUntilNs = Long.MIN_VALUE;
 
     // For FlowDamper.
     long dampedRevision = -1;

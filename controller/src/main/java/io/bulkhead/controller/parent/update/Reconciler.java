@@ -126,9 +126,9 @@ final class Reconciler {
     }
 
     private void queueFlow(Flow flow, FlowTask task, long nowNs) {
-        if (FlowDamper.isDamped(flow, nowNs)) {
+        if (FlowDamper.isDamped(flow, nowNs) || nowNs < task.pausedUntilNs) {
             context.queue.remove(flow);
-            context.retries.postpone(flow, task.dampedUntilNs);
+            context.retries.postpone(flow, Math.max(task.dampedUntilNs, task.pausedUntilNs));
         } else {
             context.queue.add(flow, nowNs);
         }

@@ -175,7 +175,10 @@ final class Refusals {
             if (nowNs - update.roundStartNs - congestionNs > context.settings.deadlineNs()) {
                 context.parent.trust().markSlow(domain, nowNs);
                 blameDomain(update, domain, "does not answer in time", nowNs);
-            } else { updates.interruptUpdate(update, domain, nowNs); } }
+            } else {
+                updates.interruptUpdate(update, domain, nowNs);
+            }
+        }
         for (Update update : updates.findUpdates(candidate -> hasUsedUpDeadline(candidate, nowNs))) {
             int domain = update.avoidance.findUnavoidableCulprit();
             publishUnavailable(update.flow, children.getChild(domain), "completes no update in time");
@@ -188,10 +191,14 @@ final class Refusals {
     /** A domain that has ended earlier attempts, and that the flow cannot avoid, has only the rest of its deadline. */
     private boolean hasUsedUpDeadline(Update update, long nowNs) {
         int domain = update.avoidance.findUnavoidableCulprit();
-        if (domain < 0 || !update.hasDomain(domain) || update.revision != update.flow.getRevision()) {
+        if (domain < 0
+                || !hasTotalLimit(update, domain)
+                || !update.hasDomain(domain)
+                || update.revision != update.flow.getRevision()) {
             return false;
         }
-        int remainingPenalty = FailureHistory.getAllowedPenalty(children.getChild(domain).isRegion) - FailureHistory.getPenalty(update.flow, domain);
+        int remainingPenalty = FailureHistory.getAllowedPenalty(children.getChild(domain).isRegion)
+                - FailureHistory.getPenalty(update.flow, domain);
         return remainingPenalty > 0 && updates.computePenalty(nowNs - update.startNs) >= remainingPenalty;
     }
 
@@ -208,6 +215,7 @@ final class Refusals {
                     ? -1
                     : update.domains.stream()
                             .filter(domain -> !update.flow.hasEndpointIn(domain)
+                                    && hasTotalLimit(update, domain)
                                     && sumPenalties(update, domain) >= FailureHistory.LAST_RESORT_PENALTY
                                     && sumPenalties(update, domain) + penalty > FailureHistory.DEADLINE_PENALTY)
                             .findFirst()
@@ -216,7 +224,8 @@ final class Refusals {
         return update.findOutstandingDomain(domain -> update.flow.hasEndpointIn(domain)
                 ? waitNs - congestionNs > context.settings.endpointTimeoutNs()
                 : waitNs - congestionNs > context.settings.deadlineNs()
-                        || sumPenalties(update, domain) + penalty > FailureHistory.DEADLINE_PENALTY);
+                        || (sumPenalties(update, domain) + penalty > FailureHistory.DEADLINE_PENALTY
+                                && hasTotalLimit(update, domain)));
     }
 
     /** Includes the wait for the domain in the activation of a plan, which the flow's first update had to follow. */
@@ -224,6 +233,11 @@ final class Refusals {
         long delayNs =
                 children.getChild(domain).getActivationDelayNs(update.startNs - context.settings.deadlineNs() / 2);
         return update.getPenalty(domain) + updates.computePenalty(delayNs);
+    }
+
+    /** A refused flow gains nothing by giving up a domain that it needs, and a long negotiation would never finish. */
+    private static boolean hasTotalLimit(Update update, int domain) {
+        return update.flow.getState() != FlowState.REFUSED || update.avoidance.findUnavoidableCulprit() != domain;
     }
 
     private static boolean mayBeTransient(Step.Refused refused) {

@@ -100,7 +100,15 @@ final class Update extends Attempt {
         // Most retries fail, and their holds would keep the last capacity from the few flows that can use it.
         setTrial(flow.getCause() == ChangeCause.RETRY
                 && flow.getState() == FlowState.REFUSED
-                && task.failedUpdateCount > 0);
+                && task.failedUpdateCount > 0
+                && !hasReleasedEndpoint(parent, task.lastUpdateNs));
+        task.lastUpdateNs = nowNs;
+    }
+
+    /** Most of those flows fit, and a trial would double the time of the recovery. */
+    private boolean hasReleasedEndpoint(ParentContext parent, long sinceNs) {
+        return parent.trust().getReleasedNs(flow.source.getDomain()) > sinceNs
+                || parent.trust().getReleasedNs(flow.destination.getDomain()) > sinceNs;
     }
 
     /** A trial holds nothing, and only finds out whether a real attempt is worthwhile. */
