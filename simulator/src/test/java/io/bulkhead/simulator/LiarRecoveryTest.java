@@ -212,4 +212,21 @@ class LiarRecoveryTest {
         assertThat(fixture.deliversPacket(throughB)).isTrue();
         assertThat(fixture.getRecord(throughC).getState()).isEqualTo(FlowState.REFUSED);
     }
+
+    @Test
+    void forgedFailuresOfFutureRoutesEndWithTheRelease() {
+        ContainmentFixture fixture = createFixture(Liar.REGION, 200, 100_000);
+        Script script = fixture.compromiseDomain("a");
+        script.commandFilter = commands -> commands.toBuilder()
+                .addAllFailedRoutes(IntStream.range(1, 1_000).boxed().toList())
+                .build();
+        fixture.runForMs(500);
+        script.commandFilter = commands -> commands;
+        releaseLiar(fixture, "west");
+
+        FlowSpec flow = createFlow(1, "a", "e");
+        fixture.putFlow(flow, 1_000);
+
+        assertThat(fixture.deliversPacket(flow)).isTrue();
+    }
 }

@@ -67,6 +67,7 @@ final class ParentClient implements Uplink.Child {
     @Override
     public void onSessionEnded() {
         processor.onSessionEnded();
+        context.routes.clearParentClaims();
         context.holds.releaseAll();
         plans.closeAllPlans();
     }

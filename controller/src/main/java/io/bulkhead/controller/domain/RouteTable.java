@@ -58,6 +58,9 @@ final class RouteTable {
     /** Outlives a route's last user, because a commit can arrive after the news of its route's failure. */
     private final RecentLabels recentFailures = new RecentLabels();
 
+    /** The parent's claims in this session. Those of a region that lied may name labels that are yet to be issued. */
+    private RecentLabels parentClaims = new RecentLabels();
+
     /** By port: claims about routes that were not known to leave by it. */
     private final Int2ObjectMap<RecentLabels> neighbourClaims = new Int2ObjectOpenHashMap<>();
 
@@ -90,6 +93,7 @@ final class RouteTable {
         RecentLabels claims = neighbourClaims.get(leg.getExitPort());
         return (route != null && route.isFailed)
                 || recentFailures.contains(label)
+                || parentClaims.contains(label)
                 || (claims != null && claims.contains(label));
     }
 
@@ -135,10 +139,19 @@ final class RouteTable {
      */
     void acceptParentClaim(int label, long nowNs) {
         Route route = routes.get(label);
-        if (route != null && !route.isFailed) {
+        if (route == null) {
+            parentClaims.add(label, nowNs);
+            return;
+        }
+        if (!route.isFailed) {
             reports.addFailedRoute(label);
         }
         recordFailure(label, nowNs);
+    }
+
+    /** No commit of an ended session can arrive any more. */
+    void clearParentClaims() {
+        parentClaims = new RecentLabels();
     }
 
     private void recordFailure(int label, long nowNs) {
@@ -181,6 +194,7 @@ final class RouteTable {
 
     void removeExpiredFailures(long nowNs) {
         recentFailures.removeExpired(nowNs);
+        parentClaims.removeExpired(nowNs);
         for (RecentLabels claims : neighbourClaims.values()) {
             claims.removeExpired(nowNs);
         }
