@@ -28,6 +28,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViolationsTest {
     private static final TablePath HALF_OF_VIA_A = new TablePath("1", List.of("sa"), false);
@@ -58,6 +59,21 @@ class ViolationsTest {
                 .addPacket("f", 5401, "2", DELIVERED, "sb", "bt");
 
         assertThat(run.judge().getViolationCounts()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void judgesAnIncompletePathWhenItBreaksOrChangesRole(boolean changesRole) {
+        run.cut(1000, "at")
+                .setPaths("f", 1100, HALF_OF_VIA_A, null)
+                .addEvent(1200, new Action.Repair(new Target.Links(List.of("at"))))
+                .setPaths("f", 5000, HALF_OF_VIA_A, VIA_B);
+        if (changesRole) {
+            run.setPaths("f", 5001, VIA_B, HALF_OF_VIA_A);
+        }
+        run.setPaths("f", 5002, VIA_A, null);
+
+        assertThat(run.judge().getViolationCounts().containsKey(Violation.PATH_INCOMPLETE)).isEqualTo(changesRole);
     }
 
     @Test
