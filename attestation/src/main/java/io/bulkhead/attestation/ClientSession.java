@@ -97,7 +97,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     }
 
     void open() {
-        stallTimer.restart();
+        stallTimer.startSession();
         sendInput(SessionInput.newBuilder());
     }
 
@@ -126,7 +126,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
 
     /** Outputs and inputs are never sent again, so a session that has lost one stalls, and is replaced. */
     void checkProgress() {
-        if (stallTimer.advanceTick(executedCount < sentCount)) {
+        if (stallTimer.advanceTick()) {
             end("no two replicas report progress");
         }
     }
@@ -145,12 +145,8 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
         if (executedCount == 0) {
             protocol.executor().execute(() -> protocol.listener().onConnected(this, GROUP));
         }
-        // The first output precedes the listener's inputs, which are the expensive ones.
-        if (output.getInputCount() == sentCount && executedCount > 0) {
-            stallTimer.resetTimeout();
-        }
         if (output.getInputCount() > executedCount || output.getInputCount() == sentCount) {
-            stallTimer.restart();
+            stallTimer.recordProgress();
         }
         executedCount = output.getInputCount();
         if (output.hasCloseReason()) {

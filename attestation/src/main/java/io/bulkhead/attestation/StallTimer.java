@@ -17,30 +17,37 @@ final class StallTimer {
     private long timeoutTicks = MIN_TIMEOUT_TICKS;
     private long stalledTicks;
 
-    void restart() {
+    /** For how long the shortest timeout would have sufficed for this session. */
+    private long timelyTicks;
+
+    void startSession() {
         stalledTicks = 0;
+        timelyTicks = 0;
     }
 
-    void resetTimeout() {
-        timeoutTicks = MIN_TIMEOUT_TICKS;
+    void recordProgress() {
+        stalledTicks = 0;
     }
 
     /** A lost message is the likelier cause of a stall once more replicas have reconnected than may lie. */
     void recordConnection(String replica) {
         if (reconnectedReplicas.add(replica) && reconnectedReplicas.size() >= QuorumClient.QUORUM_SIZE) {
-            resetTimeout();
+            timeoutTicks = MIN_TIMEOUT_TICKS;
         }
     }
 
-    /** Returns whether the timeout has expired, and then doubles it if {@code hasUnexecutedInputs}. */
-    boolean advanceTick(boolean hasUnexecutedInputs) {
-        if (++stalledTicks <= timeoutTicks) {
+    /** Returns whether the timeout has expired, and then doubles it. */
+    boolean advanceTick() {
+        stalledTicks++;
+        timelyTicks = stalledTicks > MIN_TIMEOUT_TICKS ? 0 : timelyTicks + 1;
+        if (timelyTicks >= MAX_TIMEOUT_TICKS) {
+            timeoutTicks = MIN_TIMEOUT_TICKS;
+        }
+        if (stalledTicks <= timeoutTicks) {
             return false;
         }
-        if (hasUnexecutedInputs) {
-            timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
-            reconnectedReplicas.clear();
-        }
+        timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
+        reconnectedReplicas.clear();
         return true;
     }
 }

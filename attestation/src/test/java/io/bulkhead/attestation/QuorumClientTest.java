@@ -116,11 +116,11 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     void eachStallDoublesTheTimeoutUntilTheParentKeepsUp() {
         for (long expectedMs : List.of(5_000L, 10_000L, 20_000L, 40_000L, 40_000L)) {
             List.of(first, second).forEach(replica -> replica.sendMessage(0, "opened"));
-            Objects.requireNonNull(session).send(StringValue.of("hello"));
+            List.of(first, second).forEach(replica -> replica.sendMessage(1, "caught up"));
             assertThat(measureStallTimeoutMs()).isEqualTo(expectedMs);
         }
 
-        for (int sequence = 0; sequence < 100; sequence++) {
+        for (int sequence = 0; sequence < 400; sequence++) {
             first.sendMessage(sequence, "keep-alive");
             second.sendMessage(sequence, "keep-alive");
             client.tick();

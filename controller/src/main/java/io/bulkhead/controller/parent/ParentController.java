@@ -244,8 +244,7 @@ public final class ParentController implements Controller {
     private void writeChanges(boolean isBusy, long nowNs) {
         AccessServices access = gatewaySessions.getAccess();
         LogBatch batch = context.batch();
-        List<FlowRecord> published = engine.writeChanges(access::removeFlowHistory, nowNs);
-        published.forEach(access::recordFlowChange);
+        List<FlowRecord> published = engine.writeChanges(access::recordFlowChange, access::removeFlowHistory, nowNs);
         long purgedSequence = context.counters().getPurgedSequence();
         if (batch.hasWrites()) {
             batch.runAfterCommit(() -> feed.append(published, purgedSequence));

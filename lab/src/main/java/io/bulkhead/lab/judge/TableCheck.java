@@ -63,7 +63,8 @@ final class TableCheck {
     }
 
     /** A change of a flow's other path repeats this one, which was judged when it broke or got its role. */
-    private void checkCompleteness(FlowHistory flow, @Nullable TracedPath previous, @Nullable TracedPath path, long timeUs) {
+    private void checkCompleteness(
+            FlowHistory flow, @Nullable TracedPath previous, @Nullable TracedPath path, long timeUs) {
         if (path == null || path.isComplete() || !path.isContiguous()) {
             return;
         }

@@ -73,7 +73,8 @@ class ViolationsTest {
         }
         run.setPaths("f", 5002, VIA_A, null);
 
-        assertThat(run.judge().getViolationCounts().containsKey(Violation.PATH_INCOMPLETE)).isEqualTo(changesRole);
+        assertThat(run.judge().getViolationCounts().containsKey(Violation.PATH_INCOMPLETE))
+                .isEqualTo(changesRole);
     }
 
     @Test

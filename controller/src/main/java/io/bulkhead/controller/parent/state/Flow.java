@@ -77,6 +77,7 @@ public final class Flow {
     long changedAtMs;
     boolean isDirty;
     boolean isUnpublished;
+    boolean needsHistoryEntry;
 
     /** The flow has left the {@link FlowTable}, and its record is deleted. */
     boolean isPurged;

@@ -8,6 +8,7 @@ import io.bulkhead.protocol.FlowRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Changes what clients see of flows, and writes the changed flows to the log. Only the update engine has one. */
@@ -42,6 +43,7 @@ public final class FlowLog {
 
     /** Has the flow logged in this step, and then shown to clients. */
     public void publishFlow(Flow flow) {
+        flow.needsHistoryEntry = true;
         flow.isUnpublished = true;
         markDirty(flow);
     }
@@ -51,6 +53,7 @@ public final class FlowLog {
      * of the repair from the ingress, so its cost can wait until the other flows of the failure have their paths.
      */
     public void publishRepair(Flow flow, long nowNs) {
+        flow.needsHistoryEntry = true;
         flow.isUnpublished = true;
         repairedFlows.add(flow, nowNs);
     }
@@ -83,16 +86,17 @@ public final class FlowLog {
         }
     }
 
-    /** Publishes the flow if its health changes. */
+    /** Publishes the flow if its health changes. A history entry has no health, so this alone adds none. */
     public void publishHealth(Flow flow, @Nullable FlowHealth health) {
         if (!Objects.equals(health, flow.health)) {
             flow.health = health;
-            publishFlow(flow);
+            flow.isUnpublished = true;
+            markDirty(flow);
         }
     }
 
     /** Writes the dirty flows, and returns the records that clients may see once they are durable. */
-    public List<FlowRecord> writeChanges(LogBatch batch, long nowMs) {
+    public List<FlowRecord> writeChanges(LogBatch batch, Consumer<FlowRecord> onHistoryEntry, long nowMs) {
         List<FlowRecord> published = new ArrayList<>();
         for (Flow flow : dirtyFlows) {
             flow.isDirty = false;
@@ -110,6 +114,10 @@ public final class FlowLog {
             batch.put(LogBatch.FLOW_TABLE, flow.key, record);
             if (isPublished) {
                 published.add(record);
+                if (flow.needsHistoryEntry) {
+                    flow.needsHistoryEntry = false;
+                    onHistoryEntry.accept(record);
+                }
             }
         }
         dirtyFlows.clear();

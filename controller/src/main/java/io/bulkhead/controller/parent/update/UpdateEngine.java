@@ -199,11 +199,12 @@ public final class UpdateEngine {
     }
 
     /** Adds this step's changes to the log batch, and returns the records that clients may see after its commit. */
-    public List<FlowRecord> writeChanges(Consumer<FlowRecord> onPurged, long nowNs) {
+    public List<FlowRecord> writeChanges(
+            Consumer<FlowRecord> onHistoryEntry, Consumer<FlowRecord> onPurged, long nowNs) {
         long nowMs = context.parent.environment().getWallTimeMs();
         context.log.releaseRepairs(isRepairing(nowNs), nowNs);
         context.requests.purgeTombstones(nowMs, onPurged);
-        return context.log.writeChanges(context.parent.batch(), nowMs);
+        return context.log.writeChanges(context.parent.batch(), onHistoryEntry, nowMs);
     }
 
     public boolean hasScheduledFlows() {

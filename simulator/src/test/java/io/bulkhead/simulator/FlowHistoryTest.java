@@ -1,0 +1,43 @@
+package io.bulkhead.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowHistory;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.GetHistory;
+import io.bulkhead.simulator.cluster.Group;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FlowHistoryTest {
+    private final ChainFixture fixture = new ChainFixture("200 a b e");
+
+    @Test
+    void changeOfHealthAddsNoEntry() {
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 1_000);
+        FlowHistory expected = readHistory(flow);
+
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.PAUSE, 5_000 * ChainFixture.MS, true);
+        fixture.runForMs(4_000);
+        assertThat(fixture.getRecord(flow).getHealth().getLevel()).isEqualTo(FlowHealth.Level.UNKNOWN);
+        fixture.runForMs(10_000);
+
+        assertThat(fixture.getRecord(flow).hasHealth()).isFalse();
+        assertThat(readHistory(flow).getEntriesList()).isNotEmpty().isEqualTo(expected.getEntriesList());
+    }
+
+    private FlowHistory readHistory(FlowSpec flow) {
+        List<FlowHistory> histories = new ArrayList<>();
+        fixture.cluster
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder()
+                                .setGetHistory(GetHistory.newBuilder().setFlowId(flow.getId())),
+                        reply -> histories.add(reply.getFlowHistory()));
+        fixture.runForMs(100);
+        return histories.get(0);
+    }
+}
