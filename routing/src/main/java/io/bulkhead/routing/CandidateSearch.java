@@ -108,7 +108,18 @@ final class CandidateSearch {
                 : findSinglePath(new AbstractPathFinder(demand, view, hasCapacity), getConstraints(), demand.boundUs());
     }
 
-    /** Tries briefly to find a pair whose total latency is at most {@code maxTotalUs}. */
+    /** Returns whether a brief search shows that there is no candidate. */
+boolean provesNoCandidate(TopologyView view, IntPredicate hasCapacity) {
+ AbstractPathFinder finder = new AbstractPathFinder(demand, view, hasCapacity);
+ if (!needsPair()) { return findSinglePath(finder, getConstraints(), demand.boundUs()) == null; }
+ PairSearch search = new PairSearch(demand, finder, findings, 2 * demand.boundUs());
+ return search.findPair(getCommonConstraints()) == null && !search.isTruncated();
+}
+
+/** Returns what holds for every path of the flow, whatever its partner. */
+PathConstraints getCommonConstraints() { return findings.applyUnconditionalBounds(getConstraints(), !needsPair()); }
+
+/** Tries briefly to find a pair whose total latency is at most {@code maxTotalUs}. */
     @Nullable
     Candidate findShorterPair(TopologyView view, IntPredicate hasCapacity, int maxTotalUs) {
         return new PairSearch(demand, new AbstractPathFinder(demand, view, hasCapacity), findings, maxTotalUs)
@@ -245,7 +256,7 @@ final class CandidateSearch {
     }
 
     private Refusal explainConstraints(TopologyView view, IntPredicate hasCapacity, boolean capacityLimited) {
-        PathConstraints corrected = findings.applyUnconditionalBounds(getConstraints(), !needsPair());
+        PathConstraints corrected = getCommonConstraints();
         // Corrections that do not depend on capacity are true latencies, which matters for a leg between two endpoints.
         AbstractPath shortest = new AbstractPathFinder(demand, view, link -> true)
                 .findPath(findings.fullDomains.isEmpty() ? corrected : getConstraints(), Latency.UNBOUNDED, null);

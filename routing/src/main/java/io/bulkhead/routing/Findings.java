@@ -47,11 +47,16 @@ final class Findings {
     /** The requests let regions use their last resorts. */
     boolean admitsLastResorts;
 
+/** The requests ask for the conditions of their corrections. */
+boolean needsConditions;
+
     // Of the round that is being reviewed.
     private final List<Correction> proposedExclusions = new ArrayList<>(0);
     private boolean isCandidateCorrected;
 
-    record CorrectedRequest(int domain, LegRequest request, CostCorrection correction) {}
+    record CorrectedRequest(int domain, LegRequest request, CostCorrection correction, Correction bounds) {
+boolean hasConditions() { return correction.getBoundsConditionId() != 0; }
+}
 
     /** Legs of the two paths, in two domains, had the same shared SRLG. */
     record SrlgConflict(int srlg, int firstDomain, int secondDomain, boolean isBetweenEndDomains) {
@@ -79,7 +84,7 @@ final class Findings {
                     InvalidClaimException.MALFORMED, "a correction for one side has several alternatives");
         }
         corrections.add(correction);
-        correctedRequests.add(new CorrectedRequest(domain, request, message));
+        correctedRequests.add(new CorrectedRequest(domain, request, message, correction));
         if (message.getCapacityLimited()) {
             fullDomains.set(domain);
         }

@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import java.util.function.IntPredicate;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 
@@ -8,6 +9,9 @@ final class IntSets {
     static final int[] EMPTY = {};
 
     private IntSets() {}
+
+/** Returns the first value of {@code set} that satisfies {@code predicate}, or -1. */
+static int findMatch(int[] set, IntPredicate predicate) { for (int value : set) { if (predicate.test(value)) { return value; } } return -1; }
 
     static int[] add(int[] set, int value) {
         if (Ints.contains(set, value)) {

@@ -20,7 +20,7 @@ import java.util.Arrays;
  * it sizes an array. An interior link {@code n} has the directed links {@code 2n} and {@code 2n + 1}.
  */
 public final class InteriorGraph {
-    private final HashFunction legHash;
+    final HashFunction legHash;
     private final Int2IntMap terminalSwitches = new Int2IntOpenHashMap();
     private final Int2IntMap sharedSrlgIndexes = new Int2IntOpenHashMap();
 

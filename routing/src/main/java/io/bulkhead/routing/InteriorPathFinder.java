@@ -1,5 +1,8 @@
 package io.bulkhead.routing;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.Supplier;
+import java.util.List;
 import static io.bulkhead.routing.InteriorState.ARC_SIZE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -10,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class InteriorPathFinder {
     private final InteriorGraph graph;
     private final InteriorState state;
-    private final long[] residualsKbps;
+    private final CapacityLedger ledger;
+private final long[] residualsKbps;
     private final SearchTree tree;
     private final RiskSet avoidedRisks;
     private final int[] zeroRemainingUs;
@@ -35,7 +39,8 @@ final class InteriorPathFinder {
     InteriorPathFinder(InteriorGraph graph, InteriorState state, CapacityLedger ledger) {
         this.graph = graph;
         this.state = state;
-        residualsKbps = ledger.residualsKbps;
+        this.ledger = ledger;
+residualsKbps = ledger.residualsKbps;
         deficitsKbps = new long[residualsKbps.length];
         tree = new SearchTree(graph.getSwitchCount());
         avoidedRisks = new RiskSet(graph);
@@ -65,9 +70,29 @@ final class InteriorPathFinder {
         }
     }
 
-    /** Unless {@code residuals} is null, the following searches also need the bandwidth in a link's opposite direction. */
-    void setReverseResidualsKbps(long @Nullable [] residuals) {
-        reverseResidualsKbps = residuals;
+    /** Returns what a link has lacked since {@link #startFlow}, or 0. */
+    long getDeficitKbps(int directedLink) { return deficitsKbps[directedLink]; }
+
+    /** Runs {@code search} with the credits counted as free. A bidirectional flow also needs each link's opposite direction. */
+    <T> T runWithCredits(InteriorCondition.Load load, Supplier<T> search) {
+        if (load.reverseCredits() != null) {
+            applyCredits(load.reverseCredits(), 1);
+            reverseResidualsKbps = residualsKbps.clone();
+            applyCredits(load.reverseCredits(), -1);
+        }
+        applyCredits(load.credits(), 1);
+        try {
+            return search.get();
+        } finally {
+            applyCredits(load.credits(), -1);
+            reverseResidualsKbps = null;
+        }
+    }
+
+    private void applyCredits(List<Reservation> credits, int sign) {
+        for (Reservation credit : credits) {
+            ledger.release(credit.leg(), sign * credit.bandwidthKbps());
+        }
     }
 
     /** Sets what the following searches avoid. */
@@ -123,6 +148,44 @@ final class InteriorPathFinder {
                 collectTreeLinks(origin, switches, reversal),
                 skippedLinks.toIntArray()));
         return distancesUs;
+    }
+
+    /**
+     * Returns whether {@code row} still holds, and adds the full links without which it would not to {@code cutLinks}. The
+     * search also starts from each switch at its distance, because the parent infers bounds between them.
+     */
+    boolean findCut(InteriorCondition.Row row, IntSet cutLinks) {
+        setAvoidedRisks(row.avoidedRisks());
+        tree.clear();
+        if (state.isSwitchUsable(row.origin()) && !avoidedRisks.containsSwitch(row.origin())) {
+            tree.setLabel(row.origin(), 0, 0, SearchTree.NO_NODE);
+        }
+        int[] switches = row.switches();
+        for (int index = 0; index < switches.length; index++) {
+            if (row.distancesUs()[index] < tree.getDistanceUs(switches[index])) {
+                tree.setLabel(switches[index], row.distancesUs()[index], 0, SearchTree.NO_NODE);
+            }
+        }
+        int reversal = row.isInbound() ? 1 : 0;
+        expandLabels(SearchTree.NO_NODE, zeroRemainingUs, Latency.UNBOUNDED, null, reversal);
+        int maxFiniteUs = 0;
+        boolean hasUnreachableSwitch = false;
+        for (int index = 0; index < switches.length; index++) {
+            int distanceUs = row.distancesUs()[index];
+            if (tree.getDistanceUs(switches[index]) < distanceUs) {
+                return false;
+            }
+            hasUnreachableSwitch |= distanceUs == Latency.UNREACHABLE;
+            maxFiniteUs = distanceUs == Latency.UNREACHABLE ? maxFiniteUs : Math.max(maxFiniteUs, distanceUs);
+        }
+        for (int link : skippedLinks) {
+            int farUs = tree.getDistanceUs(graph.toSwitches[link ^ reversal]);
+            int shortcutUs = tree.getDistanceUs(graph.getFromSwitch(link ^ reversal)) + graph.latenciesUs[link >> 1];
+            if ((hasUnreachableSwitch && farUs == Latency.UNREACHABLE) || shortcutUs < Math.min(farUs, maxFiniteUs)) {
+                cutLinks.add(residualsKbps[link] < bandwidthKbps ? link : link ^ 1);
+            }
+        }
+        return true;
     }
 
     /** The distances are the same as long as their paths have the capacity, and the links that lacked it still do. */
@@ -184,10 +247,14 @@ final class InteriorPathFinder {
     /** Returns whether it reached {@code target}. If {@code reversal} is 1, traffic runs against the search. */
     private boolean runSearch(
             int source, int target, int[] remainingUs, int limitUs, @Nullable RiskSet penalizedRisks, int reversal) {
-        int[][] allArcs = state.getArcs();
         tree.clear();
-        skippedLinks.clear();
         tree.setLabel(source, 0, remainingUs[source], SearchTree.NO_NODE);
+        return expandLabels(target, remainingUs, limitUs, penalizedRisks, reversal);
+    }
+
+    private boolean expandLabels(int target, int[] remainingUs, int limitUs, @Nullable RiskSet penalizedRisks, int reversal) {
+        int[][] allArcs = state.getArcs();
+        skippedLinks.clear();
         for (int node = tree.settleNext(); node != SearchTree.NO_NODE; node = tree.settleNext()) {
             if (node == target) {
                 return true;

@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.LegCredit;
@@ -24,6 +25,7 @@ public final class InteriorRouter {
     private final InteriorPathFinder finder;
     private final RequestSolver requestSolver;
     private final LocalFlowSolver localFlowSolver;
+private Condition.@Nullable Sink conditions;
 
     public InteriorRouter(InteriorGraph graph) {
         this(graph, null);
@@ -81,26 +83,35 @@ public final class InteriorRouter {
             @Nullable List<Reservation> ingressCredits,
             @Nullable List<Reservation> reverseIngressCredits,
             LongFunction<@Nullable Leg> findLeg) {
-        if (request.getBidirectional()) {
-            List<Reservation> reverseCredits =
-                    mergeCredits(request.getReverseCreditsList(), reverseIngressCredits, findLeg);
-            applyCredits(reverseCredits, 1);
-            finder.setReverseResidualsKbps(ledger.residualsKbps.clone());
-            applyCredits(reverseCredits, -1);
-        }
-        List<Reservation> credits = mergeCredits(request.getCreditsList(), ingressCredits, findLeg);
-        applyCredits(credits, 1);
-        LegOffer offer;
-        try {
-            offer = requestSolver.solveRequest(request, findLeg);
-        } finally {
-            applyCredits(credits, -1);
-            finder.setReverseResidualsKbps(null);
-        }
+        InteriorCondition.Load load = new InteriorCondition.Load(
+                Integer.toUnsignedLong(request.getBandwidthKbps()),
+                mergeCredits(request.getCreditsList(), ingressCredits, findLeg),
+                request.getBidirectional() ? mergeCredits(request.getReverseCreditsList(), reverseIngressCredits, findLeg) : null);
+        LegOffer offer = finder.runWithCredits(load, () -> requestSolver.solveRequest(request, findLeg));
         if (offer.answer().getCorrection().getCapacityLimited()) {
             finder.watchFullLinks(shortages);
         }
-        return offer;
+        List<InteriorCondition.Row> rows = requestSolver.copyCorrectionRows();
+        if (conditions == null || rows.isEmpty()) {
+            return offer;
+        }
+        LegAnswer.Builder answer = offer.answer().toBuilder();
+        answer.getCorrectionBuilder()
+                .setBoundsConditionId(addCondition(conditions, load, rows))
+                .setCutConditionId(addCondition(conditions, load, rows.stream().map(InteriorCondition.Row::omitLatencies).toList()));
+        return new LegOffer(answer.build(), offer.legs(), offer.reverseLegs());
+    }
+
+    private long addCondition(Condition.Sink sink, InteriorCondition.Load load, List<InteriorCondition.Row> rows) {
+        InteriorCondition condition = new InteriorCondition(finder, state, ledger, load, rows);
+        long id = condition.computeId(graph.legHash);
+        sink.addCondition(id, condition);
+        return id;
+    }
+
+    /** From now on, {@code sink} gets the conditions that requests need. They must not be tested during a search. */
+    public void setConditionSink(Condition.Sink sink) {
+        conditions = sink;
     }
 
     /** Runs {@code search}, on any router with this ledger, as if the links that leave {@code switches} were full. */
@@ -152,16 +163,13 @@ public final class InteriorRouter {
      */
     public LocalPlacement placeLocalFlow(
             FlowSpec spec, int sourceSwitch, int destinationSwitch, List<Reservation> credits, @Nullable Leg survivor) {
-        applyCredits(credits, 1);
-        try {
-            boolean canKeepSurvivor = survivor != null
+        InteriorCondition.Load load = new InteriorCondition.Load(Integer.toUnsignedLong(spec.getBandwidthKbps()), credits, null);
+return finder.runWithCredits(load, () -> { boolean canKeepSurvivor = survivor != null
                     && survivor.getStartSwitch() == sourceSwitch
                     && survivor.getEndSwitch() == destinationSwitch
                     && isCompliant(survivor, spec, credits);
             return localFlowSolver.placeFlow(spec, sourceSwitch, destinationSwitch, canKeepSurvivor ? survivor : null);
-        } finally {
-            applyCredits(credits, -1);
-        }
+        });
     }
 
     private boolean isCompliant(Leg leg, FlowSpec spec, List<Reservation> credits) {
@@ -202,9 +210,5 @@ public final class InteriorRouter {
         return credits;
     }
 
-    private void applyCredits(List<Reservation> credits, int sign) {
-        for (Reservation credit : credits) {
-            ledger.release(credit.leg(), sign * credit.bandwidthKbps());
-        }
-    }
+    
 }

@@ -33,6 +33,7 @@ public final class Negotiation {
     private final Options options;
     private final RelatedPaths related;
     private Shortage earlier = Shortage.NONE;
+private boolean needsProof;
     private @Nullable TopologyView outsideView;
     private @Nullable Planner planner;
 
@@ -55,7 +56,10 @@ public final class Negotiation {
         earlier = shortage;
     }
 
-    /** Before the first {@code advance}, permits {@link Step.Escalated}. {@code view} is from {@link TopologyView#withOutsideCosts}. */
+    /** Before the first {@code advance}, asks for a {@link RefusalProof} with a refusal, which costs a few more searches. */
+public void requestProof() { needsProof = true; }
+
+/** Before the first {@code advance}, permits {@link Step.Escalated}. {@code view} is from {@link TopologyView#withOutsideCosts}. */
     public void permitEscalation(TopologyView view) {
         outsideView = view;
     }
@@ -97,9 +101,7 @@ public final class Negotiation {
         Objects.requireNonNull(planner).recordContention(residualKbps);
     }
 
-    public int getRoundCount() {
-        return planner == null ? 0 : planner.getRoundCount();
-    }
+    
 
     /**
      * After a refusal, raises the limits on rounds and on each domain's failures, or returns false if it has done so
@@ -111,7 +113,7 @@ public final class Negotiation {
 
     private Planner getPlanner(TopologyView view) {
         if (planner == null) {
-            planner = new Planner(Demand.resolveSpec(view.topology, spec), options, related, earlier, outsideView);
+            planner = new Planner(Demand.resolveSpec(view.topology, spec), options, related, earlier, needsProof, outsideView);
         }
         return planner;
     }

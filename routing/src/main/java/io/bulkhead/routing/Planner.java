@@ -31,7 +31,8 @@ final class Planner {
     private static final int ESCALATION_PERCENT = 5;
 
     private final Demand demand;
-    private final RequestFactory requests;
+    private final Options options;
+private final RequestFactory requests;
     private final CandidateSearch search;
     private final Findings findings = new Findings();
 
@@ -63,10 +64,11 @@ final class Planner {
             Demand demand,
             Options options,
             RelatedPaths related,
-            Shortage earlier,
-            @Nullable TopologyView outsideView) {
+            Shortage earlier, boolean needsProof, @Nullable TopologyView outsideView) {
+findings.needsConditions = needsProof;
         this.outsideView = outsideView;
         this.demand = demand;
+this.options = options;
         requests = new RequestFactory(demand, options.heldPaths(), related);
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
@@ -149,7 +151,7 @@ final class Planner {
         if (askCount++ >= maxRoundCount) {
             String detail = "the domains agreed on no paths in " + maxRoundCount + " rounds";
             return new Step.Refused(
-                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), createShortage(null), true);
+                    Refusals.createRefusal(RefusalReason.SEARCH_LIMIT, detail), createShortage(null, null), true);
         }
         return askDomains(next);
     }
@@ -177,7 +179,7 @@ final class Planner {
         if (step != null
                 || running.isChanged()
                 || earlier.refusal == null
-                || earlier.isRelieved(residualKbps, domain -> false)) {
+                || (findings.needsConditions && earlier.findProof() == null) || earlier.findRelievedLink(residualKbps) >= 0) {
             return step;
         }
         return new Step.Refused(earlier.refusal, earlier, false);
@@ -190,9 +192,7 @@ final class Planner {
         }
     }
 
-    int getRoundCount() {
-        return askCount;
-    }
+    
 
     boolean extendLimits() {
         if (maxRoundCount > MAX_ROUND_COUNT) {
@@ -211,11 +211,12 @@ final class Planner {
         Refusal refusal = earlier.refusal != null && isCapacityLimited && isComplete
                 ? earlier.refusal
                 : search.explainRefusal(view, hasCapacity, isCapacityLimited);
-        return new Step.Refused(refusal, createShortage(isComplete ? refusal : null), hasDroppedDomains);
+        RefusalProof proof = findings.needsConditions ? new ProofBuilder(requests, options, view, findings).buildProof(fullLinks, isComplete) : null;
+return new Step.Refused(refusal, createShortage(isComplete ? refusal : null, proof), hasDroppedDomains && proof == null);
     }
 
-    private Shortage createShortage(@Nullable Refusal refusal) {
-        return new Shortage(fullLinks, findings, requests, search.needsPair(), refusal);
+    private Shortage createShortage(@Nullable Refusal refusal, @Nullable RefusalProof proof) {
+        return new Shortage(fullLinks, findings, requests, search.needsPair(), refusal, proof);
     }
 
     /** Returns false, as the link's capacity test did. */

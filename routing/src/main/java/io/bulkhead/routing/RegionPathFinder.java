@@ -21,7 +21,9 @@ final class RegionPathFinder {
     private final int destinationNode;
     private final int[] sourceLatenciesUs;
     private final int[] destinationLatenciesUs;
-    private boolean capacityLimited;
+    /** The directed links that a search skipped for their capacity. */
+final BitSet fullLinks = new BitSet(0);
+
 
     /** What one search looks for. Without {@code remainingUs} it has no target, and labels every node. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -53,7 +55,7 @@ final class RegionPathFinder {
     }
 
     boolean isCapacityLimited() {
-        return capacityLimited;
+        return !fullLinks.isEmpty();
     }
 
     /** Returns a path between the terminals of {@code side}, with the guarantees of {@link AbstractPathFinder#findPath}. */
@@ -213,7 +215,7 @@ final class RegionPathFinder {
             return false;
         }
         boolean fits = hasCapacity.test(directedLink);
-        capacityLimited |= !fits;
+        if (!fits) { fullLinks.set(directedLink); }
         return fits;
     }
 }

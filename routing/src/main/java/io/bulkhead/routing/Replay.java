@@ -69,7 +69,7 @@ final class Replay {
                 : new Step.Ask(
                         IntSets.EMPTY,
                         roundRequests.stream()
-                                .map(asked -> new DomainRequest(asked.domain(), asked.request()))
+                                .map(asked -> new DomainRequest(asked.domain(), asked.request().toBuilder().setNeedsConditions(findings.needsConditions).build()))
                                 .toList(),
                         domains);
     }

@@ -68,7 +68,8 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
                 .setNodeDisjoint(demand.rules().node())
                 .setSrlgDisjoint(demand.rules().srlg())
                 .setBidirectional(demand.spec().getBidirectional())
-                .setNeedsAllRows(findings.getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
+                .setNeedsConditions(findings.needsConditions)
+.setNeedsAllRows(findings.getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
         for (PathRecord path : fixedPaths) {
             visitLegs(topology, demand.sourceDomain(), path, plan.domain, request::addFixedLegIds);
         }

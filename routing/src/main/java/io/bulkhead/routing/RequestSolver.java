@@ -29,6 +29,7 @@ final class RequestSolver {
     private final InteriorPathFinder finder;
     private final InteriorRisks risks;
     private final LegCache legCache;
+private final List<InteriorCondition.Row> correctionRows = new ArrayList<>();
 
     RequestSolver(InteriorGraph graph, InteriorPathFinder finder, InteriorRisks risks) {
         this.graph = graph;
@@ -38,7 +39,8 @@ final class RequestSolver {
     }
 
     LegOffer solveRequest(LegRequest request, LongFunction<@Nullable Leg> findLeg) {
-        if (!isWellFormed(request)) {
+        correctionRows.clear();
+if (!isWellFormed(request)) {
             return NO_LEG_AT_ALL;
         }
         SideRequest firstSide = request.getSides(0);
@@ -71,7 +73,10 @@ final class RequestSolver {
                 request, search, search.isWithinTargets() ? null : buildCorrection(request, search, fixedRisks));
     }
 
-    private LegSearch runSearch(List<InteriorSide> sides) {
+    /** Returns the rows of the latest correction, if its request needed conditions. */
+List<InteriorCondition.Row> copyCorrectionRows() { return correctionRows.isEmpty() ? List.of() : List.copyOf(correctionRows); }
+
+private LegSearch runSearch(List<InteriorSide> sides) {
         LegSearch search = new LegSearch(graph, finder, risks, sides);
         search.run(FREE_BRANCH_COUNT, MAX_BRANCH_COUNT, false);
         return search;
@@ -89,7 +94,7 @@ final class RequestSolver {
                 return correction;
             }
         }
-        return new CorrectionBuilder(graph, finder, request, search.getLeaves()).buildCorrection();
+        return new CorrectionBuilder(graph, finder, request, search.getLeaves(), correctionRows).buildCorrection();
     }
 
     private @Nullable CostCorrection findUnconditionalCorrection(
@@ -103,7 +108,7 @@ final class RequestSolver {
         }
         LegRequest alone = request.toBuilder().clearSides().addSides(side).build();
         CostCorrection.Builder correction =
-                new CorrectionBuilder(graph, finder, alone, search.getLeaves()).buildCorrection().toBuilder();
+                new CorrectionBuilder(graph, finder, alone, search.getLeaves(), correctionRows).buildCorrection().toBuilder();
         correction.getAlternativesBuilder(0).getRowsBuilderList().forEach(row -> row.setSide(sideIndex));
         return correction.build();
     }

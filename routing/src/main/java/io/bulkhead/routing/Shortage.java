@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * holds until one of these boundary links, or the interior of one of these domains, has room for it.
  */
 public final class Shortage {
-    public static final Shortage NONE = new Shortage(new BitSet(), new Findings(), null, false, null);
+    public static final Shortage NONE = new Shortage(new BitSet(), new Findings(), null, false, null, null);
 
     /** A longer list may have gathered requests that no longer matter, and is dropped. */
     private static final int MAX_REPLAY_COUNT = 10;
@@ -22,6 +22,7 @@ public final class Shortage {
     private final @Nullable RequestFactory requests;
 
     private final boolean isForPair;
+private final @Nullable RefusalProof proof;
 
     /** Null unless the search was complete. */
     final @Nullable Refusal refusal;
@@ -34,7 +35,8 @@ public final class Shortage {
             Findings findings,
             @Nullable RequestFactory requests,
             boolean isForPair,
-            @Nullable Refusal refusal) {
+            @Nullable Refusal refusal, @Nullable RefusalProof proof) {
+this.proof = proof;
         this.refusal = refusal;
         this.isForPair = isForPair;
         correctedRequests =
@@ -53,16 +55,14 @@ public final class Shortage {
         return directedLinks.length == 0 && domains.length == 0;
     }
 
-    /**
-     * Returns whether another search could have another result.
-     *
-     * @param residualsKbps by directed boundary link
-     * @param isUnblocked tests whether a domain has reported room for the flow's bandwidth since the search began
-     */
-    public boolean isRelieved(long[] residualsKbps, IntPredicate isUnblocked) {
-        return hasMatch(domains, isUnblocked)
-                || (requests != null
-                        && hasMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY)));
+    public @Nullable RefusalProof findProof() { return proof; }
+
+    /** Returns one of its domains that satisfies {@code predicate}, or -1. */
+    public int findDomain(IntPredicate predicate) { return IntSets.findMatch(domains, predicate); }
+
+    /** Returns one of its directed links that has room in {@code residualsKbps}, or -1. */
+    public int findRelievedLink(long[] residualsKbps) {
+        return requests == null ? -1 : IntSets.findMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY));
     }
 
     /** Returns whether a negotiation with these arguments poses the same problem as the one that was refused. */
@@ -70,12 +70,4 @@ public final class Shortage {
         return newRequests.equals(requests) && needsPair == isForPair;
     }
 
-    private static boolean hasMatch(int[] values, IntPredicate predicate) {
-        for (int value : values) {
-            if (predicate.test(value)) {
-                return true;
-            }
-        }
-        return false;
-    }
 }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.uplink.ConditionTable;
 import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.model.DomainInventory;
@@ -14,7 +15,8 @@ final class DomainContext {
     final SwitchGenerations generations;
     final UpdatePipeline pipeline;
     final ReportBuffer reports = new ReportBuffer();
-    final Neighbours neighbours;
+    final ConditionTable conditions;
+final Neighbours neighbours;
     final LegTable legs;
     final SwitchResources switchResources;
     final SwitchAdmission admission;
@@ -29,7 +31,9 @@ final class DomainContext {
         this.dataPlane = dataPlane;
         settings = environment.getDomainSettings();
         interior = new Interior(inventory, settings);
-        generations = new SwitchGenerations(environment.getLog(), dataPlane, interior);
+        conditions = new ConditionTable(reports::addConditionState, environment.getTimeNs());
+interior.router.setConditionSink(conditions::addCondition);
+generations = new SwitchGenerations(environment.getLog(), dataPlane, interior);
         pipeline = new UpdatePipeline(environment, dataPlane, interior.network, generations);
         neighbours = new Neighbours(interior, dataPlane, environment);
         legs = new LegTable(interior, pipeline, dataPlane, environment);

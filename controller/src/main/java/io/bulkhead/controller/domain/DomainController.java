@@ -112,7 +112,8 @@ public final class DomainController implements Controller {
             }
             context.reports.addUnblockedBandwidths(context.interior.router.takeUnblockedBandwidths());
         }
-        context.neighbours.sendDueFrames(nowNs);
+        boolean hasUntestedConditions = !plans.isActivationExpected(nowNs) && context.conditions.testConditions(nowNs);
+context.neighbours.sendDueFrames(nowNs);
         parent.sendReport(nowNs, hasCommands);
         // With a session, the parent tells the sources.
         if (!parent.isSessionOpen() && nowNs - notifiedAtNs >= NOTIFICATION_INTERVAL_NS) {
@@ -132,7 +133,7 @@ public final class DomainController implements Controller {
                 hasCommands
                         || nowNs - failedAtNs < context.settings.stormDurationNs()
                         || !context.pipeline.isIdle(nowNs));
-        return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork();
+        return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork() || hasUntestedConditions;
     }
 
     /** Returns whether the network changed or a route failed. */

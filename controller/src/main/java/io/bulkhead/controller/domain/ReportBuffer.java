@@ -1,5 +1,7 @@
 package io.bulkhead.controller.domain;
 
+import java.util.TreeMap;
+import java.util.Map;
 import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.protocol.BrokenPath;
@@ -34,7 +36,8 @@ final class ReportBuffer {
     private IntSet failedRoutes = new IntLinkedOpenHashSet();
     private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
-    private int unblockedBandwidths;
+    private final Map<Long, Boolean> conditionStates = new TreeMap<>();
+private int unblockedBandwidths;
 
     void addReply(ReserveReply reply) {
         replies.add(reply);
@@ -99,7 +102,9 @@ final class ReportBuffer {
         statuses.put(status.getFlowKey(), status);
     }
 
-    void addUnblockedBandwidths(int bandwidthClasses) {
+    void addConditionState(long id, boolean isTrue) { conditionStates.put(id, isTrue); }
+
+void addUnblockedBandwidths(int bandwidthClasses) {
         unblockedBandwidths |= bandwidthClasses;
     }
 
@@ -111,7 +116,8 @@ final class ReportBuffer {
                 && unusableRoutes.isEmpty()
                 && failedRoutes.isEmpty()
                 && unconfirmedRoutes.isEmpty()
-                && statuses.isEmpty());
+                && conditionStates.isEmpty()
+&& statuses.isEmpty());
     }
 
     /** Returns whether a check of a route waits for any of the probes or counters. */
@@ -132,7 +138,7 @@ final class ReportBuffer {
                 .addAllInspectionReplies(inspectionReplies)
                 .addAllBrokenPaths(brokenPaths)
                 .addAllIngresses(statuses.values())
-                .setUnblockedBandwidths(unblockedBandwidths);
+                .putAllConditionStates(conditionStates).setUnblockedBandwidths(unblockedBandwidths);
         counters.addTo(report);
         unusableRoutes.forEach(report::addUnusableRoutes);
         removedFlows.forEach(report::addRemovedFlows);
@@ -160,6 +166,7 @@ final class ReportBuffer {
         failedRoutes = new IntLinkedOpenHashSet();
         unconfirmedRoutes = new IntLinkedOpenHashSet();
         statuses = new Long2ObjectLinkedOpenHashMap<>();
-        unblockedBandwidths = 0;
+        conditionStates.clear();
+unblockedBandwidths = 0;
     }
 }

@@ -136,6 +136,7 @@ public final class Region implements Uplink.Child {
         commands.getReleasedHoldsList().forEach(planner::releaseHold);
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
         // A region has no overlays, so it answers a what-if from its real ledger.
+planner.conditions.applyCommands(commands);
         commands.getReservesList()
                 .forEach(reserve -> planner.addRequest(
                         reserve.getPlan() == 0
@@ -210,6 +211,7 @@ public final class Region implements Uplink.Child {
         acknowledgements.onSessionEnded();
         context.network().setOutsideCosts(null);
         planner.releaseAllHolds();
+planner.conditions.onSessionEnded();
         flows.dropPendingOffers();
     }
 

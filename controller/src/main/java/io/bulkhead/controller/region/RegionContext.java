@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Children;
@@ -26,7 +27,7 @@ public record RegionContext(
         RouteTable routes,
         FlowTable flows,
         AbstractNetwork network,
-        TrustRegistry trust,
+        NetworkChanges changes,TrustRegistry trust,
         Deadlines deadlines,
         ReserveRounds rounds,
         UpdateEngine engine) {

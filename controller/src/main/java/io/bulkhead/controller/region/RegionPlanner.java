@@ -1,5 +1,7 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.routing.Cut;
+import io.bulkhead.controller.uplink.ConditionTable;
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
@@ -52,6 +54,9 @@ final class RegionPlanner {
 
         boolean isQueued;
 
+/** The topology version when its negotiation started. */
+long topologyVersion;
+
         /** The round whose answers are awaited, or null. */
         @Nullable
         Round round;
@@ -103,7 +108,8 @@ final class RegionPlanner {
         }
     }
 
-    private final RegionContext context;
+    final ConditionTable conditions;
+private final RegionContext context;
     private final RegionLegs legs;
     private final RegionHolds holds;
     private final UpwardReport report;
@@ -118,7 +124,10 @@ final class RegionPlanner {
     /** By child number: the session in which the child has its holds. */
     private final @Nullable Session[] sessions;
 
-    private long roundCount;
+    /** Each leader counts topology versions from 0, and must not repeat the condition IDs of another. */
+private final long conditionIdOffset;
+
+private long roundCount;
     private long checkedNs;
     private int runningSearchCount;
 
@@ -132,6 +141,8 @@ final class RegionPlanner {
         blockedLinks = new BlockedLinks(context.topology());
         sessions = new Session[context.topology().getDomainCount()];
         checkedNs = context.environment().getTimeNs();
+conditionIdOffset = context.environment().getRandom().nextLong();
+conditions = new ConditionTable((id, isTrue) -> report.editAwaited().putConditionStates(id, isTrue), checkedNs);
     }
 
     int getActiveCount() {
@@ -190,7 +201,8 @@ final class RegionPlanner {
 
     private void startNegotiation(Request request) {
         holdLinks(request, IntArrays.EMPTY_ARRAY);
-        request.negotiation = new RegionNegotiation(
+        request.topologyVersion = context.changes().getTopologyVersion();
+request.negotiation = new RegionNegotiation(
                 request.resolved,
                 context.network().addDrainedDomains(context.trust().getExcludedDomains()),
                 context.trust().getLastResorts());
@@ -278,7 +290,10 @@ final class RegionPlanner {
             checkedNs = nowNs;
             requests.values().forEach(request -> checkRequest(request, nowNs));
         }
-        for (Search search : searched) {
+        // A region's tests need no search, so one step runs them all.
+boolean hasUntestedConditions = true;
+while (hasUntestedConditions) { hasUntestedConditions = conditions.testConditions(nowNs); }
+for (Search search : searched) {
             if (isCurrent(search)) {
                 applyStep(search, nowNs);
             }
@@ -442,6 +457,14 @@ final class RegionPlanner {
                 .addReplies(ReserveReply.newBuilder()
                         .setFlowKey(reserve.getFlowKey())
                         .setRequestId(reserve.getRequestId())
-                        .setAnswer(answered.answer()));
-    }
+                        .setAnswer(Objects.requireNonNull(request.negotiation).addConditions(answered.answer(), cut -> addCondition(cut, request.topologyVersion))));
+}
+
+private long addCondition(Cut cut, long topologyVersion) {
+ long id = cut.computeId() + conditionIdOffset + topologyVersion;
+ conditions.addCondition(id, () -> context.changes().getTopologyVersion() == topologyVersion
+   && cut.findRelievedDomain(context.children()::isConditionTrue) < 0
+   && cut.findRelievedLink(context.ledger().getResidualsKbps()) < 0);
+ return id;
+}
 }

@@ -159,7 +159,7 @@ public final class AbstractNetwork {
         drainedLinks = links;
         drainedDomains = domains;
         view = null;
-        changes.onTopologyChanged();
+        changes.onPolicyChanged();
     }
 
     /** Returns the union of {@code domains} and the drained ones, and changes neither. */
@@ -223,6 +223,7 @@ public final class AbstractNetwork {
                     "sent more than " + 1_000 * Timing.MS / CHURN_INTERVAL_NS + " advertisements a second");
             if (pending.stableCosts != null) {
                 costs[child.number] = pending.stableCosts;
+changes.onCostsChanged(child.number);
                 pending.advertisement = null;
                 view = null;
             }
@@ -256,14 +257,15 @@ public final class AbstractNetwork {
 
     private void applyClaims(Child child, Claims pending) {
         for (int link = 0; pending.hasPortChanges && link < topology.getLinkCount(); link++) {
-            if (topology.findExit(child.number, link) >= 0 && isCorroborated(link)) {
-                usableLinks.set(link);
+            if (topology.findExit(child.number, link) >= 0 && isCorroborated(link) && !usableLinks.get(link)) { usableLinks.set(link);
+changes.onLinkUsable(link);
             }
         }
         pending.hasPortChanges = false;
         if (pending.advertisement != null) {
             try {
                 costs[child.number] = DomainCosts.parse(topology, child.number, pending.advertisement);
+changes.onCostsChanged(child.number);
             } catch (InvalidClaimException e) {
                 // The last valid costs stay, for the flows that begin or end in the domain.
                 trust.quarantine(child.number, e.getKind(), e.getDetail());
@@ -271,11 +273,7 @@ public final class AbstractNetwork {
             pending.advertisement = null;
         }
         view = null;
-        if (trust.getExcludedDomains().get(child.number)) {
-            changes.onEndDomainChanged(child.number);
-        } else {
-            changes.onTopologyChanged();
-        }
+        
     }
 
     /** Returns whether a new path may take the boundary link. */

@@ -38,7 +38,10 @@ public final class Children {
         return Objects.requireNonNull(childrenByNumber[domain]);
     }
 
-    public @Nullable Session findSession(int domain) {
+    /** Subscribes to the condition. No path can use a child without a session, so its conditions count as true. */
+public boolean isConditionTrue(int domain, long conditionId) { Session session = findSession(domain); return session == null || session.conditions.isTrue(conditionId); }
+
+public @Nullable Session findSession(int domain) {
         return getChild(domain).getSession();
     }
 

@@ -1,35 +1,64 @@
 package io.bulkhead.controller.parent.child;
 
-import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.RefusalProof;
 import io.bulkhead.routing.Shortage;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 
-/** Numbers the changes after which a refused flow may fit. */
+/** Numbers the changes after which a refused flow may fit. An element is a domain or a boundary link, as in {@link RefusalProof}. */
 public final class NetworkChanges {
+    private final BoundaryTopology topology;
+
     /** Counts the changes. The fields below have its value at the latest change of their kind. */
     private long version;
 
+    private long policyVersion;
+
+    /** Of the policy, or of any element. */
     private long topologyVersion;
-    private final long[] endDomainVersions;
+
+    private final long[] elementVersions;
 
     /** By domain and {@link Shortage#getBandwidthClass}. */
     private final long[][] capacityVersions;
 
-    NetworkChanges(int domainCount) {
-        endDomainVersions = new long[domainCount];
-        capacityVersions = new long[domainCount][Integer.SIZE];
+    NetworkChanges(BoundaryTopology topology) {
+        this.topology = topology;
+        elementVersions = new long[RefusalProof.getLinkElement(topology, topology.getLinkCount())];
+        capacityVersions = new long[topology.getDomainCount()][Integer.SIZE];
+    }
+
+    public int getElementCount() {
+        return elementVersions.length;
     }
 
     public long getVersion() {
         return version;
     }
 
-    void onTopologyChanged() {
-        topologyVersion = ++version;
+    public long getPolicyVersion() {
+        return policyVersion;
     }
 
-    /** For a change in a domain that gets no new transit, which can help only the flows that begin or end in it. */
-    void onEndDomainChanged(int domain) {
-        endDomainVersions[domain] = ++version;
+    public long getTopologyVersion() {
+        return topologyVersion;
+    }
+
+    /** For a change of the drains or of the excluded domains, which no child can cause at will. */
+    void onPolicyChanged() {
+        topologyVersion = ++version;
+        policyVersion = version;
+    }
+
+    void onCostsChanged(int domain) {
+        topologyVersion = ++version;
+        elementVersions[domain] = version;
+    }
+
+    void onLinkUsable(int link) {
+        topologyVersion = ++version;
+        elementVersions[RefusalProof.getLinkElement(topology, link)] = version;
     }
 
     public void onBandwidthsUnblocked(int domain, int bandwidthClasses) {
@@ -38,10 +67,14 @@ public final class NetworkChanges {
         }
     }
 
-    public boolean hasTopologyChanged(Flow flow, long seenVersion) {
-        return topologyVersion > seenVersion
-                || endDomainVersions[flow.source.getDomain()] > seenVersion
-                || endDomainVersions[flow.destination.getDomain()] > seenVersion;
+    /** Returns the first of {@code elements} that has changed since {@code seenVersion} and satisfies {@code filter}, or -1. */
+    public int findChangedElement(BitSet elements, long seenVersion, IntPredicate filter) {
+        for (int element = topologyVersion > seenVersion ? elements.nextSetBit(0) : -1; element >= 0; element = elements.nextSetBit(element + 1)) {
+            if (elementVersions[element] > seenVersion && filter.test(element)) {
+                return element;
+            }
+        }
+        return -1;
     }
 
     public boolean isUnblocked(int domain, int bandwidthClass, long seenVersion) {

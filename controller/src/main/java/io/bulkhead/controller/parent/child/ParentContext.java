@@ -33,7 +33,7 @@ public record ParentContext(
         Counters counters = new Counters(store, topology);
         FlowTable flows = new FlowTable();
         Children children = new Children(topology, flows, environment);
-        NetworkChanges changes = new NetworkChanges(topology.getDomainCount());
+        NetworkChanges changes = new NetworkChanges(topology);
         TrustRegistry trust =
                 new TrustRegistry(environment, store, batch, children, changes, topology.getDomainCount());
         return new ParentContext(

@@ -292,7 +292,7 @@ public final class TrustRegistry {
             newLastResorts.set(child.number, (state.isSuspect && !state.isBlackhole) || isSlow(child.number, nowNs));
         }
         if (excludedDomains.stream().anyMatch(domain -> !newExcluded.get(domain))) {
-            changes.onTopologyChanged();
+            changes.onPolicyChanged();
         }
         excludedDomains = newExcluded;
         lastResorts = newLastResorts;

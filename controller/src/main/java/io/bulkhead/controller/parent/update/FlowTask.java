@@ -4,7 +4,7 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.IngressStatus;
-import io.bulkhead.routing.Shortage;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +20,8 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     Retry retry;
 
-    /** What its last refusal lacked, from the end of {@link #retry} until the next update begins. */
-    Shortage shortage = Shortage.NONE;
+    /** The former {@link #retry}, from its end until the next update begins. */
+@Nullable Retry dueRetry;
 
     /** The number of updates that failed since the flow was last changed, or compliant for some time. */
     int failedUpdateCount;

@@ -101,7 +101,9 @@ final class Planner implements Negotiator.Listener<Update> {
         if (update.isDryRun) {
             negotiation.replayRefusal(update.earlierShortage);
         }
-        TopologyView outsideView = context.parent.network().findOutsideView();
+        // A reroute storm has no time for proofs, and many of its refusals last only until its holds are released.
+if (FlowTask.of(flow).failedUpdateCount > 0) { negotiation.requestProof(); }
+TopologyView outsideView = context.parent.network().findOutsideView();
         if (outsideView != null && move == null && update.restoration == null && mayEscalate(update)) {
             negotiation.permitEscalation(outsideView);
         }
@@ -181,7 +183,7 @@ final class Planner implements Negotiator.Listener<Update> {
             updates.restartUpdate(update, nowNs);
         } else if (repeatsImpairedPath(update.flow, agreed)) {
             updates.cancelUpdate(update);
-            context.retries.awaitChange(update.flow, Shortage.NONE, update.seenVersion, 0, nowNs);
+            context.retries.awaitChange(update.flow, Shortage.NONE, update.seenVersion, update.retry, nowNs);
         } else if (move == null || move.acceptPaths(agreed.newPaths())) {
             context.timeline.recordPhase(update.flow, RerouteTimeline.Phase.RESERVED, nowNs);
             installer.prepareUpdate(update, agreed, nowNs);

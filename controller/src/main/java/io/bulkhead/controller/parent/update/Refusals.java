@@ -12,7 +12,7 @@ import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.Shortage;
 import io.bulkhead.routing.Step;
-import java.util.Objects;
+
 
 /** Decides when an update has failed, what its client is told, and when the flow is tried again. */
 final class Refusals {
@@ -52,7 +52,7 @@ final class Refusals {
             publishUnavailable(flow, child, "is unreachable");
             // No search has failed, so the flow keeps its urgency for the domain's return.
             FlowTask.of(flow).failedUpdateCount = 0;
-            retries.awaitChange(flow, Shortage.NONE, context.parent.changes().getVersion(), 0, nowNs);
+            retries.awaitChange(flow, Shortage.NONE, context.parent.changes().getVersion(), null, nowNs);
         }
         return false;
     }
@@ -112,7 +112,7 @@ final class Refusals {
                     flow,
                     refused.shortage(),
                     update.seenVersion,
-                    Objects.requireNonNull(update.negotiation).getRoundCount(),
+                    update.retry,
                     nowNs);
         } else {
             retries.backOff(flow, nowNs);

@@ -50,7 +50,12 @@ final class Update extends Attempt {
     /** The {@link NetworkChanges#getVersion} when the update began. */
     final long seenVersion;
 
-    final Shortage earlierShortage;
+    /** The retry that started it, if any. */
+final @Nullable Retry retry;
+
+/** What the last refusal lacked, if the topology is the same. */
+final Shortage earlierShortage;
+
     final Avoidance avoidance;
 
     /** It was queued behind all first attempts. */
@@ -93,8 +98,9 @@ final class Update extends Attempt {
         revision = flow.getRevision();
         startNs = nowNs;
         seenVersion = parent.changes().getVersion();
-        earlierShortage = task.shortage;
-        task.shortage = Shortage.NONE;
+        retry = task.dueRetry;
+task.dueRetry = null;
+earlierShortage = retry == null || retry.shortage == null || retry.cause == RetryCauses.OBSOLETE || parent.changes().getTopologyVersion() > retry.seenVersion ? Shortage.NONE : retry.shortage;
         avoidance = new Avoidance(parent, flow, nowNs);
         isRetry = PlanningQueue.isRetry(flow);
         // Most retries fail, and their holds would keep the last capacity from the few flows that can use it.

@@ -1,0 +1,76 @@
+package io.bulkhead.routing;
+
+import java.util.BitSet;
+
+/**
+ * Finds the domains and boundary links that a flow can reach from one of its endpoints within its bound. A path that a
+ * change makes possible is unchanged up to its first changed element, so that element is among them.
+ */
+final class DependencySearch {
+    private final Demand demand;
+    private final BoundaryTopology topology;
+    private final TopologyView view;
+    private final PathConstraints constraints;
+    private final BitSet fullLinks;
+    private final SearchTree tree;
+
+    DependencySearch(Demand demand, TopologyView view, PathConstraints constraints, BitSet fullLinks) {
+        this.demand = demand;
+        this.view = view;
+        this.constraints = constraints;
+        this.fullLinks = fullLinks;
+        topology = demand.topology();
+        tree = SearchTree.getThreadTree(topology.getDirectedLinkCount());
+    }
+
+    /** Searches from the source, or against the traffic from the destination if {@code isInbound}. */
+    BitSet findElements(boolean isInbound) {
+        int origin = isInbound ? demand.destinationDomain() : demand.sourceDomain();
+        BitSet elements = new BitSet();
+        elements.set(origin);
+        tree.clear();
+        relaxExits(origin, demand.getEndpointIndex(origin), 0, isInbound);
+        for (int link = tree.settleNext(); link != SearchTree.NO_NODE; link = tree.settleNext()) {
+            int domain = topology.getToDomain(link);
+            boolean allowsTransit = !constraints.avoidsDomain(domain);
+            if (allowsTransit || demand.isEndDomain(domain)) {
+                elements.set(domain);
+                elements.set(RefusalProof.getLinkElement(topology, link >> 1), !view.isUsable(link));
+            }
+            if (allowsTransit && view.isUsable(link)) {
+                relaxExits(domain, topology.exitIndexes[link ^ 1], tree.getCost(link), isInbound);
+            }
+        }
+        return elements;
+    }
+
+    /** Entries, exits and links are in the direction of the search. */
+    private void relaxExits(int domain, int entryIndex, long entryCost, boolean isInbound) {
+        int[] exits = topology.exits[domain];
+        for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
+            int exit = exits[exitIndex];
+            int legUs = isInbound ? getLegUs(domain, exitIndex, entryIndex) : getLegUs(domain, entryIndex, exitIndex);
+            long cost = entryCost + legUs + topology.getLatencyUs(exit);
+            if (cost <= demand.boundUs()
+                    && cost < tree.getCost(exit)
+                    && !constraints.avoidsLink(exit)
+                    && !fullLinks.get(isInbound ? exit ^ 1 : exit)) {
+                tree.setLabel(exit, cost, 0, SearchTree.NO_NODE);
+            }
+        }
+    }
+
+    private int getLegUs(int domain, int entryIndex, int exitIndex) {
+        int portCount = demand.getEndpointIndex(domain);
+        int advertisedUs;
+        if (entryIndex == portCount) {
+            advertisedUs = view.getAccessLatenciesUs(domain, demand.sourceEndpoint())[exitIndex];
+        } else if (exitIndex == portCount) {
+            advertisedUs = view.getAccessLatenciesUs(domain, demand.destinationEndpoint())[entryIndex];
+        } else {
+            advertisedUs = view.getCosts(domain).portLatenciesUs[entryIndex * portCount + exitIndex];
+        }
+        int[] boundsUs = constraints.getLowerBoundsUs(domain);
+        return boundsUs == null ? advertisedUs : Math.max(advertisedUs, boundsUs[demand.getCell(domain, entryIndex, exitIndex)]);
+    }
+}

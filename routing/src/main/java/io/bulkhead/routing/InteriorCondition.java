@@ -1,0 +1,102 @@
+package io.bulkhead.routing;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hasher;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** No leg of a domain is shorter than some rows of a correction imply. It is searched again only if a link of its cut has room. */
+final class InteriorCondition implements Condition {
+    /** The least latencies between {@code origin} and each of {@code switches}, without {@code avoidedRisks}. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Row(int origin, boolean isInbound, RiskList avoidedRisks, int[] switches, int[] distancesUs) {
+        /** Returns the row that says only which switches are unreachable. */
+        Row omitLatencies() {
+            int[] cutUs = Arrays.stream(distancesUs)
+                    .map(distanceUs -> distanceUs == Latency.UNREACHABLE ? distanceUs : 0)
+                    .toArray();
+            return new Row(origin, isInbound, avoidedRisks, switches, cutUs);
+        }
+    }
+
+    /** A flow's bandwidth and the reservations that it may use. {@code reverseCredits} is null unless it is bidirectional. */
+    record Load(long bandwidthKbps, List<Reservation> credits, @Nullable List<Reservation> reverseCredits) {}
+
+    private final InteriorPathFinder finder;
+    private final InteriorState state;
+    private final CapacityLedger ledger;
+    private final Load load;
+    private final List<Row> rows;
+
+    /** The full links that made the latest search succeed, or null if it failed or there was none. */
+    private int @Nullable [] cutLinks;
+
+    /** Parallel to {@link #cutLinks}: the residual at which the flow fits. */
+    private long[] thresholdsKbps = {};
+
+    private int stateVersion;
+
+    InteriorCondition(InteriorPathFinder finder, InteriorState state, CapacityLedger ledger, Load load, List<Row> rows) {
+        this.finder = finder;
+        this.state = state;
+        this.ledger = ledger;
+        this.load = load;
+        this.rows = rows;
+    }
+
+    /** {@code keyedHash} keeps the parent from guessing the interior. */
+    long computeId(HashFunction keyedHash) {
+        Hasher hasher = keyedHash.newHasher().putLong(load.bandwidthKbps);
+        putCredits(hasher, load.credits);
+        if (load.reverseCredits != null) {
+            putCredits(hasher, load.reverseCredits);
+        }
+        for (Row row : rows) {
+            IntArrayList values = IntArrayList.of(row.isInbound ? ~row.origin : row.origin);
+            values.addElements(values.size(), row.switches);
+            values.addElements(values.size(), row.distancesUs);
+            row.avoidedRisks.appendTo(values);
+            hasher.putInt(values.size());
+            values.forEach((int value) -> hasher.putInt(value));
+        }
+        return hasher.hash().asLong();
+    }
+
+    private static void putCredits(Hasher hasher, List<Reservation> credits) {
+        hasher.putInt(credits.size());
+        credits.forEach(credit -> hasher.putLong(credit.leg().getId()).putLong(credit.bandwidthKbps()));
+    }
+
+    @Override
+    public boolean isTrue() {
+        return isCutFull() || searchCut();
+    }
+
+    private boolean isCutFull() {
+        if (cutLinks == null || stateVersion != state.getVersion()) {
+            return false;
+        }
+        for (int index = 0; index < cutLinks.length; index++) {
+            if (ledger.getResidualKbps(cutLinks[index]) >= thresholdsKbps[index]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean searchCut() {
+        IntSet links = new IntArraySet();
+        finder.startFlow(load.bandwidthKbps);
+        boolean isTrue = finder.runWithCredits(load, () -> rows.stream().allMatch(row -> finder.findCut(row, links)));
+        stateVersion = state.getVersion();
+        cutLinks = isTrue ? links.toIntArray() : null;
+        thresholdsKbps = links.intStream()
+                .mapToLong(link -> ledger.getResidualKbps(link) + finder.getDeficitKbps(link))
+                .toArray();
+        return isTrue;
+    }
+}

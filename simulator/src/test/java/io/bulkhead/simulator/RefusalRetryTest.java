@@ -1,0 +1,103 @@
+package io.bulkhead.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.controller.domain.NeighbourMessage;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A refused flow is retried when it may fit, and hardly ever otherwise. */
+class RefusalRetryTest {
+    private static final int REFUSED_COUNT = 200;
+
+    /** An interior link has room for ten such flows. */
+    private static final int BANDWIDTH_KBPS = 100_000;
+
+    @ParameterizedTest
+    @CsvSource({"false, costs", "true, costs", "false, tokens", "true, tokens"})
+    void unrelatedDomainCausesNoRetries(boolean isQuarantined, String claims) {
+        ChainFixture fixture = new ChainFixture("200/100000 a e", "200 x s a");
+        ScriptedLiar.Script script = fixture.liar.getScript("x");
+        Set<Integer> ports = new TreeSet<>();
+        script.getConnection().close("the next Hello lists the ports");
+        putFlows(fixture, 1 + REFUSED_COUNT, 3_000);
+        script.helloReport.getPortsList().forEach(status -> ports.add(status.getPort()));
+        assertThat(ports).isNotEmpty();
+        if (isQuarantined) {
+            fixture.quarantineDomain("x");
+        }
+        long retryCount = fixture.getParentMetric("bulkhead_retries_total");
+
+        AtomicLong token = new AtomicLong();
+        fixture.repeatTask(200, () -> {
+            if (claims.equals("costs")) {
+                script.sendReport(Report.newBuilder().setCosts(script.helloReport.getCosts()));
+            } else {
+                byte[] message = NeighbourMessage.newBuilder().setToken(token.incrementAndGet()).build().toByteArray();
+                ports.forEach(port -> script.getDataPlane().sendToNeighbour(port, message));
+            }
+        });
+        fixture.runForMs(20_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_retries_total")).isEqualTo(retryCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void freedCapacityIsUsedWithinASecondByFewRetries(boolean hasRegions) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, hasRegions ? Map.of("a", "west", "b", "west", "c", "east", "e", "east") : Map.of(), "200/9000000 a b c e");
+        List<FlowSpec> installed = putFlows(fixture, 10, 1_000);
+        List<FlowSpec> refused = putFlows(fixture, REFUSED_COUNT, 3_000);
+        long retryCount = fixture.getParentMetric("bulkhead_retries_total");
+
+        for (int index = 0; index < installed.size(); index++) {
+            fixture.deleteFlow(installed.get(index), 1_000);
+            assertThat(refused).filteredOn(fixture::isForwarding).hasSize(index + 1);
+        }
+
+        assertThat(fixture.getParentMetric("bulkhead_retries_total") - retryCount).isLessThan(REFUSED_COUNT);
+    }
+
+    @Test
+    void falseNoticesOfCapacityAreRateLimited() {
+        ChainFixture fixture = new ChainFixture("200/9000000 a e");
+        // Without conditions, each notice is a reason to retry every flow.
+        for (String domain : List.of("a", "e")) {
+            fixture.liar.getScript(domain).commandFilter = commands -> {
+                var builder = commands.toBuilder();
+                builder.getReservesBuilderList().forEach(reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
+                return builder.build();
+            };
+        }
+        putFlows(fixture, 10 + REFUSED_COUNT, 3_000);
+        fixture.quarantineDomain("a");
+        fixture.repeatTask(50, () -> fixture.liar.getScript("a").sendReport(Report.newBuilder().setUnblockedBandwidths(-1)));
+        fixture.runForMs(5_000);
+        long retryCount = fixture.getParentMetric("bulkhead_retries_total");
+
+        fixture.runForMs(20_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_retries_total") - retryCount).isBetween(1L, 5L * REFUSED_COUNT);
+    }
+
+    private static List<FlowSpec> putFlows(ChainFixture fixture, int count, long durationMs) {
+        List<FlowSpec> flows = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            flows.add(fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(BANDWIDTH_KBPS), 5));
+        }
+        fixture.runForMs(durationMs);
+        return flows;
+    }
+}
