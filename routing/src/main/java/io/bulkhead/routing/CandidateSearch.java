@@ -26,6 +26,7 @@ final class CandidateSearch {
     private final PathConstraints ungroupedConstraints;
 
     private boolean truncated;
+private int nodeCount;
 
     CandidateSearch(Demand demand, Options options, RelatedPaths related, Findings findings) {
         this.demand = demand;
@@ -44,7 +45,10 @@ final class CandidateSearch {
                 hasGroupPaths ? RelatedPathRules.avoidGroup(constraints, related.groupPaths()) : constraints;
     }
 
-    boolean isTruncated() {
+    /** Returns the number of its searches, and of their branches. */
+int getNodeCount() { return nodeCount; }
+
+boolean isTruncated() {
         return truncated;
     }
 
@@ -108,12 +112,10 @@ final class CandidateSearch {
                 : findSinglePath(new AbstractPathFinder(demand, view, hasCapacity), getConstraints(), demand.boundUs());
     }
 
-    /** Returns whether a brief search shows that there is no candidate. */
-boolean provesNoCandidate(TopologyView view, IntPredicate hasCapacity) {
+    /** Returns null if there is no candidate, or if {@link #isTruncated} after a few branches. */
+@Nullable Candidate findCandidateBriefly(TopologyView view, IntPredicate hasCapacity) {
  AbstractPathFinder finder = new AbstractPathFinder(demand, view, hasCapacity);
- if (!needsPair()) { return findSinglePath(finder, getConstraints(), demand.boundUs()) == null; }
- PairSearch search = new PairSearch(demand, finder, findings, 2 * demand.boundUs());
- return search.findPair(getCommonConstraints()) == null && !search.isTruncated();
+ return findPaths(finder, getConstraints(), 2 * demand.boundUs());
 }
 
 /** Returns what holds for every path of the flow, whatever its partner. */
@@ -167,13 +169,16 @@ PathConstraints getCommonConstraints() { return findings.applyUnconditionalBound
         return requiredConstraints.withoutDomains(options.avoidedDomains()).withoutDomains(findings.droppedDomains);
     }
 
-    private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints) {
+    private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints) { return findPaths(finder, constraints, PairSearch.NO_TOTAL_LIMIT); }
+
+private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints, int maxTotalUs) { nodeCount++;
         if (!needsPair()) {
             return findSinglePath(finder, constraints, demand.boundUs());
         }
-        PairSearch search = new PairSearch(demand, finder, findings, PairSearch.NO_TOTAL_LIMIT);
+        PairSearch search = new PairSearch(demand, finder, findings, maxTotalUs);
         Candidate candidate = search.findPair(findings.applyUnconditionalBounds(constraints, false));
         truncated = candidate == null && search.isTruncated();
+nodeCount += search.getNodeCount();
         return candidate;
     }
 

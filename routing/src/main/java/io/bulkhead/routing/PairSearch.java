@@ -129,7 +129,9 @@ final class PairSearch {
         return null;
     }
 
-    boolean isTruncated() {
+    int getNodeCount() { return nodeCount; }
+
+boolean isTruncated() {
         return nodeCount >= maxNodeCount && !queue.isEmpty();
     }
 

@@ -1,5 +1,6 @@
 package io.bulkhead.routing;
 
+import java.util.Arrays;
 import com.google.common.collect.Lists;
 import io.bulkhead.routing.Cut.ChildCondition;
 import io.bulkhead.routing.Findings.CorrectedRequest;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProofBuilder {
     /** Further searches only make a long proof a little shorter. */
-    private static final int MAX_SEARCH_COUNT = 96;
+    private static final int MAX_NODE_COUNT = 400;
 
     /** {@code bounds} are right while {@code condition} is true. */
     private record Premise(ChildCondition condition, Correction bounds) {
@@ -32,7 +33,7 @@ final class ProofBuilder {
     private final Options options;
     private final TopologyView view;
     private final Findings findings;
-    private int searchCount;
+    private int nodeCount;
 
     ProofBuilder(RequestFactory requests, Options options, TopologyView view, Findings findings) {
         this.requests = requests;
@@ -48,53 +49,52 @@ final class ProofBuilder {
      */
     @Nullable RefusalProof buildProof(BitSet fullLinks, boolean isComplete) {
         List<CorrectedRequest> answers = findings.correctedRequests.stream().filter(CorrectedRequest::hasConditions).toList();
-        // Usually the flow cannot leave its source, or reach its destination.
-        for (CorrectedRequest answer : Lists.reverse(answers)) {
-            if (requests.demand().isEndDomain(answer.domain()) && searchCount < 2) {
-                List<Premise> premises = List.of(Premise.ofCut(answer));
-                if (excludesAllPaths(premises, new BitSet())) {
-                    return createProof(premises, new BitSet());
-                }
+        List<Premise> premises = new ArrayList<>(Lists.transform(answers, Premise::ofCut));
+        boolean isCut = excludesAllPaths(premises, fullLinks);
+        if (!isCut) {
+            premises = new ArrayList<>(Lists.transform(answers, Premise::ofBounds));
+            boolean isProven = isComplete && answers.size() == findings.correctedRequests.size();
+            if (!isProven && !excludesAllPaths(premises, fullLinks)) {
+                return null;
             }
         }
-        List<Premise> premises = new ArrayList<>(Lists.transform(answers, Premise::ofBounds));
-        boolean isProven = isComplete && answers.size() == findings.correctedRequests.size();
-        if (!isProven && !excludesAllPaths(premises, fullLinks)) {
-            return null;
-        }
-        weakenPremises(premises, answers, fullLinks);
-        return createProof(premises, selectLinks(premises, fullLinks));
-    }
-
-    /** Removes each premise if possible, or else its latencies. Later answers tend to imply earlier ones. */
-    private void weakenPremises(List<Premise> premises, List<CorrectedRequest> answers, BitSet fullLinks) {
+        // Later answers tend to imply earlier ones, so those are removed first.
         int index = 0;
         for (CorrectedRequest answer : answers) {
-            Premise exact = premises.remove(index);
+            Premise removed = premises.remove(index);
             if (!excludesAllPaths(premises, fullLinks)) {
-                premises.add(index, Premise.ofCut(answer));
-                if (!excludesAllPaths(premises, fullLinks)) {
-                    premises.set(index, exact);
+                premises.add(index, isCut ? removed : Premise.ofCut(answer));
+                if (!isCut && !excludesAllPaths(premises, fullLinks)) {
+                    premises.set(index, removed);
                 }
                 index++;
             }
         }
+        return createProof(premises, selectLinks(premises, fullLinks));
     }
 
+    /** Starts with every link free, and adds the full links of each candidate until there is none. */
     private BitSet selectLinks(List<Premise> premises, BitSet fullLinks) {
-        if (fullLinks.isEmpty() || excludesAllPaths(premises, new BitSet())) {
-            return new BitSet();
+        CandidateSearch search = createSearch(premises);
+        BitSet links = new BitSet();
+        while (search.getNodeCount() < MAX_NODE_COUNT / 2 && !links.equals(fullLinks)) {
+            Candidate candidate = search.findCandidateBriefly(view, link -> !links.get(link));
+            if (candidate == null) {
+                return search.isTruncated() ? fullLinks : links;
+            }
+            Arrays.stream(candidate.getLinks()).filter(fullLinks::get).forEach(links::set);
         }
-        BitSet links = (BitSet) fullLinks.clone();
-        for (int link = links.nextSetBit(0); link >= 0; link = links.nextSetBit(link + 1)) {
-            links.clear(link);
-            links.set(link, !excludesAllPaths(premises, links));
-        }
-        return links;
+        return fullLinks;
     }
 
     private boolean excludesAllPaths(List<Premise> premises, BitSet fullLinks) {
-        return searchCount++ < MAX_SEARCH_COUNT && createSearch(premises).provesNoCandidate(view, link -> !fullLinks.get(link));
+        if (nodeCount >= MAX_NODE_COUNT) {
+            return false;
+        }
+        CandidateSearch search = createSearch(premises);
+        Candidate candidate = search.findCandidateBriefly(view, link -> !fullLinks.get(link));
+        nodeCount += search.getNodeCount();
+        return candidate == null && !search.isTruncated();
     }
 
     private CandidateSearch createSearch(List<Premise> premises) {

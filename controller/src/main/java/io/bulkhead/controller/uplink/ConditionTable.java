@@ -4,7 +4,7 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.routing.Condition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
+
 import org.jspecify.annotations.Nullable;
 
 /** The conditions of a child's recent corrections. It tests those that the parent watches, and reports their changes. */
@@ -13,10 +13,10 @@ public final class ConditionTable {
         void reportCondition(long id, boolean isTrue);
     }
 
-    private static final long CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long CHECK_INTERVAL_NS = 50_000_000;
 
     /** Covers the rest of a negotiation. A condition that has been discarded counts as false, which costs a retry. */
-    private static final long UNWATCHED_LIFETIME_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final long UNWATCHED_LIFETIME_NS = 10_000_000_000L;
 
     private static final int MAX_UNWATCHED_COUNT = 1 << 15;
 

@@ -136,7 +136,7 @@ final class Avoidance {
         level = admitsAll ? getLastAvoidingLevel() + 1 : 0;
     }
 
-    private boolean admitsLastResorts() {
+    boolean admitsLastResorts() {
         return level > getLastAvoidingLevel() || lastResorts.isEmpty();
     }
 
