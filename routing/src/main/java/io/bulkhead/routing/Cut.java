@@ -1,5 +1,7 @@
 package io.bulkhead.routing;
 
+import java.util.stream.IntStream;
+import io.bulkhead.routing.Findings.CorrectedRequest;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.BitSet;
@@ -12,15 +14,20 @@ public final class Cut {
         boolean isTrue(int domain, long conditionId);
     }
 
-    record ChildCondition(int domain, long id) {}
+    record ChildCondition(CorrectedRequest answer, long id) { int domain() { return answer.domain(); } }
 
     final RequestFactory requests;
+
+/** Those that have the conditions. */
+final List<CorrectedRequest> answers;
+
     private final int[] directedLinks;
     private final int[] domains;
     private final long[] conditionIds;
 
     Cut(RequestFactory requests, BitSet directedLinks, List<ChildCondition> conditions) {
         this.requests = requests;
+answers = conditions.stream().map(ChildCondition::answer).toList();
         this.directedLinks = directedLinks.stream().toArray();
         domains = conditions.stream().mapToInt(ChildCondition::domain).toArray();
         conditionIds = conditions.stream().mapToLong(ChildCondition::id).toArray();
@@ -42,7 +49,13 @@ public final class Cut {
         return relievedDomain;
     }
 
-    /** Returns a hash of what it says, which flows with the same bandwidth and credits share. */
+    /** Returns whether {@code newAnswers} repeat each of its conditions. */
+boolean isConfirmedBy(List<CorrectedRequest> newAnswers) {
+ return IntStream.range(0, domains.length).allMatch(index -> newAnswers.stream().anyMatch(answer -> answer.domain() == domains[index]
+   && (answer.correction().getCutConditionId() == conditionIds[index] || answer.correction().getBoundsConditionId() == conditionIds[index])));
+}
+
+/** Returns a hash of what it says, which flows with the same bandwidth and credits share. */
     public long computeId() {
         Hasher hasher = Hashing.sha256()
                 .newHasher()

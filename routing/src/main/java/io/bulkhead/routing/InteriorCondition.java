@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** No leg of a domain is shorter than some rows of a correction imply. It is searched again only if a link of its cut has room. */
+/** No leg of a domain is shorter than some rows of a correction imply. It is searched again only if a link that decided it changes. */
 final class InteriorCondition implements Condition {
     /** The least latencies between {@code origin} and each of {@code switches}, without {@code avoidedRisks}. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -32,13 +32,14 @@ final class InteriorCondition implements Condition {
     private final Load load;
     private final List<Row> rows;
 
-    /** The full links that made the latest search succeed, or null if it failed or there was none. */
-    private int @Nullable [] cutLinks;
+    /** The full links of the cut if {@link #isTrue}, and otherwise a path through it. Null before the first search. */
+private int @Nullable [] decisiveLinks;
 
-    /** Parallel to {@link #cutLinks}: the residual at which the flow fits. */
+    /** Parallel to {@link #decisiveLinks}: the residual at which the flow fits. */
     private long[] thresholdsKbps = {};
 
     private int stateVersion;
+private boolean isTrue;
 
     InteriorCondition(InteriorPathFinder finder, InteriorState state, CapacityLedger ledger, Load load, List<Row> rows) {
         this.finder = finder;
@@ -73,30 +74,32 @@ final class InteriorCondition implements Condition {
 
     @Override
     public boolean isTrue() {
-        return isCutFull() || searchCut();
+        if (!isSearchCurrent()) {
+            searchRows();
+        }
+        return isTrue;
     }
 
-    private boolean isCutFull() {
-        if (cutLinks == null || stateVersion != state.getVersion()) {
+    private boolean isSearchCurrent() {
+        if (decisiveLinks == null || stateVersion != state.getVersion()) {
             return false;
         }
-        for (int index = 0; index < cutLinks.length; index++) {
-            if (ledger.getResidualKbps(cutLinks[index]) >= thresholdsKbps[index]) {
+        for (int index = 0; index < decisiveLinks.length; index++) {
+            if ((ledger.getResidualKbps(decisiveLinks[index]) < thresholdsKbps[index]) != isTrue) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean searchCut() {
+    private void searchRows() {
         IntSet links = new IntArraySet();
         finder.startFlow(load.bandwidthKbps);
-        boolean isTrue = finder.runWithCredits(load, () -> rows.stream().allMatch(row -> finder.findCut(row, links)));
+        isTrue = finder.runWithCredits(load, () -> rows.stream().allMatch(row -> finder.findCut(row, links)));
         stateVersion = state.getVersion();
-        cutLinks = isTrue ? links.toIntArray() : null;
+        decisiveLinks = links.toIntArray();
         thresholdsKbps = links.intStream()
-                .mapToLong(link -> ledger.getResidualKbps(link) + finder.getDeficitKbps(link))
+                .mapToLong(link -> Math.min(load.bandwidthKbps, ledger.getResidualKbps(link) + finder.getDeficitKbps(link)))
                 .toArray();
-        return isTrue;
     }
 }

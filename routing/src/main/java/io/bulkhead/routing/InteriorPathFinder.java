@@ -153,6 +153,7 @@ residualsKbps = ledger.residualsKbps;
     /**
      * Returns whether {@code row} still holds, and adds the full links without which it would not to {@code cutLinks}. The
      * search also starts from each switch at its distance, because the parent infers bounds between them.
+     * If the row does not hold, the links of a path that contradicts it replace {@code cutLinks}.
      */
     boolean findCut(InteriorCondition.Row row, IntSet cutLinks) {
         setAvoidedRisks(row.avoidedRisks());
@@ -173,6 +174,11 @@ residualsKbps = ledger.residualsKbps;
         for (int index = 0; index < switches.length; index++) {
             int distanceUs = row.distancesUs()[index];
             if (tree.getDistanceUs(switches[index]) < distanceUs) {
+cutLinks.clear();
+for (int link = tree.getPredecessor(switches[index]); link != SearchTree.NO_NODE; link = tree.getPredecessor(graph.getFromSwitch(link))) {
+ cutLinks.add(link ^ reversal);
+ if (reverseResidualsKbps != null) { cutLinks.add(link ^ reversal ^ 1); }
+}
                 return false;
             }
             hasUnreachableSwitch |= distanceUs == Latency.UNREACHABLE;

@@ -27,7 +27,7 @@ public final class Negotiation {
             @Nullable PathRecord survivor,
             boolean singlePath,
             BitSet avoidedDomains,
-            BitSet avoidedLinks) {}
+            BitSet avoidedLinks) { boolean avoidsSameElements(Options other) { return avoidedDomains.equals(other.avoidedDomains) && avoidedLinks.equals(other.avoidedLinks); } }
 
     private final FlowSpec spec;
     private final Options options;

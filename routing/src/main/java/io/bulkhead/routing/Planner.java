@@ -176,13 +176,11 @@ this.options = options;
     /** Returns null if a search must follow. With the same corrections and full links, it would only repeat the last. */
     private @Nullable Step advanceReplay(Replay running, TopologyView view, long[] residualKbps) {
         Step step = running.advance(view, findings);
-        if (step != null
-                || running.isChanged()
-                || earlier.refusal == null
-                || (findings.needsConditions && earlier.findProof() == null) || earlier.findRelievedLink(residualKbps) >= 0) {
-            return step;
-        }
-        return new Step.Refused(earlier.refusal, earlier, false);
+        if (step != null || earlier.refusal == null) { return step; }
+RefusalProof proof = earlier.findProof();
+boolean isUnchanged = proof == null ? !running.isChanged() && !findings.needsConditions && earlier.findRelievedLink(residualKbps) < 0
+ : proof.options().avoidsSameElements(options) && proof.cut().isConfirmedBy(findings.correctedRequests) && proof.cut().findRelievedLink(residualKbps) < 0;
+return isUnchanged ? new Step.Refused(earlier.refusal, earlier, false) : null;
     }
 
     void recordContention(long[] residualKbps) {
@@ -211,7 +209,7 @@ this.options = options;
         Refusal refusal = earlier.refusal != null && isCapacityLimited && isComplete
                 ? earlier.refusal
                 : search.explainRefusal(view, hasCapacity, isCapacityLimited);
-        RefusalProof proof = findings.needsConditions ? new ProofBuilder(requests, options, view, findings).buildProof(fullLinks, isComplete) : null;
+        RefusalProof proof = findings.needsConditions ? new ProofBuilder(requests, options, view, findings).buildProof(fullLinks, isComplete, askCount == 0 && earlier.findProof() != null) : null;
 return new Step.Refused(refusal, createShortage(isComplete ? refusal : null, proof), hasDroppedDomains && proof == null);
     }
 

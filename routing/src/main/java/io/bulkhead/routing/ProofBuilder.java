@@ -21,11 +21,11 @@ final class ProofBuilder {
     /** {@code bounds} are right while {@code condition} is true. */
     private record Premise(ChildCondition condition, Correction bounds) {
         static Premise ofBounds(CorrectedRequest answer) {
-            return new Premise(new ChildCondition(answer.domain(), answer.correction().getBoundsConditionId()), answer.bounds());
+            return new Premise(new ChildCondition(answer, answer.correction().getBoundsConditionId()), answer.bounds());
         }
 
         static Premise ofCut(CorrectedRequest answer) {
-            return new Premise(new ChildCondition(answer.domain(), answer.correction().getCutConditionId()), answer.bounds().omitLatencies());
+            return new Premise(new ChildCondition(answer, answer.correction().getCutConditionId()), answer.bounds().omitLatencies());
         }
     }
 
@@ -46,8 +46,9 @@ final class ProofBuilder {
      * Returns null if the corrections that have conditions, and {@code fullLinks}, prove nothing.
      *
      * @param isComplete a complete search has shown that all corrections and {@code fullLinks} leave no paths
+     * @param isReduced the corrections answer the requests of an earlier proof, so none is likely to be redundant
      */
-    @Nullable RefusalProof buildProof(BitSet fullLinks, boolean isComplete) {
+    @Nullable RefusalProof buildProof(BitSet fullLinks, boolean isComplete, boolean isReduced) {
         List<CorrectedRequest> answers = findings.correctedRequests.stream().filter(CorrectedRequest::hasConditions).toList();
         List<Premise> premises = new ArrayList<>(Lists.transform(answers, Premise::ofCut));
         boolean isCut = excludesAllPaths(premises, fullLinks);
@@ -58,7 +59,8 @@ final class ProofBuilder {
                 return null;
             }
         }
-        // Later answers tend to imply earlier ones, so those are removed first.
+        if (isCut && isReduced) { return createProof(premises, selectLinks(premises, fullLinks)); }
+// Later answers tend to imply earlier ones, so those are removed first.
         int index = 0;
         for (CorrectedRequest answer : answers) {
             Premise removed = premises.remove(index);

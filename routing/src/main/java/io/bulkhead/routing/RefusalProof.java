@@ -20,7 +20,6 @@ public record RefusalProof(Cut cut, List<BitSet> dependencies, Options options) 
     public boolean hasSameConclusion(RefusalProof other) {
         return cut.requests.equals(other.cut.requests)
                 && options.singlePath() == other.options.singlePath()
-                && options.avoidedDomains().equals(other.options.avoidedDomains())
-                && options.avoidedLinks().equals(other.options.avoidedLinks());
+                && options.avoidsSameElements(other.options);
     }
 }

@@ -116,7 +116,7 @@ public LegAnswer addConditions(LegAnswer answer, ToLongFunction<Cut> addConditio
 }
 
 private Cut createCut(ToLongFunction<CostCorrection> getConditionId) {
- return new Cut(request.requests, fullLinks, findings.correctedRequests.stream().map(asked -> new Cut.ChildCondition(asked.domain(), getConditionId.applyAsLong(asked.correction()))).distinct().toList());
+ return new Cut(request.requests, fullLinks, findings.correctedRequests.stream().map(asked -> new Cut.ChildCondition(asked, getConditionId.applyAsLong(asked.correction()))).distinct().toList());
 }
 
 private boolean isUsableEnd(TopologyView view, int domain) {

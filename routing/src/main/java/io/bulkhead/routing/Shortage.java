@@ -27,7 +27,7 @@ private final @Nullable RefusalProof proof;
     /** Null unless the search was complete. */
     final @Nullable Refusal refusal;
 
-    /** Null if there were too many. */
+    /** Those of the proof. Without one, all of them, or null if there were too many. */
     final @Nullable List<Findings.CorrectedRequest> correctedRequests;
 
     Shortage(
@@ -39,8 +39,8 @@ private final @Nullable RefusalProof proof;
 this.proof = proof;
         this.refusal = refusal;
         this.isForPair = isForPair;
-        correctedRequests =
-                findings.correctedRequests.size() > MAX_REPLAY_COUNT ? null : List.copyOf(findings.correctedRequests);
+        if (proof != null) { correctedRequests = proof.cut().answers; } else { correctedRequests =
+                findings.correctedRequests.size() > MAX_REPLAY_COUNT ? null : List.copyOf(findings.correctedRequests); }
         this.directedLinks = directedLinks.stream().toArray();
         domains = findings.fullDomains.stream().toArray();
         this.requests = requests;
