@@ -26,7 +26,7 @@ final class CandidateSearch {
     private final PathConstraints ungroupedConstraints;
 
     private boolean truncated;
-private int nodeCount;
+    private int nodeCount;
 
     CandidateSearch(Demand demand, Options options, RelatedPaths related, Findings findings) {
         this.demand = demand;
@@ -46,9 +46,11 @@ private int nodeCount;
     }
 
     /** Returns the number of its searches, and of their branches. */
-int getNodeCount() { return nodeCount; }
+    int getNodeCount() {
+        return nodeCount;
+    }
 
-boolean isTruncated() {
+    boolean isTruncated() {
         return truncated;
     }
 
@@ -113,15 +115,18 @@ boolean isTruncated() {
     }
 
     /** Returns null if there is no candidate, or if {@link #isTruncated} after a few branches. */
-@Nullable Candidate findCandidateBriefly(TopologyView view, IntPredicate hasCapacity) {
- AbstractPathFinder finder = new AbstractPathFinder(demand, view, hasCapacity);
- return findPaths(finder, getConstraints(), 2 * demand.boundUs());
-}
+    @Nullable
+    Candidate findCandidateBriefly(TopologyView view, IntPredicate hasCapacity) {
+        AbstractPathFinder finder = new AbstractPathFinder(demand, view, hasCapacity);
+        return findPaths(finder, getConstraints(), 2 * demand.boundUs());
+    }
 
-/** Returns what holds for every path of the flow, whatever its partner. */
-PathConstraints getCommonConstraints() { return findings.applyUnconditionalBounds(getConstraints(), !needsPair()); }
+    /** Returns what holds for every path of the flow, whatever its partner. */
+    PathConstraints getCommonConstraints() {
+        return findings.applyUnconditionalBounds(getConstraints(), !needsPair());
+    }
 
-/** Tries briefly to find a pair whose total latency is at most {@code maxTotalUs}. */
+    /** Tries briefly to find a pair whose total latency is at most {@code maxTotalUs}. */
     @Nullable
     Candidate findShorterPair(TopologyView view, IntPredicate hasCapacity, int maxTotalUs) {
         return new PairSearch(demand, new AbstractPathFinder(demand, view, hasCapacity), findings, maxTotalUs)
@@ -169,16 +174,19 @@ PathConstraints getCommonConstraints() { return findings.applyUnconditionalBound
         return requiredConstraints.withoutDomains(options.avoidedDomains()).withoutDomains(findings.droppedDomains);
     }
 
-    private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints) { return findPaths(finder, constraints, PairSearch.NO_TOTAL_LIMIT); }
+    private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints) {
+        return findPaths(finder, constraints, PairSearch.NO_TOTAL_LIMIT);
+    }
 
-private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints, int maxTotalUs) { nodeCount++;
+    private @Nullable Candidate findPaths(AbstractPathFinder finder, PathConstraints constraints, int maxTotalUs) {
+        nodeCount++;
         if (!needsPair()) {
             return findSinglePath(finder, constraints, demand.boundUs());
         }
         PairSearch search = new PairSearch(demand, finder, findings, maxTotalUs);
         Candidate candidate = search.findPair(findings.applyUnconditionalBounds(constraints, false));
         truncated = candidate == null && search.isTruncated();
-nodeCount += search.getNodeCount();
+        nodeCount += search.getNodeCount();
         return candidate;
     }
 

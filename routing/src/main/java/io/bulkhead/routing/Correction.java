@@ -1,7 +1,7 @@
 package io.bulkhead.routing;
 
-import java.util.Arrays;
 import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +28,26 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
     }
 
     /** Returns the weaker statement that keeps only the unreachable legs. */
-Correction omitLatencies() {
- return new Correction(domain, firstAssumedSrlgs, secondAssumedSrlgs, alternatives.stream().map(alternative -> new Alternative(omitLatencies(alternative.firstBoundsUs), omitLatencies(alternative.secondBoundsUs))).toList());
-}
+    Correction omitLatencies() {
+        return new Correction(
+                domain,
+                firstAssumedSrlgs,
+                secondAssumedSrlgs,
+                alternatives.stream()
+                        .map(alternative -> new Alternative(
+                                omitLatencies(alternative.firstBoundsUs), omitLatencies(alternative.secondBoundsUs)))
+                        .toList());
+    }
 
-private static int @Nullable [] omitLatencies(int @Nullable [] boundsUs) {
- return boundsUs == null ? null : Arrays.stream(boundsUs).map(boundUs -> boundUs == Latency.UNREACHABLE ? boundUs : 0).toArray();
-}
+    private static int @Nullable [] omitLatencies(int @Nullable [] boundsUs) {
+        return boundsUs == null
+                ? null
+                : Arrays.stream(boundsUs)
+                        .map(boundUs -> boundUs == Latency.UNREACHABLE ? boundUs : 0)
+                        .toArray();
+    }
 
-boolean assumesSrlg(int srlg) {
+    boolean assumesSrlg(int srlg) {
         return Ints.contains(firstAssumedSrlgs, srlg) || Ints.contains(secondAssumedSrlgs, srlg);
     }
 

@@ -21,11 +21,16 @@ final class CorrectionBuilder {
     private final int[] terminals;
     private final int[] terminalSwitches;
     private final SideRows[] sides;
-private final List<InteriorCondition.Row> rowSink;
+    private final List<InteriorCondition.Row> rowSink;
 
     /** If the request needs conditions, {@code rowSink} gets the rows of every leaf. */
-CorrectionBuilder(InteriorGraph graph, InteriorPathFinder finder, LegRequest request, List<List<RiskList>> leaves, List<InteriorCondition.Row> rowSink) {
-this.rowSink = rowSink;
+    CorrectionBuilder(
+            InteriorGraph graph,
+            InteriorPathFinder finder,
+            LegRequest request,
+            List<List<RiskList>> leaves,
+            List<InteriorCondition.Row> rowSink) {
+        this.rowSink = rowSink;
         this.graph = graph;
         this.finder = finder;
         this.request = request;
@@ -153,7 +158,10 @@ this.rowSink = rowSink;
             for (int row = 0; row < rows.length; row++) {
                 int origin = graph.findTerminalSwitch(getTerminal(row));
                 rows[row] = finder.computeDistancesUs(origin, row >= entries.length, terminalSwitches);
-if (request.getNeedsConditions()) { rowSink.add(new InteriorCondition.Row(origin, row >= entries.length, avoidedRisks, terminalSwitches, rows[row])); }
+                if (request.getNeedsConditions()) {
+                    rowSink.add(new InteriorCondition.Row(
+                            origin, row >= entries.length, avoidedRisks, terminalSwitches, rows[row]));
+                }
             }
             cachedRisks.add(avoidedRisks);
             cachedRows.add(rows);

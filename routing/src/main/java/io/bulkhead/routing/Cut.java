@@ -1,12 +1,11 @@
 package io.bulkhead.routing;
 
-import java.util.stream.IntStream;
-import io.bulkhead.routing.Findings.CorrectedRequest;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.bulkhead.routing.Findings.CorrectedRequest;
 import java.util.BitSet;
 import java.util.List;
-
+import java.util.stream.IntStream;
 
 /** The capacity that a flow lacks: these boundary links are too full for it, and these {@link Condition}s of children are true. */
 public final class Cut {
@@ -14,12 +13,16 @@ public final class Cut {
         boolean isTrue(int domain, long conditionId);
     }
 
-    record ChildCondition(CorrectedRequest answer, long id) { int domain() { return answer.domain(); } }
+    record ChildCondition(CorrectedRequest answer, long id) {
+        int domain() {
+            return answer.domain();
+        }
+    }
 
     final RequestFactory requests;
 
-/** Those that have the conditions. */
-final List<CorrectedRequest> answers;
+    /** Those that have the conditions. */
+    final List<CorrectedRequest> answers;
 
     private final int[] directedLinks;
     private final int[] domains;
@@ -27,7 +30,7 @@ final List<CorrectedRequest> answers;
 
     Cut(RequestFactory requests, BitSet directedLinks, List<ChildCondition> conditions) {
         this.requests = requests;
-answers = conditions.stream().map(ChildCondition::answer).toList();
+        answers = conditions.stream().map(ChildCondition::answer).toList();
         this.directedLinks = directedLinks.stream().toArray();
         domains = conditions.stream().mapToInt(ChildCondition::domain).toArray();
         conditionIds = conditions.stream().mapToLong(ChildCondition::id).toArray();
@@ -35,7 +38,9 @@ answers = conditions.stream().map(ChildCondition::answer).toList();
 
     /** Returns one of its directed links that has room in {@code residualsKbps}, or -1. */
     public int findRelievedLink(long[] residualsKbps) {
-        return directedLinks.length == 0 ? -1 : IntSets.findMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY));
+        return directedLinks.length == 0
+                ? -1
+                : IntSets.findMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY));
     }
 
     /** Returns a domain whose condition is false, or -1. It tests every condition. */
@@ -50,12 +55,15 @@ answers = conditions.stream().map(ChildCondition::answer).toList();
     }
 
     /** Returns whether {@code newAnswers} repeat each of its conditions. */
-boolean isConfirmedBy(List<CorrectedRequest> newAnswers) {
- return IntStream.range(0, domains.length).allMatch(index -> newAnswers.stream().anyMatch(answer -> answer.domain() == domains[index]
-   && (answer.correction().getCutConditionId() == conditionIds[index] || answer.correction().getBoundsConditionId() == conditionIds[index])));
-}
+    boolean isConfirmedBy(List<CorrectedRequest> newAnswers) {
+        return IntStream.range(0, domains.length)
+                .allMatch(index -> newAnswers.stream()
+                        .anyMatch(answer -> answer.domain() == domains[index]
+                                && (answer.correction().getCutConditionId() == conditionIds[index]
+                                        || answer.correction().getBoundsConditionId() == conditionIds[index])));
+    }
 
-/** Returns a hash of what it says, which flows with the same bandwidth and credits share. */
+    /** Returns a hash of what it says, which flows with the same bandwidth and credits share. */
     public long computeId() {
         Hasher hasher = Hashing.sha256()
                 .newHasher()

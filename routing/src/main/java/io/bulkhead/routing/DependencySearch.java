@@ -71,6 +71,8 @@ final class DependencySearch {
             advertisedUs = view.getCosts(domain).portLatenciesUs[entryIndex * portCount + exitIndex];
         }
         int[] boundsUs = constraints.getLowerBoundsUs(domain);
-        return boundsUs == null ? advertisedUs : Math.max(advertisedUs, boundsUs[demand.getCell(domain, entryIndex, exitIndex)]);
+        return boundsUs == null
+                ? advertisedUs
+                : Math.max(advertisedUs, boundsUs[demand.getCell(domain, entryIndex, exitIndex)]);
     }
 }

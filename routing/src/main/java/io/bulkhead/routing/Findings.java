@@ -47,16 +47,18 @@ final class Findings {
     /** The requests let regions use their last resorts. */
     boolean admitsLastResorts;
 
-/** The requests ask for the conditions of their corrections. */
-boolean needsConditions;
+    /** The requests ask for the conditions of their corrections. */
+    boolean needsConditions;
 
     // Of the round that is being reviewed.
     private final List<Correction> proposedExclusions = new ArrayList<>(0);
     private boolean isCandidateCorrected;
 
     record CorrectedRequest(int domain, LegRequest request, CostCorrection correction, Correction bounds) {
-boolean hasConditions() { return correction.getBoundsConditionId() != 0; }
-}
+        boolean hasConditions() {
+            return correction.getBoundsConditionId() != 0;
+        }
+    }
 
     /** Legs of the two paths, in two domains, had the same shared SRLG. */
     record SrlgConflict(int srlg, int firstDomain, int secondDomain, boolean isBetweenEndDomains) {

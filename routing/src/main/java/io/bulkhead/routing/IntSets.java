@@ -1,8 +1,8 @@
 package io.bulkhead.routing;
 
-import java.util.function.IntPredicate;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** Sets of a few numbers, as immutable unsorted arrays. */
 final class IntSets {
@@ -10,8 +10,15 @@ final class IntSets {
 
     private IntSets() {}
 
-/** Returns the first value of {@code set} that satisfies {@code predicate}, or -1. */
-static int findMatch(int[] set, IntPredicate predicate) { for (int value : set) { if (predicate.test(value)) { return value; } } return -1; }
+    /** Returns the first value of {@code set} that satisfies {@code predicate}, or -1. */
+    static int findMatch(int[] set, IntPredicate predicate) {
+        for (int value : set) {
+            if (predicate.test(value)) {
+                return value;
+            }
+        }
+        return -1;
+    }
 
     static int[] add(int[] set, int value) {
         if (Ints.contains(set, value)) {

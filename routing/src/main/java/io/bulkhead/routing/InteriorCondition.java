@@ -24,7 +24,10 @@ final class InteriorCondition implements Condition {
     }
 
     /** A flow's bandwidth and the reservations that it may use. {@code reverseCredits} is null unless it is bidirectional. */
-    record Load(long bandwidthKbps, List<Reservation> credits, @Nullable List<Reservation> reverseCredits) {}
+    record Load(
+            long bandwidthKbps,
+            List<Reservation> credits,
+            @Nullable List<Reservation> reverseCredits) {}
 
     private final InteriorPathFinder finder;
     private final InteriorState state;
@@ -33,15 +36,16 @@ final class InteriorCondition implements Condition {
     private final List<Row> rows;
 
     /** The full links of the cut if {@link #isTrue}, and otherwise a path through it. Null before the first search. */
-private int @Nullable [] decisiveLinks;
+    private int @Nullable [] decisiveLinks;
 
     /** Parallel to {@link #decisiveLinks}: the residual at which the flow fits. */
     private long[] thresholdsKbps = {};
 
     private int stateVersion;
-private boolean isTrue;
+    private boolean isTrue;
 
-    InteriorCondition(InteriorPathFinder finder, InteriorState state, CapacityLedger ledger, Load load, List<Row> rows) {
+    InteriorCondition(
+            InteriorPathFinder finder, InteriorState state, CapacityLedger ledger, Load load, List<Row> rows) {
         this.finder = finder;
         this.state = state;
         this.ledger = ledger;
@@ -99,7 +103,8 @@ private boolean isTrue;
         stateVersion = state.getVersion();
         decisiveLinks = links.toIntArray();
         thresholdsKbps = links.intStream()
-                .mapToLong(link -> Math.min(load.bandwidthKbps, ledger.getResidualKbps(link) + finder.getDeficitKbps(link)))
+                .mapToLong(link ->
+                        Math.min(load.bandwidthKbps, ledger.getResidualKbps(link) + finder.getDeficitKbps(link)))
                 .toArray();
     }
 }

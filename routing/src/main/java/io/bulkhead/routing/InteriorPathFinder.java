@@ -1,12 +1,12 @@
 package io.bulkhead.routing;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.function.Supplier;
-import java.util.List;
 import static io.bulkhead.routing.InteriorState.ARC_SIZE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Searches for single paths inside a domain, for one bandwidth at a time. */
@@ -14,7 +14,7 @@ final class InteriorPathFinder {
     private final InteriorGraph graph;
     private final InteriorState state;
     private final CapacityLedger ledger;
-private final long[] residualsKbps;
+    private final long[] residualsKbps;
     private final SearchTree tree;
     private final RiskSet avoidedRisks;
     private final int[] zeroRemainingUs;
@@ -40,7 +40,7 @@ private final long[] residualsKbps;
         this.graph = graph;
         this.state = state;
         this.ledger = ledger;
-residualsKbps = ledger.residualsKbps;
+        residualsKbps = ledger.residualsKbps;
         deficitsKbps = new long[residualsKbps.length];
         tree = new SearchTree(graph.getSwitchCount());
         avoidedRisks = new RiskSet(graph);
@@ -71,7 +71,9 @@ residualsKbps = ledger.residualsKbps;
     }
 
     /** Returns what a link has lacked since {@link #startFlow}, or 0. */
-    long getDeficitKbps(int directedLink) { return deficitsKbps[directedLink]; }
+    long getDeficitKbps(int directedLink) {
+        return deficitsKbps[directedLink];
+    }
 
     /** Runs {@code search} with the credits counted as free. A bidirectional flow also needs each link's opposite direction. */
     <T> T runWithCredits(InteriorCondition.Load load, Supplier<T> search) {
@@ -174,11 +176,15 @@ residualsKbps = ledger.residualsKbps;
         for (int index = 0; index < switches.length; index++) {
             int distanceUs = row.distancesUs()[index];
             if (tree.getDistanceUs(switches[index]) < distanceUs) {
-cutLinks.clear();
-for (int link = tree.getPredecessor(switches[index]); link != SearchTree.NO_NODE; link = tree.getPredecessor(graph.getFromSwitch(link))) {
- cutLinks.add(link ^ reversal);
- if (reverseResidualsKbps != null) { cutLinks.add(link ^ reversal ^ 1); }
-}
+                cutLinks.clear();
+                for (int link = tree.getPredecessor(switches[index]);
+                        link != SearchTree.NO_NODE;
+                        link = tree.getPredecessor(graph.getFromSwitch(link))) {
+                    cutLinks.add(link ^ reversal);
+                    if (reverseResidualsKbps != null) {
+                        cutLinks.add(link ^ reversal ^ 1);
+                    }
+                }
                 return false;
             }
             hasUnreachableSwitch |= distanceUs == Latency.UNREACHABLE;
@@ -258,7 +264,8 @@ for (int link = tree.getPredecessor(switches[index]); link != SearchTree.NO_NODE
         return expandLabels(target, remainingUs, limitUs, penalizedRisks, reversal);
     }
 
-    private boolean expandLabels(int target, int[] remainingUs, int limitUs, @Nullable RiskSet penalizedRisks, int reversal) {
+    private boolean expandLabels(
+            int target, int[] remainingUs, int limitUs, @Nullable RiskSet penalizedRisks, int reversal) {
         int[][] allArcs = state.getArcs();
         skippedLinks.clear();
         for (int node = tree.settleNext(); node != SearchTree.NO_NODE; node = tree.settleNext()) {

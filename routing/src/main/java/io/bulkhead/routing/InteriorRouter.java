@@ -1,8 +1,8 @@
 package io.bulkhead.routing;
 
-import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.CostAdvertisement;
+import io.bulkhead.protocol.LegAnswer;
 import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -25,7 +25,7 @@ public final class InteriorRouter {
     private final InteriorPathFinder finder;
     private final RequestSolver requestSolver;
     private final LocalFlowSolver localFlowSolver;
-private Condition.@Nullable Sink conditions;
+    private Condition.@Nullable Sink conditions;
 
     public InteriorRouter(InteriorGraph graph) {
         this(graph, null);
@@ -86,7 +86,9 @@ private Condition.@Nullable Sink conditions;
         InteriorCondition.Load load = new InteriorCondition.Load(
                 Integer.toUnsignedLong(request.getBandwidthKbps()),
                 mergeCredits(request.getCreditsList(), ingressCredits, findLeg),
-                request.getBidirectional() ? mergeCredits(request.getReverseCreditsList(), reverseIngressCredits, findLeg) : null);
+                request.getBidirectional()
+                        ? mergeCredits(request.getReverseCreditsList(), reverseIngressCredits, findLeg)
+                        : null);
         LegOffer offer = finder.runWithCredits(load, () -> requestSolver.solveRequest(request, findLeg));
         if (offer.answer().getCorrection().getCapacityLimited()) {
             finder.watchFullLinks(shortages);
@@ -98,7 +100,10 @@ private Condition.@Nullable Sink conditions;
         LegAnswer.Builder answer = offer.answer().toBuilder();
         answer.getCorrectionBuilder()
                 .setBoundsConditionId(addCondition(conditions, load, rows))
-                .setCutConditionId(addCondition(conditions, load, rows.stream().map(InteriorCondition.Row::omitLatencies).toList()));
+                .setCutConditionId(addCondition(
+                        conditions,
+                        load,
+                        rows.stream().map(InteriorCondition.Row::omitLatencies).toList()));
         return new LegOffer(answer.build(), offer.legs(), offer.reverseLegs());
     }
 
@@ -163,8 +168,10 @@ private Condition.@Nullable Sink conditions;
      */
     public LocalPlacement placeLocalFlow(
             FlowSpec spec, int sourceSwitch, int destinationSwitch, List<Reservation> credits, @Nullable Leg survivor) {
-        InteriorCondition.Load load = new InteriorCondition.Load(Integer.toUnsignedLong(spec.getBandwidthKbps()), credits, null);
-return finder.runWithCredits(load, () -> { boolean canKeepSurvivor = survivor != null
+        InteriorCondition.Load load =
+                new InteriorCondition.Load(Integer.toUnsignedLong(spec.getBandwidthKbps()), credits, null);
+        return finder.runWithCredits(load, () -> {
+            boolean canKeepSurvivor = survivor != null
                     && survivor.getStartSwitch() == sourceSwitch
                     && survivor.getEndSwitch() == destinationSwitch
                     && isCompliant(survivor, spec, credits);
@@ -209,6 +216,4 @@ return finder.runWithCredits(load, () -> { boolean canKeepSurvivor = survivor !=
         }
         return credits;
     }
-
-    
 }

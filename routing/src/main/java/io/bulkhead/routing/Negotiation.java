@@ -27,13 +27,17 @@ public final class Negotiation {
             @Nullable PathRecord survivor,
             boolean singlePath,
             BitSet avoidedDomains,
-            BitSet avoidedLinks) { boolean avoidsSameElements(Options other) { return avoidedDomains.equals(other.avoidedDomains) && avoidedLinks.equals(other.avoidedLinks); } }
+            BitSet avoidedLinks) {
+        boolean avoidsSameElements(Options other) {
+            return avoidedDomains.equals(other.avoidedDomains) && avoidedLinks.equals(other.avoidedLinks);
+        }
+    }
 
     private final FlowSpec spec;
     private final Options options;
     private final RelatedPaths related;
     private Shortage earlier = Shortage.NONE;
-private boolean needsProof;
+    private boolean needsProof;
     private @Nullable TopologyView outsideView;
     private @Nullable Planner planner;
 
@@ -57,9 +61,11 @@ private boolean needsProof;
     }
 
     /** Before the first {@code advance}, asks for a {@link RefusalProof} with a refusal, which costs a few more searches. */
-public void requestProof() { needsProof = true; }
+    public void requestProof() {
+        needsProof = true;
+    }
 
-/** Before the first {@code advance}, permits {@link Step.Escalated}. {@code view} is from {@link TopologyView#withOutsideCosts}. */
+    /** Before the first {@code advance}, permits {@link Step.Escalated}. {@code view} is from {@link TopologyView#withOutsideCosts}. */
     public void permitEscalation(TopologyView view) {
         outsideView = view;
     }
@@ -101,8 +107,6 @@ public void requestProof() { needsProof = true; }
         Objects.requireNonNull(planner).recordContention(residualKbps);
     }
 
-    
-
     /**
      * After a refusal, raises the limits on rounds and on each domain's failures, or returns false if it has done so
      * before. The caller may then advance again, if nothing urgent waits: one domain can use up all the rounds.
@@ -113,7 +117,8 @@ public void requestProof() { needsProof = true; }
 
     private Planner getPlanner(TopologyView view) {
         if (planner == null) {
-            planner = new Planner(Demand.resolveSpec(view.topology, spec), options, related, earlier, needsProof, outsideView);
+            planner = new Planner(
+                    Demand.resolveSpec(view.topology, spec), options, related, earlier, needsProof, outsideView);
         }
         return planner;
     }

@@ -129,9 +129,11 @@ final class PairSearch {
         return null;
     }
 
-    int getNodeCount() { return nodeCount; }
+    int getNodeCount() {
+        return nodeCount;
+    }
 
-boolean isTruncated() {
+    boolean isTruncated() {
         return nodeCount >= maxNodeCount && !queue.isEmpty();
     }
 

@@ -32,7 +32,7 @@ final class Planner {
 
     private final Demand demand;
     private final Options options;
-private final RequestFactory requests;
+    private final RequestFactory requests;
     private final CandidateSearch search;
     private final Findings findings = new Findings();
 
@@ -64,11 +64,13 @@ private final RequestFactory requests;
             Demand demand,
             Options options,
             RelatedPaths related,
-            Shortage earlier, boolean needsProof, @Nullable TopologyView outsideView) {
-findings.needsConditions = needsProof;
+            Shortage earlier,
+            boolean needsProof,
+            @Nullable TopologyView outsideView) {
+        findings.needsConditions = needsProof;
         this.outsideView = outsideView;
         this.demand = demand;
-this.options = options;
+        this.options = options;
         requests = new RequestFactory(demand, options.heldPaths(), related);
         search = new CandidateSearch(demand, options, related, findings);
         survivor = search.needsPair() ? options.survivor() : null;
@@ -176,11 +178,16 @@ this.options = options;
     /** Returns null if a search must follow. With the same corrections and full links, it would only repeat the last. */
     private @Nullable Step advanceReplay(Replay running, TopologyView view, long[] residualKbps) {
         Step step = running.advance(view, findings);
-        if (step != null || earlier.refusal == null) { return step; }
-RefusalProof proof = earlier.findProof();
-boolean isUnchanged = proof == null ? !running.isChanged() && !findings.needsConditions && earlier.findRelievedLink(residualKbps) < 0
- : proof.options().avoidsSameElements(options) && proof.cut().isConfirmedBy(findings.correctedRequests) && proof.cut().findRelievedLink(residualKbps) < 0;
-return isUnchanged ? new Step.Refused(earlier.refusal, earlier, false) : null;
+        if (step != null || earlier.refusal == null) {
+            return step;
+        }
+        RefusalProof proof = earlier.findProof();
+        boolean isUnchanged = proof == null
+                ? !running.isChanged() && !findings.needsConditions && earlier.findRelievedLink(residualKbps) < 0
+                : proof.options().avoidsSameElements(options)
+                        && proof.cut().isConfirmedBy(findings.correctedRequests)
+                        && proof.cut().findRelievedLink(residualKbps) < 0;
+        return isUnchanged ? new Step.Refused(earlier.refusal, earlier, false) : null;
     }
 
     void recordContention(long[] residualKbps) {
@@ -189,8 +196,6 @@ return isUnchanged ? new Step.Refused(earlier.refusal, earlier, false) : null;
             contestedLinks.set(link, !hasCapacity.test(link));
         }
     }
-
-    
 
     boolean extendLimits() {
         if (maxRoundCount > MAX_ROUND_COUNT) {
@@ -209,8 +214,12 @@ return isUnchanged ? new Step.Refused(earlier.refusal, earlier, false) : null;
         Refusal refusal = earlier.refusal != null && isCapacityLimited && isComplete
                 ? earlier.refusal
                 : search.explainRefusal(view, hasCapacity, isCapacityLimited);
-        RefusalProof proof = findings.needsConditions ? new ProofBuilder(requests, options, view, findings).buildProof(fullLinks, isComplete, askCount == 0 && earlier.findProof() != null) : null;
-return new Step.Refused(refusal, createShortage(isComplete ? refusal : null, proof), hasDroppedDomains && proof == null);
+        RefusalProof proof = findings.needsConditions
+                ? new ProofBuilder(requests, options, view, findings)
+                        .buildProof(fullLinks, isComplete, askCount == 0 && earlier.findProof() != null)
+                : null;
+        return new Step.Refused(
+                refusal, createShortage(isComplete ? refusal : null, proof), hasDroppedDomains && proof == null);
     }
 
     private Shortage createShortage(@Nullable Refusal refusal, @Nullable RefusalProof proof) {

@@ -1,11 +1,11 @@
 package io.bulkhead.routing;
 
-import java.util.Arrays;
 import com.google.common.collect.Lists;
 import io.bulkhead.routing.Cut.ChildCondition;
 import io.bulkhead.routing.Findings.CorrectedRequest;
 import io.bulkhead.routing.Negotiation.Options;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,9 @@ final class ProofBuilder {
         }
 
         static Premise ofCut(CorrectedRequest answer) {
-            return new Premise(new ChildCondition(answer, answer.correction().getCutConditionId()), answer.bounds().omitLatencies());
+            return new Premise(
+                    new ChildCondition(answer, answer.correction().getCutConditionId()),
+                    answer.bounds().omitLatencies());
         }
     }
 
@@ -48,8 +50,11 @@ final class ProofBuilder {
      * @param isComplete a complete search has shown that all corrections and {@code fullLinks} leave no paths
      * @param isReduced the corrections answer the requests of an earlier proof, so none is likely to be redundant
      */
-    @Nullable RefusalProof buildProof(BitSet fullLinks, boolean isComplete, boolean isReduced) {
-        List<CorrectedRequest> answers = findings.correctedRequests.stream().filter(CorrectedRequest::hasConditions).toList();
+    @Nullable
+    RefusalProof buildProof(BitSet fullLinks, boolean isComplete, boolean isReduced) {
+        List<CorrectedRequest> answers = findings.correctedRequests.stream()
+                .filter(CorrectedRequest::hasConditions)
+                .toList();
         List<Premise> premises = new ArrayList<>(Lists.transform(answers, Premise::ofCut));
         boolean isCut = excludesAllPaths(premises, fullLinks);
         if (!isCut) {
@@ -59,8 +64,10 @@ final class ProofBuilder {
                 return null;
             }
         }
-        if (isCut && isReduced) { return createProof(premises, selectLinks(premises, fullLinks)); }
-// Later answers tend to imply earlier ones, so those are removed first.
+        if (isCut && isReduced) {
+            return createProof(premises, selectLinks(premises, fullLinks));
+        }
+        // Later answers tend to imply earlier ones, so those are removed first.
         int index = 0;
         for (CorrectedRequest answer : answers) {
             Premise removed = premises.remove(index);
@@ -108,7 +115,8 @@ final class ProofBuilder {
     }
 
     private RefusalProof createProof(List<Premise> premises, BitSet fullLinks) {
-        DependencySearch search = new DependencySearch(requests.demand(), view, createSearch(premises).getCommonConstraints(), fullLinks);
+        DependencySearch search = new DependencySearch(
+                requests.demand(), view, createSearch(premises).getCommonConstraints(), fullLinks);
         return new RefusalProof(
                 new Cut(requests, fullLinks, Lists.transform(premises, Premise::condition)),
                 List.of(search.findElements(false), search.findElements(true)),

@@ -1,6 +1,5 @@
 package io.bulkhead.routing;
 
-import java.util.function.ToLongFunction;
 import com.google.common.primitives.Ints;
 import io.bulkhead.protocol.CostCorrection;
 import io.bulkhead.protocol.LegAnswer;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +36,8 @@ public final class RegionNegotiation {
     private int answeredCount;
     private BitSet avoidedLastResorts;
 
-/** The directed links that the searches for the correction found full. */
-private BitSet fullLinks = new BitSet(0);
+    /** The directed links that the searches for the correction found full. */
+    private BitSet fullLinks = new BitSet(0);
 
     /** Neither set may carry a transit leg, except {@code lastResorts} if the request admits them and has no other legs. The caller must not change them. */
     public RegionNegotiation(RegionRequest request, BitSet excludedDomains, BitSet lastResorts) {
@@ -46,7 +46,7 @@ private BitSet fullLinks = new BitSet(0);
         avoidedLastResorts = lastResorts;
         findings.admitsLastResorts = request.message.getAdmitsLastResorts();
         findings.needsConditions = request.message.getNeedsConditions();
-demand = request.demand;
+        demand = request.demand;
     }
 
     private static Step.Answered createRejection(boolean isEndpointUnavailable) {
@@ -102,24 +102,37 @@ demand = request.demand;
     }
 
     /**
- * Returns the final {@code answer} with the IDs of its correction's conditions, if they are needed and the children gave theirs.
- *
- * @param addCondition returns the ID of the condition that the cut holds and the topology is unchanged
- */
-public LegAnswer addConditions(LegAnswer answer, ToLongFunction<Cut> addCondition) {
- CostCorrection correction = answer.getCorrection();
- if (!findings.needsConditions || correction.getAlternativesCount() == 0 || correction.getInconclusive() || correction.getOmitsLastResorts()
-   || !findings.correctedRequests.stream().allMatch(Findings.CorrectedRequest::hasConditions)) { return answer; }
- return answer.toBuilder().setCorrection(correction.toBuilder()
-   .setBoundsConditionId(addCondition.applyAsLong(createCut(CostCorrection::getBoundsConditionId)))
-   .setCutConditionId(addCondition.applyAsLong(createCut(CostCorrection::getCutConditionId)))).build();
-}
+     * Returns the final {@code answer} with the IDs of its correction's conditions, if they are needed and the children gave theirs.
+     *
+     * @param addCondition returns the ID of the condition that the cut holds and the topology is unchanged
+     */
+    public LegAnswer addConditions(LegAnswer answer, ToLongFunction<Cut> addCondition) {
+        CostCorrection correction = answer.getCorrection();
+        if (!findings.needsConditions
+                || correction.getAlternativesCount() == 0
+                || correction.getInconclusive()
+                || correction.getOmitsLastResorts()
+                || !findings.correctedRequests.stream().allMatch(Findings.CorrectedRequest::hasConditions)) {
+            return answer;
+        }
+        return answer.toBuilder()
+                .setCorrection(correction.toBuilder()
+                        .setBoundsConditionId(addCondition.applyAsLong(createCut(CostCorrection::getBoundsConditionId)))
+                        .setCutConditionId(addCondition.applyAsLong(createCut(CostCorrection::getCutConditionId))))
+                .build();
+    }
 
-private Cut createCut(ToLongFunction<CostCorrection> getConditionId) {
- return new Cut(request.requests, fullLinks, findings.correctedRequests.stream().map(asked -> new Cut.ChildCondition(asked, getConditionId.applyAsLong(asked.correction()))).distinct().toList());
-}
+    private Cut createCut(ToLongFunction<CostCorrection> getConditionId) {
+        return new Cut(
+                request.requests,
+                fullLinks,
+                findings.correctedRequests.stream()
+                        .map(asked -> new Cut.ChildCondition(asked, getConditionId.applyAsLong(asked.correction())))
+                        .distinct()
+                        .toList());
+    }
 
-private boolean isUsableEnd(TopologyView view, int domain) {
+    private boolean isUsableEnd(TopologyView view, int domain) {
         return view.isAvailable(domain) && !findings.droppedDomains.get(domain);
     }
 
@@ -175,7 +188,7 @@ private boolean isUsableEnd(TopologyView view, int domain) {
                 .setEndpointUnavailable(demand.isEndDomain(findings.unavailableRegion))
                 .setInconclusive(findings.isInconclusive() || !findings.droppedDomains.isEmpty());
         fullLinks = finder.fullLinks;
-Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
+        Step.Answered result = offer == null ? NO_LEG_AT_ALL : offer;
         return new Step.Answered(
                 result.answer().toBuilder().setCorrection(correction).build(), result.legs(), result.reverseLegs());
     }

@@ -22,8 +22,7 @@ final class RegionPathFinder {
     private final int[] sourceLatenciesUs;
     private final int[] destinationLatenciesUs;
     /** The directed links that a search skipped for their capacity. */
-final BitSet fullLinks = new BitSet(0);
-
+    final BitSet fullLinks = new BitSet(0);
 
     /** What one search looks for. Without {@code remainingUs} it has no target, and labels every node. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -215,7 +214,9 @@ final BitSet fullLinks = new BitSet(0);
             return false;
         }
         boolean fits = hasCapacity.test(directedLink);
-        if (!fits) { fullLinks.set(directedLink); }
+        if (!fits) {
+            fullLinks.set(directedLink);
+        }
         return fits;
     }
 }

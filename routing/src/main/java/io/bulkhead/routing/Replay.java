@@ -69,7 +69,11 @@ final class Replay {
                 : new Step.Ask(
                         IntSets.EMPTY,
                         roundRequests.stream()
-                                .map(asked -> new DomainRequest(asked.domain(), asked.request().toBuilder().setNeedsConditions(findings.needsConditions).build()))
+                                .map(asked -> new DomainRequest(
+                                        asked.domain(),
+                                        asked.request().toBuilder()
+                                                .setNeedsConditions(findings.needsConditions)
+                                                .build()))
                                 .toList(),
                         domains);
     }

@@ -69,7 +69,7 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
                 .setSrlgDisjoint(demand.rules().srlg())
                 .setBidirectional(demand.spec().getBidirectional())
                 .setNeedsConditions(findings.needsConditions)
-.setNeedsAllRows(findings.getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
+                .setNeedsAllRows(findings.getFailureCount(plan.domain) >= ALL_ROWS_FAILURE_COUNT);
         for (PathRecord path : fixedPaths) {
             visitLegs(topology, demand.sourceDomain(), path, plan.domain, request::addFixedLegIds);
         }

@@ -29,7 +29,7 @@ final class RequestSolver {
     private final InteriorPathFinder finder;
     private final InteriorRisks risks;
     private final LegCache legCache;
-private final List<InteriorCondition.Row> correctionRows = new ArrayList<>();
+    private final List<InteriorCondition.Row> correctionRows = new ArrayList<>();
 
     RequestSolver(InteriorGraph graph, InteriorPathFinder finder, InteriorRisks risks) {
         this.graph = graph;
@@ -40,7 +40,7 @@ private final List<InteriorCondition.Row> correctionRows = new ArrayList<>();
 
     LegOffer solveRequest(LegRequest request, LongFunction<@Nullable Leg> findLeg) {
         correctionRows.clear();
-if (!isWellFormed(request)) {
+        if (!isWellFormed(request)) {
             return NO_LEG_AT_ALL;
         }
         SideRequest firstSide = request.getSides(0);
@@ -74,9 +74,11 @@ if (!isWellFormed(request)) {
     }
 
     /** Returns the rows of the latest correction, if its request needed conditions. */
-List<InteriorCondition.Row> copyCorrectionRows() { return correctionRows.isEmpty() ? List.of() : List.copyOf(correctionRows); }
+    List<InteriorCondition.Row> copyCorrectionRows() {
+        return correctionRows.isEmpty() ? List.of() : List.copyOf(correctionRows);
+    }
 
-private LegSearch runSearch(List<InteriorSide> sides) {
+    private LegSearch runSearch(List<InteriorSide> sides) {
         LegSearch search = new LegSearch(graph, finder, risks, sides);
         search.run(FREE_BRANCH_COUNT, MAX_BRANCH_COUNT, false);
         return search;
@@ -107,8 +109,9 @@ private LegSearch runSearch(List<InteriorSide> sides) {
             return null;
         }
         LegRequest alone = request.toBuilder().clearSides().addSides(side).build();
-        CostCorrection.Builder correction =
-                new CorrectionBuilder(graph, finder, alone, search.getLeaves(), correctionRows).buildCorrection().toBuilder();
+        CostCorrection.Builder correction = new CorrectionBuilder(
+                        graph, finder, alone, search.getLeaves(), correctionRows)
+                .buildCorrection().toBuilder();
         correction.getAlternativesBuilder(0).getRowsBuilderList().forEach(row -> row.setSide(sideIndex));
         return correction.build();
     }

@@ -22,7 +22,7 @@ public final class Shortage {
     private final @Nullable RequestFactory requests;
 
     private final boolean isForPair;
-private final @Nullable RefusalProof proof;
+    private final @Nullable RefusalProof proof;
 
     /** Null unless the search was complete. */
     final @Nullable Refusal refusal;
@@ -35,12 +35,18 @@ private final @Nullable RefusalProof proof;
             Findings findings,
             @Nullable RequestFactory requests,
             boolean isForPair,
-            @Nullable Refusal refusal, @Nullable RefusalProof proof) {
-this.proof = proof;
+            @Nullable Refusal refusal,
+            @Nullable RefusalProof proof) {
+        this.proof = proof;
         this.refusal = refusal;
         this.isForPair = isForPair;
-        if (proof != null) { correctedRequests = proof.cut().answers; } else { correctedRequests =
-                findings.correctedRequests.size() > MAX_REPLAY_COUNT ? null : List.copyOf(findings.correctedRequests); }
+        if (proof != null) {
+            correctedRequests = proof.cut().answers;
+        } else {
+            correctedRequests = findings.correctedRequests.size() > MAX_REPLAY_COUNT
+                    ? null
+                    : List.copyOf(findings.correctedRequests);
+        }
         this.directedLinks = directedLinks.stream().toArray();
         domains = findings.fullDomains.stream().toArray();
         this.requests = requests;
@@ -55,19 +61,24 @@ this.proof = proof;
         return directedLinks.length == 0 && domains.length == 0;
     }
 
-    public @Nullable RefusalProof findProof() { return proof; }
+    public @Nullable RefusalProof findProof() {
+        return proof;
+    }
 
     /** Returns one of its domains that satisfies {@code predicate}, or -1. */
-    public int findDomain(IntPredicate predicate) { return IntSets.findMatch(domains, predicate); }
+    public int findDomain(IntPredicate predicate) {
+        return IntSets.findMatch(domains, predicate);
+    }
 
     /** Returns one of its directed links that has room in {@code residualsKbps}, or -1. */
     public int findRelievedLink(long[] residualsKbps) {
-        return requests == null ? -1 : IntSets.findMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY));
+        return requests == null
+                ? -1
+                : IntSets.findMatch(directedLinks, requests.createCapacityTest(residualsKbps, IntSets.EMPTY));
     }
 
     /** Returns whether a negotiation with these arguments poses the same problem as the one that was refused. */
     boolean appliesTo(RequestFactory newRequests, boolean needsPair) {
         return newRequests.equals(requests) && needsPair == isForPair;
     }
-
 }

@@ -2,8 +2,8 @@ package io.bulkhead.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.bulkhead.model.FlowSpec;
 import io.bulkhead.controller.domain.NeighbourMessage;
+import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
@@ -44,7 +44,10 @@ class RefusalRetryTest {
             if (claims.equals("costs")) {
                 script.sendReport(Report.newBuilder().setCosts(script.helloReport.getCosts()));
             } else {
-                byte[] message = NeighbourMessage.newBuilder().setToken(token.incrementAndGet()).build().toByteArray();
+                byte[] message = NeighbourMessage.newBuilder()
+                        .setToken(token.incrementAndGet())
+                        .build()
+                        .toByteArray();
                 ports.forEach(port -> script.getDataPlane().sendToNeighbour(port, message));
             }
         });
@@ -57,7 +60,9 @@ class RefusalRetryTest {
     @ValueSource(booleans = {false, true})
     void freedCapacityIsUsedWithinASecondByFewRetries(boolean hasRegions) {
         ChainFixture fixture = new ChainFixture(
-                Conditions.FAST, hasRegions ? Map.of("a", "west", "b", "west", "c", "east", "e", "east") : Map.of(), "200/9000000 a b c e");
+                Conditions.FAST,
+                hasRegions ? Map.of("a", "west", "b", "west", "c", "east", "e", "east") : Map.of(),
+                "200/9000000 a b c e");
         List<FlowSpec> installed = putFlows(fixture, 10, 1_000);
         List<FlowSpec> refused = putFlows(fixture, REFUSED_COUNT, 3_000);
         long retryCount = fixture.getParentMetric("bulkhead_retries_total");
@@ -67,7 +72,8 @@ class RefusalRetryTest {
             assertThat(refused).filteredOn(fixture::isForwarding).hasSize(index + 1);
         }
 
-        assertThat(fixture.getParentMetric("bulkhead_retries_total") - retryCount).isLessThan(REFUSED_COUNT);
+        assertThat(fixture.getParentMetric("bulkhead_retries_total") - retryCount)
+                .isLessThan(REFUSED_COUNT);
     }
 
     @Test
@@ -77,19 +83,23 @@ class RefusalRetryTest {
         for (String domain : List.of("a", "e")) {
             fixture.liar.getScript(domain).commandFilter = commands -> {
                 var builder = commands.toBuilder();
-                builder.getReservesBuilderList().forEach(reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
+                builder.getReservesBuilderList()
+                        .forEach(reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
                 return builder.build();
             };
         }
         putFlows(fixture, 10 + REFUSED_COUNT, 3_000);
         fixture.quarantineDomain("a");
-        fixture.repeatTask(50, () -> fixture.liar.getScript("a").sendReport(Report.newBuilder().setUnblockedBandwidths(-1)));
+        fixture.repeatTask(
+                50,
+                () -> fixture.liar.getScript("a").sendReport(Report.newBuilder().setUnblockedBandwidths(-1)));
         fixture.runForMs(5_000);
         long retryCount = fixture.getParentMetric("bulkhead_retries_total");
 
         fixture.runForMs(20_000);
 
-        assertThat(fixture.getParentMetric("bulkhead_retries_total") - retryCount).isBetween(1L, 5L * REFUSED_COUNT);
+        assertThat(fixture.getParentMetric("bulkhead_retries_total") - retryCount)
+                .isBetween(1L, 5L * REFUSED_COUNT);
     }
 
     private static List<FlowSpec> putFlows(ChainFixture fixture, int count, long durationMs) {

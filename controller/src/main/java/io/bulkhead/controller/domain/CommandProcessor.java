@@ -84,7 +84,7 @@ final class CommandProcessor {
 
     private void applyChanges(Commands commands, long nowNs) {
         commands.getAssignmentsList().forEach(flows::assignFlow);
-context.conditions.applyCommands(commands);
+        context.conditions.applyCommands(commands);
         if (commands.hasDrainedSrlgs()) {
             context.drains.setSharedSrlgs(commands.getDrainedSrlgs().getSrlgsList());
         }

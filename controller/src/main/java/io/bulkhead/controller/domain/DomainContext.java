@@ -1,8 +1,8 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.controller.uplink.ConditionTable;
 import io.bulkhead.controller.DomainSettings;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.uplink.ConditionTable;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.openflow.DataPlane;
 
@@ -16,7 +16,7 @@ final class DomainContext {
     final UpdatePipeline pipeline;
     final ReportBuffer reports = new ReportBuffer();
     final ConditionTable conditions;
-final Neighbours neighbours;
+    final Neighbours neighbours;
     final LegTable legs;
     final SwitchResources switchResources;
     final SwitchAdmission admission;
@@ -32,8 +32,8 @@ final Neighbours neighbours;
         settings = environment.getDomainSettings();
         interior = new Interior(inventory, settings);
         conditions = new ConditionTable(reports::addConditionState, environment.getTimeNs());
-interior.router.setConditionSink(conditions::addCondition);
-generations = new SwitchGenerations(environment.getLog(), dataPlane, interior);
+        interior.router.setConditionSink(conditions::addCondition);
+        generations = new SwitchGenerations(environment.getLog(), dataPlane, interior);
         pipeline = new UpdatePipeline(environment, dataPlane, interior.network, generations);
         neighbours = new Neighbours(interior, dataPlane, environment);
         legs = new LegTable(interior, pipeline, dataPlane, environment);

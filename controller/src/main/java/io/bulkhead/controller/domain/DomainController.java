@@ -113,7 +113,7 @@ public final class DomainController implements Controller {
             context.reports.addUnblockedBandwidths(context.interior.router.takeUnblockedBandwidths());
         }
         boolean hasUntestedConditions = !plans.isActivationExpected(nowNs) && context.conditions.testConditions(nowNs);
-context.neighbours.sendDueFrames(nowNs);
+        context.neighbours.sendDueFrames(nowNs);
         parent.sendReport(nowNs, hasCommands);
         // With a session, the parent tells the sources.
         if (!parent.isSessionOpen() && nowNs - notifiedAtNs >= NOTIFICATION_INTERVAL_NS) {

@@ -69,7 +69,7 @@ final class ParentClient implements Uplink.Child {
         processor.onSessionEnded();
         context.routes.clearParentClaims();
         context.holds.releaseAll();
-context.conditions.onSessionEnded();
+        context.conditions.onSessionEnded();
         plans.closeAllPlans();
     }
 

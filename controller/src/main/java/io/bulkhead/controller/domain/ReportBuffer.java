@@ -1,7 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.protocol.BrokenPath;
@@ -18,6 +16,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Events for the next report. Repeats are merged, so that a parent that does not read cannot make it grow. */
 final class ReportBuffer {
@@ -37,7 +37,7 @@ final class ReportBuffer {
     private IntSet unconfirmedRoutes = new IntLinkedOpenHashSet();
     private Long2ObjectMap<IngressStatus> statuses = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<Long, Boolean> conditionStates = new TreeMap<>();
-private int unblockedBandwidths;
+    private int unblockedBandwidths;
 
     void addReply(ReserveReply reply) {
         replies.add(reply);
@@ -102,9 +102,11 @@ private int unblockedBandwidths;
         statuses.put(status.getFlowKey(), status);
     }
 
-    void addConditionState(long id, boolean isTrue) { conditionStates.put(id, isTrue); }
+    void addConditionState(long id, boolean isTrue) {
+        conditionStates.put(id, isTrue);
+    }
 
-void addUnblockedBandwidths(int bandwidthClasses) {
+    void addUnblockedBandwidths(int bandwidthClasses) {
         unblockedBandwidths |= bandwidthClasses;
     }
 
@@ -117,7 +119,7 @@ void addUnblockedBandwidths(int bandwidthClasses) {
                 && failedRoutes.isEmpty()
                 && unconfirmedRoutes.isEmpty()
                 && conditionStates.isEmpty()
-&& statuses.isEmpty());
+                && statuses.isEmpty());
     }
 
     /** Returns whether a check of a route waits for any of the probes or counters. */
@@ -138,7 +140,8 @@ void addUnblockedBandwidths(int bandwidthClasses) {
                 .addAllInspectionReplies(inspectionReplies)
                 .addAllBrokenPaths(brokenPaths)
                 .addAllIngresses(statuses.values())
-                .putAllConditionStates(conditionStates).setUnblockedBandwidths(unblockedBandwidths);
+                .putAllConditionStates(conditionStates)
+                .setUnblockedBandwidths(unblockedBandwidths);
         counters.addTo(report);
         unusableRoutes.forEach(report::addUnusableRoutes);
         removedFlows.forEach(report::addRemovedFlows);
@@ -167,6 +170,6 @@ void addUnblockedBandwidths(int bandwidthClasses) {
         unconfirmedRoutes = new IntLinkedOpenHashSet();
         statuses = new Long2ObjectLinkedOpenHashMap<>();
         conditionStates.clear();
-unblockedBandwidths = 0;
+        unblockedBandwidths = 0;
     }
 }

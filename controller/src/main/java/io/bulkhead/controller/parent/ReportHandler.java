@@ -112,7 +112,7 @@ public final class ReportHandler {
         monitor.handleReport(child, report, nowNs);
         operations.handleReport(child, report);
         context.changes().onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());
-session.conditions.applyReport(report.getConditionStatesMap());
+        session.conditions.applyReport(report.getConditionStatesMap());
         if (report.hasMembers() && child.isRegion) {
             child.setMembers(report.getMembers().getMembersList());
         }

@@ -136,7 +136,7 @@ public final class Region implements Uplink.Child {
         commands.getReleasedHoldsList().forEach(planner::releaseHold);
         commands.getPreparedHoldsList().forEach(holds::keepFirstLegs);
         // A region has no overlays, so it answers a what-if from its real ledger.
-planner.conditions.applyCommands(commands);
+        planner.conditions.applyCommands(commands);
         commands.getReservesList()
                 .forEach(reserve -> planner.addRequest(
                         reserve.getPlan() == 0
@@ -211,7 +211,7 @@ planner.conditions.applyCommands(commands);
         acknowledgements.onSessionEnded();
         context.network().setOutsideCosts(null);
         planner.releaseAllHolds();
-planner.conditions.onSessionEnded();
+        planner.conditions.onSessionEnded();
         flows.dropPendingOffers();
     }
 

@@ -1,10 +1,10 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.NetworkChanges;
 import io.bulkhead.controller.parent.child.ReserveRounds;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
@@ -27,7 +27,8 @@ public record RegionContext(
         RouteTable routes,
         FlowTable flows,
         AbstractNetwork network,
-        NetworkChanges changes,TrustRegistry trust,
+        NetworkChanges changes,
+        TrustRegistry trust,
         Deadlines deadlines,
         ReserveRounds rounds,
         UpdateEngine engine) {

@@ -1,7 +1,5 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.routing.Cut;
-import io.bulkhead.controller.uplink.ConditionTable;
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
@@ -11,11 +9,13 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.uplink.ConditionTable;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.routing.BoundaryTopology;
+import io.bulkhead.routing.Cut;
 import io.bulkhead.routing.RegionNegotiation;
 import io.bulkhead.routing.RegionRequest;
 import io.bulkhead.routing.Step;
@@ -54,8 +54,8 @@ final class RegionPlanner {
 
         boolean isQueued;
 
-/** The topology version when its negotiation started. */
-long topologyVersion;
+        /** The topology version when its negotiation started. */
+        long topologyVersion;
 
         /** The round whose answers are awaited, or null. */
         @Nullable
@@ -109,7 +109,7 @@ long topologyVersion;
     }
 
     final ConditionTable conditions;
-private final RegionContext context;
+    private final RegionContext context;
     private final RegionLegs legs;
     private final RegionHolds holds;
     private final UpwardReport report;
@@ -125,9 +125,9 @@ private final RegionContext context;
     private final @Nullable Session[] sessions;
 
     /** Each leader counts topology versions from 0, and must not repeat the condition IDs of another. */
-private final long conditionIdOffset;
+    private final long conditionIdOffset;
 
-private long roundCount;
+    private long roundCount;
     private long checkedNs;
     private int runningSearchCount;
 
@@ -141,8 +141,8 @@ private long roundCount;
         blockedLinks = new BlockedLinks(context.topology());
         sessions = new Session[context.topology().getDomainCount()];
         checkedNs = context.environment().getTimeNs();
-conditionIdOffset = context.environment().getRandom().nextLong();
-conditions = new ConditionTable((id, isTrue) -> report.editAwaited().putConditionStates(id, isTrue), checkedNs);
+        conditionIdOffset = context.environment().getRandom().nextLong();
+        conditions = new ConditionTable((id, isTrue) -> report.editAwaited().putConditionStates(id, isTrue), checkedNs);
     }
 
     int getActiveCount() {
@@ -202,7 +202,7 @@ conditions = new ConditionTable((id, isTrue) -> report.editAwaited().putConditio
     private void startNegotiation(Request request) {
         holdLinks(request, IntArrays.EMPTY_ARRAY);
         request.topologyVersion = context.changes().getTopologyVersion();
-request.negotiation = new RegionNegotiation(
+        request.negotiation = new RegionNegotiation(
                 request.resolved,
                 context.network().addDrainedDomains(context.trust().getExcludedDomains()),
                 context.trust().getLastResorts());
@@ -291,9 +291,11 @@ request.negotiation = new RegionNegotiation(
             requests.values().forEach(request -> checkRequest(request, nowNs));
         }
         // A region's tests need no search, so one step runs them all.
-boolean hasUntestedConditions = true;
-while (hasUntestedConditions) { hasUntestedConditions = conditions.testConditions(nowNs); }
-for (Search search : searched) {
+        boolean hasUntestedConditions = true;
+        while (hasUntestedConditions) {
+            hasUntestedConditions = conditions.testConditions(nowNs);
+        }
+        for (Search search : searched) {
             if (isCurrent(search)) {
                 applyStep(search, nowNs);
             }
@@ -457,14 +459,17 @@ for (Search search : searched) {
                 .addReplies(ReserveReply.newBuilder()
                         .setFlowKey(reserve.getFlowKey())
                         .setRequestId(reserve.getRequestId())
-                        .setAnswer(Objects.requireNonNull(request.negotiation).addConditions(answered.answer(), cut -> addCondition(cut, request.topologyVersion))));
-}
+                        .setAnswer(Objects.requireNonNull(request.negotiation)
+                                .addConditions(answered.answer(), cut -> addCondition(cut, request.topologyVersion))));
+    }
 
-private long addCondition(Cut cut, long topologyVersion) {
- long id = cut.computeId() + conditionIdOffset + topologyVersion;
- conditions.addCondition(id, () -> context.changes().getTopologyVersion() == topologyVersion
-   && cut.findRelievedDomain(context.children()::isConditionTrue) < 0
-   && cut.findRelievedLink(context.ledger().getResidualsKbps()) < 0);
- return id;
-}
+    private long addCondition(Cut cut, long topologyVersion) {
+        long id = cut.computeId() + conditionIdOffset + topologyVersion;
+        conditions.addCondition(
+                id,
+                () -> context.changes().getTopologyVersion() == topologyVersion
+                        && cut.findRelievedDomain(context.children()::isConditionTrue) < 0
+                        && cut.findRelievedLink(context.ledger().getResidualsKbps()) < 0);
+        return id;
+    }
 }

@@ -4,7 +4,6 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.routing.Condition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
-
 import org.jspecify.annotations.Nullable;
 
 /** The conditions of a child's recent corrections. It tests those that the parent watches, and reports their changes. */
@@ -25,8 +24,13 @@ public final class ConditionTable {
 
     private static final class Entry {
         final long id;
-        @Nullable Condition condition;
-        @Nullable Boolean reportedState;
+
+        @Nullable
+        Condition condition;
+
+        @Nullable
+        Boolean reportedState;
+
         long addedNs;
 
         Entry(long id) {
@@ -81,7 +85,8 @@ public final class ConditionTable {
         if (untested.isEmpty() && nowNs - checkedNs >= CHECK_INTERVAL_NS) {
             checkedNs = nowNs;
             untested.addAll(watched.values());
-            while (!unwatched.isEmpty() && nowNs - unwatched.get(unwatched.firstLongKey()).addedNs > UNWATCHED_LIFETIME_NS) {
+            while (!unwatched.isEmpty()
+                    && nowNs - unwatched.get(unwatched.firstLongKey()).addedNs > UNWATCHED_LIFETIME_NS) {
                 unwatched.removeFirst();
             }
         }

@@ -223,7 +223,7 @@ public final class AbstractNetwork {
                     "sent more than " + 1_000 * Timing.MS / CHURN_INTERVAL_NS + " advertisements a second");
             if (pending.stableCosts != null) {
                 costs[child.number] = pending.stableCosts;
-changes.onCostsChanged(child.number);
+                changes.onCostsChanged(child.number);
                 pending.advertisement = null;
                 view = null;
             }
@@ -257,15 +257,16 @@ changes.onCostsChanged(child.number);
 
     private void applyClaims(Child child, Claims pending) {
         for (int link = 0; pending.hasPortChanges && link < topology.getLinkCount(); link++) {
-            if (topology.findExit(child.number, link) >= 0 && isCorroborated(link) && !usableLinks.get(link)) { usableLinks.set(link);
-changes.onLinkUsable(link);
+            if (topology.findExit(child.number, link) >= 0 && isCorroborated(link) && !usableLinks.get(link)) {
+                usableLinks.set(link);
+                changes.onLinkUsable(link);
             }
         }
         pending.hasPortChanges = false;
         if (pending.advertisement != null) {
             try {
                 costs[child.number] = DomainCosts.parse(topology, child.number, pending.advertisement);
-changes.onCostsChanged(child.number);
+                changes.onCostsChanged(child.number);
             } catch (InvalidClaimException e) {
                 // The last valid costs stay, for the flows that begin or end in the domain.
                 trust.quarantine(child.number, e.getKind(), e.getDetail());
@@ -273,7 +274,6 @@ changes.onCostsChanged(child.number);
             pending.advertisement = null;
         }
         view = null;
-        
     }
 
     /** Returns whether a new path may take the boundary link. */

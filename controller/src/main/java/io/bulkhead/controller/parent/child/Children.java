@@ -39,9 +39,12 @@ public final class Children {
     }
 
     /** Subscribes to the condition. No path can use a child without a session, so its conditions count as true. */
-public boolean isConditionTrue(int domain, long conditionId) { Session session = findSession(domain); return session == null || session.conditions.isTrue(conditionId); }
+    public boolean isConditionTrue(int domain, long conditionId) {
+        Session session = findSession(domain);
+        return session == null || session.conditions.isTrue(conditionId);
+    }
 
-public @Nullable Session findSession(int domain) {
+    public @Nullable Session findSession(int domain) {
         return getChild(domain).getSession();
     }
 

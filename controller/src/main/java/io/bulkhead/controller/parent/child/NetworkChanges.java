@@ -69,7 +69,9 @@ public final class NetworkChanges {
 
     /** Returns the first of {@code elements} that has changed since {@code seenVersion} and satisfies {@code filter}, or -1. */
     public int findChangedElement(BitSet elements, long seenVersion, IntPredicate filter) {
-        for (int element = topologyVersion > seenVersion ? elements.nextSetBit(0) : -1; element >= 0; element = elements.nextSetBit(element + 1)) {
+        for (int element = topologyVersion > seenVersion ? elements.nextSetBit(0) : -1;
+                element >= 0;
+                element = elements.nextSetBit(element + 1)) {
             if (elementVersions[element] > seenVersion && filter.test(element)) {
                 return element;
             }

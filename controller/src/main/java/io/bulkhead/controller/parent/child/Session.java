@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The ordered stream of commands to one leader of a child, from its Hello until the connection closes. */
 public final class Session {
-public final ConditionWatch conditions = new ConditionWatch(this::getOutbox);
+    public final ConditionWatch conditions = new ConditionWatch(this::getOutbox);
 
     private static final long HEARTBEAT_INTERVAL_NS = 250 * Timing.MS;
 

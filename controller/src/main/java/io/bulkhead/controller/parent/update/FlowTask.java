@@ -4,7 +4,6 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.IngressStatus;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,8 @@ final class FlowTask implements Flow.Attachment {
     Retry retry;
 
     /** The former {@link #retry}, from its end until the next update begins. */
-@Nullable Retry dueRetry;
+    @Nullable
+    Retry dueRetry;
 
     /** The number of updates that failed since the flow was last changed, or compliant for some time. */
     int failedUpdateCount;

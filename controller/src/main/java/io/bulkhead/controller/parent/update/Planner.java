@@ -101,8 +101,10 @@ final class Planner implements Negotiator.Listener<Update> {
         if (update.isDryRun) {
             negotiation.replayRefusal(update.earlierShortage);
         }
-        if (needsProof(update)) { negotiation.requestProof(); }
-TopologyView outsideView = context.parent.network().findOutsideView();
+        if (needsProof(update)) {
+            negotiation.requestProof();
+        }
+        TopologyView outsideView = context.parent.network().findOutsideView();
         if (outsideView != null && move == null && update.restoration == null && mayEscalate(update)) {
             negotiation.permitEscalation(outsideView);
         }
@@ -112,16 +114,18 @@ TopologyView outsideView = context.parent.network().findOutsideView();
     }
 
     /** A storm has no time for proofs, and many of its refusals end with its holds. Only an update's last search needs one. */
-private boolean needsProof(Update update) {
- return FlowTask.of(update.flow).failedUpdateCount > 0 && updates.getCount() - updates.getRetryCount() <= context.settings.maxRetryCount()
-   && update.avoidance.admitsLastResorts() && !maySeekSinglePath(update);
-}
+    private boolean needsProof(Update update) {
+        return FlowTask.of(update.flow).failedUpdateCount > 0
+                && updates.getCount() - updates.getRetryCount() <= context.settings.maxRetryCount()
+                && update.avoidance.admitsLastResorts()
+                && !maySeekSinglePath(update);
+    }
 
-private static boolean maySeekSinglePath(Update update) {
- return !update.isSinglePath && update.flow.isDiverse() && update.flow.lacksUsablePath();
-}
+    private static boolean maySeekSinglePath(Update update) {
+        return !update.isSinglePath && update.flow.isDiverse() && update.flow.lacksUsablePath();
+    }
 
-/** Only a first attempt is escalated, and only if the group above can see that the flow lacks paths. */
+    /** Only a first attempt is escalated, and only if the group above can see that the flow lacks paths. */
     private static boolean mayEscalate(Update update) {
         Flow flow = update.flow;
         return FlowTask.of(flow).failedUpdateCount == 0

@@ -13,7 +13,6 @@ import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.Shortage;
 import io.bulkhead.routing.Step;
 
-
 /** Decides when an update has failed, what its client is told, and when the flow is tried again. */
 final class Refusals {
     private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
@@ -108,12 +107,7 @@ final class Refusals {
                 && !flow.isAligned()
                 && !FlowRules.findCommonPaths(flow, reverse).isEmpty();
         if (isFinal && !canAlign && !update.avoidance.isTemporary) {
-            retries.awaitChange(
-                    flow,
-                    refused.shortage(),
-                    update.seenVersion,
-                    update.retry,
-                    nowNs);
+            retries.awaitChange(flow, refused.shortage(), update.seenVersion, update.retry, nowNs);
         } else {
             retries.backOff(flow, nowNs);
         }

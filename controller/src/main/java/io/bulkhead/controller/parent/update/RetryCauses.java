@@ -46,7 +46,8 @@ final class RetryCauses {
 
     void chargeFailure(int cause, long nowNs) {
         if (cause >= 0) {
-            budgets[cause].chargeTokens(parent.trust().getExcludedDomains().get(cause) ? EXCLUDED_FAILURE_WEIGHT : 1, nowNs);
+            budgets[cause].chargeTokens(
+                    parent.trust().getExcludedDomains().get(cause) ? EXCLUDED_FAILURE_WEIGHT : 1, nowNs);
             exhaustedElements.set(cause, !budgets[cause].hasToken(nowNs));
         }
     }
@@ -74,7 +75,8 @@ final class RetryCauses {
 
     private int findInvalidation(VersionedProof versioned) {
         Cut cut = versioned.proof().cut();
-        int cause = cut.findRelievedDomain((domain, id) -> parent.children().isConditionTrue(domain, id) || !hasBudget(domain));
+        int cause = cut.findRelievedDomain(
+                (domain, id) -> parent.children().isConditionTrue(domain, id) || !hasBudget(domain));
         if (cause == NONE) {
             cause = toElement(cut.findRelievedLink(parent.ledger().getResidualsKbps()));
         }
@@ -94,10 +96,14 @@ final class RetryCauses {
     private int findChange(Retry retry, Shortage shortage) {
         int cause = changes.findChangedElement(getDependencies(retry.flow), retry.seenVersion, this::hasBudget);
         if (cause == NONE) {
-            int bandwidthClass = Shortage.getBandwidthClass(Integer.toUnsignedLong(retry.flow.getSpec().getBandwidthKbps()));
-            cause = shortage.findDomain(domain -> changes.isUnblocked(domain, bandwidthClass, retry.seenVersion) && hasBudget(domain));
+            int bandwidthClass = Shortage.getBandwidthClass(
+                    Integer.toUnsignedLong(retry.flow.getSpec().getBandwidthKbps()));
+            cause = shortage.findDomain(
+                    domain -> changes.isUnblocked(domain, bandwidthClass, retry.seenVersion) && hasBudget(domain));
         }
-        return cause != NONE ? cause : toElement(shortage.findRelievedLink(parent.ledger().getResidualsKbps()));
+        return cause != NONE
+                ? cause
+                : toElement(shortage.findRelievedLink(parent.ledger().getResidualsKbps()));
     }
 
     /** While the domain of an endpoint is unavailable, only its return matters. */

@@ -9,8 +9,8 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowLog;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.Retry.VersionedProof;
-import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.RefusalProof;
 import io.bulkhead.routing.Shortage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -56,7 +56,7 @@ final class RetryQueue {
 
     private static final long MAX_BACKLOG_WAIT_NS = 1_000 * Timing.MS;
 
-private static final Comparator<Retry> BY_DUE_TIME = Comparator.comparingLong(retry -> retry.dueNs);
+    private static final Comparator<Retry> BY_DUE_TIME = Comparator.comparingLong(retry -> retry.dueNs);
 
     private final ParentContext parent;
     private final FlowSchedule schedule;
@@ -71,7 +71,7 @@ private static final Comparator<Retry> BY_DUE_TIME = Comparator.comparingLong(re
     private long nextScanNs;
     private long nextUnsubscribeNs;
     private long retryCount;
-private long lastPassNs;
+    private long lastPassNs;
 
     RetryQueue(ParentContext parent, FlowSchedule schedule, FlowLog log) {
         this.parent = parent;
@@ -140,11 +140,14 @@ private long lastPassNs;
         if (nowNs >= nextScanNs) {
             scanWaitingRetries(nowNs);
             unsubscribeConditions(nowNs);
-            nextScanNs = nowNs + Longs.constrainToRange(waitingRetries.size() * SCAN_INTERVAL_PER_REFUSAL_NS, MIN_SCAN_INTERVAL_NS, MAX_DELAY_NS);
+            nextScanNs = nowNs
+                    + Longs.constrainToRange(
+                            waitingRetries.size() * SCAN_INTERVAL_PER_REFUSAL_NS, MIN_SCAN_INTERVAL_NS, MAX_DELAY_NS);
         }
         scheduleDue(backoffs, Integer.MAX_VALUE, nowNs);
         // A liar can fail the flows that cross it so fast that the backlog never ends.
-if (!hasBacklog || nowNs - lastPassNs > MAX_BACKLOG_WAIT_NS) { lastPassNs = nowNs;
+        if (!hasBacklog || nowNs - lastPassNs > MAX_BACKLOG_WAIT_NS) {
+            lastPassNs = nowNs;
             scheduleDue(refusals, MAX_REFUSALS_PER_STEP, nowNs);
         }
     }
@@ -211,9 +214,11 @@ if (!hasBacklog || nowNs - lastPassNs > MAX_BACKLOG_WAIT_NS) { lastPassNs = nowN
     }
 
     /** Returns the delay before the next attempt. */
-private static long countFailure(Flow flow) { return Math.min(MAX_DELAY_NS, MIN_DELAY_NS << Math.min(2 * FlowTask.of(flow).failedUpdateCount++, 8)); }
+    private static long countFailure(Flow flow) {
+        return Math.min(MAX_DELAY_NS, MIN_DELAY_NS << Math.min(2 * FlowTask.of(flow).failedUpdateCount++, 8));
+    }
 
-private void enqueue(Retry retry) {
+    private void enqueue(Retry retry) {
         (retry.flow.getState() == FlowState.REFUSED ? refusals : backoffs).add(retry);
     }
 

@@ -51,10 +51,10 @@ final class Update extends Attempt {
     final long seenVersion;
 
     /** The retry that started it, if any. */
-final @Nullable Retry retry;
+    final @Nullable Retry retry;
 
-/** What the last refusal lacked, if the topology is the same. */
-final Shortage earlierShortage;
+    /** What the last refusal lacked, if the topology is the same. */
+    final Shortage earlierShortage;
 
     final Avoidance avoidance;
 
@@ -99,8 +99,13 @@ final Shortage earlierShortage;
         startNs = nowNs;
         seenVersion = parent.changes().getVersion();
         retry = task.dueRetry;
-task.dueRetry = null;
-earlierShortage = retry == null || retry.shortage == null || retry.cause == RetryCauses.OBSOLETE || parent.changes().getTopologyVersion() > retry.seenVersion ? Shortage.NONE : retry.shortage;
+        task.dueRetry = null;
+        earlierShortage = retry == null
+                        || retry.shortage == null
+                        || retry.cause == RetryCauses.OBSOLETE
+                        || parent.changes().getTopologyVersion() > retry.seenVersion
+                ? Shortage.NONE
+                : retry.shortage;
         avoidance = new Avoidance(parent, flow, nowNs);
         isRetry = PlanningQueue.isRetry(flow);
         // Most retries fail, and their holds would keep the last capacity from the few flows that can use it.
