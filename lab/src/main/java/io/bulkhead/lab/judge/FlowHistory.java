@@ -97,7 +97,8 @@ final class FlowHistory {
         long foundUs = NEVER;
         for (TableState table : tables) {
             for (TracedPath path : table.getPaths()) {
-                if (table.startUs() <= timeUs && path.id().equals(pathId)) {
+                // A state that starts at timeUs may follow the one that is being judged.
+                if (table.startUs() < timeUs && path.id().equals(pathId)) {
                     foundUs = path.isComplete() ? table.endUs() : Math.min(foundUs, table.startUs());
                 }
             }

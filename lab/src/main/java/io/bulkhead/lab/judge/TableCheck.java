@@ -8,7 +8,6 @@ import io.bulkhead.model.FlowState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** At every instant the switch tables hold whole paths without loops, and a working path is only ever replaced. */
 final class TableCheck {
@@ -23,7 +22,6 @@ final class TableCheck {
     void check(FlowHistory flow) {
         Map<String, List<String>> linksByPathId = new HashMap<>();
         TracedPath previousActive = null;
-        TracedPath previousStandby = null;
         for (TableState table : flow.getTables()) {
             long timeUs = table.startUs();
             for (TracedPath path : table.getPaths()) {
@@ -35,8 +33,6 @@ final class TableCheck {
                     violations.add(Violation.PATH_ID_REUSED, flow, timeUs, "path " + path.id() + " has other links");
                 }
             }
-            checkCompleteness(flow, previousActive, table.active(), timeUs);
-            checkCompleteness(flow, previousStandby, table.standby(), timeUs);
             if (previousActive != null
                     && table.active() == null
                     && !run.isDamaged(flow, previousActive.id(), timeUs)
@@ -44,7 +40,6 @@ final class TableCheck {
                 violations.add(Violation.HEALTHY_PATH_REMOVED, flow, timeUs, "path " + previousActive.id());
             }
             previousActive = table.active();
-            previousStandby = table.standby();
         }
         for (StateRecord state : flow.getStates()) {
             // paths.jsonl need not go back before time 0.
@@ -59,20 +54,7 @@ final class TableCheck {
             violations.add(Violation.PATH_NOT_CONTIGUOUS, flow, timeUs, "path " + path.id() + " is " + path.links());
         } else if (path.streamSwitches(run.network()).distinct().count() <= path.arcs().length) {
             violations.add(Violation.PATH_LOOP, flow, timeUs, "path " + path.id() + " is " + path.links());
-        }
-    }
-
-    /** A change of a flow's other path repeats this one, which was judged when it broke or got its role. */
-    private void checkCompleteness(
-            FlowHistory flow, @Nullable TracedPath previous, @Nullable TracedPath path, long timeUs) {
-        if (path == null || path.isComplete() || !path.isContiguous()) {
-            return;
-        }
-        boolean isRepeated = previous != null
-                && !previous.isComplete()
-                && previous.id().equals(path.id())
-                && previous.links().equals(path.links());
-        if (!isRepeated && !run.isDamaged(flow, path.id(), timeUs) && !flow.isMatchWithdrawn(timeUs)) {
+        } else if (!path.isComplete() && !run.isDamaged(flow, path.id(), timeUs) && !flow.isMatchWithdrawn(timeUs)) {
             violations.add(Violation.PATH_INCOMPLETE, flow, timeUs, "path " + path.id() + " is " + path.links());
         }
     }

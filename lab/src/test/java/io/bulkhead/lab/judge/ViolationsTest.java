@@ -28,7 +28,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ViolationsTest {
     private static final TablePath HALF_OF_VIA_A = new TablePath("1", List.of("sa"), false);
@@ -61,20 +60,17 @@ class ViolationsTest {
         assertThat(run.judge().getViolationCounts()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void judgesAnIncompletePathWhenItBreaksOrChangesRole(boolean changesRole) {
+    @Test
+    void acceptsTheRestorationOfBothPathsInOneMicrosecond() {
         run.cut(1000, "at")
                 .setPaths("f", 1100, HALF_OF_VIA_A, null)
                 .addEvent(1200, new Action.Repair(new Target.Links(List.of("at"))))
-                .setPaths("f", 5000, HALF_OF_VIA_A, VIA_B);
-        if (changesRole) {
-            run.setPaths("f", 5001, VIA_B, HALF_OF_VIA_A);
-        }
-        run.setPaths("f", 5002, VIA_A, null);
+                .setPaths("f", 5000, HALF_OF_VIA_A, VIA_B)
+                .setPaths("f", 5000, VIA_A, VIA_B);
+        assertThat(run.judge().getViolationCounts()).doesNotContainKey(Violation.PATH_INCOMPLETE);
 
-        assertThat(run.judge().getViolationCounts().containsKey(Violation.PATH_INCOMPLETE))
-                .isEqualTo(changesRole);
+        run.setPaths("f", 5001, HALF_OF_VIA_A, VIA_B).setPaths("f", 5001, VIA_A, VIA_B);
+        assertThat(run.judge().getViolationCounts()).containsKey(Violation.PATH_INCOMPLETE);
     }
 
     @Test
