@@ -25,3 +25,7 @@ The score is one number, because "better in some respect" cycles between a repli
 - A side that throttles its peer reads no pings, and would look cut off. It sends a heartbeat every 100 ms while its reads are paused.
 - Any received message counts as an answer, so that a neighbour's flood of packet-ins cannot depose a leader by delaying echo replies.
   The price showed on real machines: with loss only towards the switches, the slowest of four handovers took 2.65 s.
+  Now only a switch's replies count, or 20 asynchronous messages: 15 such handovers took 0.75 to 0.91 s. The two series used different machines.
+- In 2 of 33 handovers between machines, the former leader won the next term, which cost a second. It had become a follower without a live leader,
+  and had the lowest ID. It now counts its successor as the live leader; 0 of 42 then repeated. The first test of this passed without the fix,
+  because it delayed the reply to the handover as much as the request for a vote.
