@@ -34,3 +34,32 @@ or when most children are dead. A late report then counted as current, and healt
 - *An outage ends when the switch has power.* It ends when the switch has its rules again, which took 1.5 s more in one seed.
 - *`deleted` means that the entry is gone.* A switch that is cut off keeps it, and its neighbours have confirmed that they drop its packets.
 - *Health is `ok` 30 s after the last fault.* Proving that a 1% loss has ended takes 512 packets, and a simulated flow sends 10 a second.
+
+## A late loss of signal from a switch
+
+A domain that resumed from a pause acted on a port-down whose port-up was queued behind it. The first fix waited 20 ms after a stall of
+the process. Then a stalled connection delivered a port-down 5 s late to a process that had never stalled. Each loss of signal is now confirmed by
+an echo, which covers both, and costs one round trip to the switch.
+
+## Open failures
+
+85 of 300,000 seeds fail at 2ed94f02. Few were traced, so some may be faults of the checker. A seed's first digit gives its mode: 1 for two tiers, 2 for
+`--tiers 3`, and 3 for `--parent liar`. All 16 overloads at quiescence are on an interior link of a recovered liar.
+
+| Invariant | Disks were lost | Seeds |
+| --- | --- | --- |
+| `FAIL_STATIC` | yes | 10009194, 10014244, 10026704, 10028836, 10030344, 10030892, 10036883, 10040644, 10045380, 10047491, 10053383, 10069967, 10082156, 10085763, 10090154, 10090453, 10092131, 10092557, 10098057, 20042750, 20070367, 30000639, 30045825, 30054803, 30064170, 30090664, 30092245 |
+| `NO_OVERLOAD` | no | 10005724, 10010114, 10022566, 10025699, 10034459, 10041122, 10079216, 20075398, 30011461, 30046233, 30048067, 30068534 |
+| `TRUE_STATUS` | no | 20018119, 20034784, 20045817, 20066537, 20077858, 20083483, 20096852, 20097409, 20099706, 30076958 |
+| `CONTAINMENT` | yes | 10061728, 10089654, 20067421, 30046337, 30077028 |
+| `NO_OVERLOAD` | yes | 10041533, 10077478, 30079989, 30080049, 30097617 |
+| `WHOLE_PATH` | yes | 10017846, 10035326, 10073968, 10087530, 30010192 |
+| `FAIL_STATIC` | no | 10025617, 10088578, 30015440, 30094198 |
+| `COMPLETENESS` | no | 10047324, 20040422, 30022243 |
+| `WHOLE_PATH` | no | 10040621, 20079505, 30083725 |
+| `CONTAINMENT` | no | 10008340, 10047494, 20054814 |
+| `COMPLIANCE` | yes | 10060119, 30060259 |
+| `COMPLIANCE` | no | 20000196, 20089988 |
+| `TRUE_STATUS` | yes | 10024976, 20051845 |
+| `GROUP_DIVERSITY` | no | 30053167 |
+| `CO_ROUTING` | no | 20054036 |
