@@ -11,9 +11,9 @@ import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Risk;
+import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import io.bulkhead.replication.TokenBucket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -43,17 +43,17 @@ final class PlanSet implements RouteTable.Listener {
 
     private static final int ATTEMPT_COUNT = 2_048;
 
-/** The other plans are paced, since a failure that finds the parent saturated waits in its queue. */
-private static final int PACED_ATTEMPTS_PER_SECOND = 2_000;
+    /** The other plans are paced, since a failure that finds the parent saturated waits in its queue. */
+    private static final int PACED_ATTEMPTS_PER_SECOND = 2_000;
 
-private static final int PACED_ATTEMPTS_PER_STEP = 128;
+    private static final int PACED_ATTEMPTS_PER_STEP = 128;
 
     final RiskRanking ranking;
 
     private final ParentContext parent;
     private final UpdateEngine engine;
     private final EntryIndex index = new EntryIndex();
-private final TokenBucket attemptLimit = TokenBucket.withRate(1, PACED_ATTEMPTS_PER_SECOND);
+    private final TokenBucket attemptLimit = TokenBucket.withRate(1, PACED_ATTEMPTS_PER_SECOND);
 
     /** By plan ID, in the order of their creation. */
     private final Long2ObjectLinkedOpenHashMap<PlanBuilder> builders = new Long2ObjectLinkedOpenHashMap<>();
@@ -231,7 +231,13 @@ private final TokenBucket attemptLimit = TokenBucket.withRate(1, PACED_ATTEMPTS_
                 ? Math.min(budget, parent.getSettings().maxStartsPerStep())
                 : 0;
         for (PlanBuilder builder : builders.values()) {
-            if (builder.plan.id == builders.firstLongKey()) {budget -= builder.startAttempts(budget, nowNs);} else if (attemptLimit.hasToken(nowNs)) {int count = builder.startAttempts(Math.min(budget, PACED_ATTEMPTS_PER_STEP), nowNs); attemptLimit.chargeTokens(count, nowNs); budget -= count;}
+            if (builder.plan.id == builders.firstLongKey()) {
+                budget -= builder.startAttempts(budget, nowNs);
+            } else if (attemptLimit.hasToken(nowNs)) {
+                int count = builder.startAttempts(Math.min(budget, PACED_ATTEMPTS_PER_STEP), nowNs);
+                attemptLimit.chargeTokens(count, nowNs);
+                budget -= count;
+            }
         }
     }
 }

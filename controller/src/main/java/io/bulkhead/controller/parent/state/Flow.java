@@ -255,10 +255,12 @@ public final class Flow {
         if (pathsRevision != revision || livePaths.isEmpty() || !isAligned() || hasInvalidPath()) {
             return false;
         }
-        // Only the domain knows whether both endpoints are on one switch, where one path is enough.
-        return (isLocal() && livePaths.get(0).isPlacedByChild())
-                ? !isRefusedByDomain
-                : !isDiverse || livePaths.size() == 2;
+        boolean hasEnoughPaths = !isDiverse || livePaths.size() == 2;
+        Path active = livePaths.get(0);
+        // A path without latency stays on one switch, where one path is enough.
+        return (isLocal() && active.isPlacedByChild())
+                ? !isRefusedByDomain && (hasEnoughPaths || active.getRecord().getLatencyUs() == 0)
+                : hasEnoughPaths;
     }
 
     /** Returns whether a live path of either direction is not {@link Validity#VALID}. */

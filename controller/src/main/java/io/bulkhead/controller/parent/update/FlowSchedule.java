@@ -29,8 +29,8 @@ final class FlowSchedule {
         if (!task.isScheduled) {
             task.isScheduled = true;
             scheduledFlows.add(flow);
-            log.notifyListeners(flow);
         }
+        log.notifyListeners(flow);
     }
 
     /** A search in progress starts again, because it avoids paths that no longer exist. A backoff stays in force. */
