@@ -57,7 +57,7 @@ several times a second. Only 37% of retries got exactly the answers of the one b
 
 Keeping the reason, and ending a retry whose answers are unchanged, took a retry from 1.3 ms to 0.7 ms; that compares two machines.
 
-## Still open
+## Before proofs
 
 `covert-blackhole` on `wolders`, single runs on one shared 32-vCPU machine. Only the row with the initial load of 17 s and four replicas had it alone.
 
@@ -73,9 +73,40 @@ Neither of the last two changes was kept: no run showed that it helps. With four
 back a second later, and the parent then uses 16 cores for as long as the run lasts. A pass over the refused flows takes about 2 s. Two of the 29 were
 installed in the last second of the run, more than 3 s after their capacity was free; a round took about 130 ms, and such flows need many.
 
-What a trace of the simulator suggests next:
+What a trace of the simulator suggested then:
 
 - Most notices in the last seconds seem to come from holds: one real attempt fills about 20 links for a moment, concurrent trials see that, and the release wakes every
   flow of that bandwidth. A notice could name the oldest request that found the link full, and wake only flows refused since.
 - Domains could advertise costs for each bandwidth, so that a retry needs no round.
 - `fiber-cut-churn` has the same failure, because quarantining the flooding carrier leaves 7,400 more flows refused. Its packets still arrive, so it could stay a last resort.
+
+## Proofs
+
+The first plan was a minimum cut beside the busier endpoint, inside its domain. That guess was wrong: only 2 of 50 sampled proofs lie in one
+domain. Most have two or three, some nine, and 46 were for a missing standby, whose cut depends on the flow's own reservations. So the
+parent reduces the negotiation's own corrections and full links to a subset that still leaves no candidate, and each child watches only those.
+
+`wolders` in the simulator on one thread, with the boundary links of `carrier-5` cut, the workload's changes, and no contingency plans. Rates are
+from 6 to 14 s after the cut. These are single runs on a busy machine: the counts are exact, and the CPU times vary by a third.
+
+| Version | CPU-s in the first 2 s | Retries a second | Rounds a second | CPU-s a second | Installed after 14 s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Shortages only | 45 | 9,510 | 20,800 | 6.9 | 113,361 |
+| Proofs, removing each correction and link in turn (4 to 6 s) | 175 | 490 | 2,200 | 9.9 | |
+| Links by constraint generation, and half as many searches | 61 | 820 | 2,300 | 6.8 | 113,316 |
+| The four changes below, measured only together (chosen) | 46 | 590 | 1,300 | 3.1 | 113,409 |
+
+- A proof has a budget of search nodes, and is built only in an update's last search, outside a storm.
+- All corrections are first tried without their latencies, which saves one search for each.
+- A retry repeats only the proof's requests, and ends without a search if the condition IDs are the same.
+- A false condition remembers the path that contradicts it, and is searched again only when that path loses capacity.
+
+What failed:
+
+- With the second row's version on nine machines, the parent stopped answering after the fault. The cost of its proofs is the likely cause.
+- The first version never tested a region's conditions. The three-tier seeds found that as false refusals within a minute.
+
+One detail is easy to miss: the parent infers bounds between ports from a row, so a condition must search from every port at its distance, not from the row's origin alone.
+
+The remaining retries have real causes: a cut has room, and several batches start before one flow holds it. A flow that fits negotiates twice, as a
+trial and then with holds. A domain's own refused flows are still all searched again up to five times a second while capacity is being freed.
