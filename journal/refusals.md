@@ -103,7 +103,8 @@ from 6 to 14 s after the cut. These are single runs on a busy machine: the count
 
 What failed:
 
-- With the second row's version on nine machines, the parent stopped answering after the fault. The cost of its proofs is the likely cause.
+- On 9 and 13 machines, the parent stopped answering after the fault of `covert-blackhole`. The proofs were the first suspect, but a build
+  without them stalls too, and a profile shows loss detection. No lab run of `wolders` has confirmed the proofs.
 - The first version never tested a region's conditions. The three-tier seeds found that as false refusals within a minute.
 
 One detail is easy to miss: the parent infers bounds between ports from a row, so a condition must search from every port at its distance, not from the row's origin alone.
