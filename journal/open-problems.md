@@ -50,3 +50,9 @@ What falls short today. All reviews named here are model-made.
   under overload and repeated restores. The tests for meters, queues, certificates and lost state were seen failing only with the
   fix disabled. The fsyncs of credentials are untested.
 - The new test of 10% loss in a storm allows 3 s, since it measured 2.4 s against the 2 s asked.
+
+## Refusals and large blackholes
+
+- `wolders` `covert-blackhole` stalls the parent on 13 machines of 8 vCPUs, with and without plans and refusal proofs. The largest part of its
+  controller thread's time goes to `RouteChecks`, which has no limit on concurrent measurements.
+- With 6,600 refused flows under the workload's changes, the simulator still counts 590 retries a second. See [refusals.md](refusals.md).
