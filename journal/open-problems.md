@@ -56,3 +56,15 @@ What falls short today. All reviews named here are model-made.
 - `wolders` `covert-blackhole` stalls the parent on 13 machines of 8 vCPUs, with and without plans and refusal proofs. The largest part of its
   controller thread's time goes to `RouteChecks`, which has no limit on concurrent measurements.
 - With 6,600 refused flows under the workload's changes, the simulator still counts 590 retries a second. See [refusals.md](refusals.md).
+
+## Reroute time beside a liar
+
+Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows with no liar has a p99 of 0.8 to 1.6 s. The target is 2 s.
+
+- With `port_flap`, flows with no endpoint in the liar have a p99 of 2.3 to 15 s. One that can avoid only the honest end of the link
+  [waits twice](one-deadline.md). A few flows are refused at once and installed more than 10 s later; failing updates probably hold their capacity.
+- With plans, the time that a flow spends on a planned route through the liar is not charged to the liar, so its deadline starts only afterwards.
+- With three tiers, transit flows leave a selective blackhole after 5 to 6.7 s at p99, on a saturated machine.
+- A request for a flow that ends in a stalling domain stays pending for the endpoint timeout of 3 s.
+- In one run, an honest parent leader was deposed while the former leader of a region with `churn` still sent its backlog.
+- On 2 cores, a fiber cut takes 5 to 40 s at p99. In 1 of 33 runs without plans, 26 flows that fit were still refused 40 s after the cut.
