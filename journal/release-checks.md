@@ -21,11 +21,14 @@ The two changes were measured only together, with contingency plans on. A change
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 21 | 0 | 3 false `path_incomplete` | pass | 3,042; 3,120 | 4,584; 4,643 | 21; 25 | 7; 7 |
 | 22 | 4 | pass | pass | 3,259; 3,329 | 4,666; 4,894 | 27; 33 | 11; 10 |
+| 24 | 3 | pass | pass | 3,740; 4,676 | 4,829; 5,067 | 24; 30 | 10; 10 |
 
-With plans, the 24 domain replicas together still gained about 11 MiB a minute. Their live heap was not measured.
+Disk use levels off. With plans, resident memory had not: the 24 domain replicas together still gained about 12 MiB a minute, and in seed 24 the
+four of the parent 47. The live heaps were not measured, so a leak is not ruled out.
 
 In seed 21 a rebooted switch got a flow's standby and active entries back in the same microsecond. The judge looked up when the path was last complete,
 found the second line, and took the first for a new break. The first fix, to skip repeated states, rested on a wrong diagnosis and was replaced.
+The same evidence now passes.
 
 ## Separate machines
 
