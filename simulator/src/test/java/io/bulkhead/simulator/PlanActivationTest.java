@@ -22,6 +22,7 @@ import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Operator;
 import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -88,6 +89,39 @@ class PlanActivationTest {
         fixture.cutLinks("b");
 
         assertAllInstalled(fixture);
+    }
+
+    @Test
+    void localFlowStaysRefusedAfterItsPlannedRefusal() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 2);
+        Switch neighbour = builder.addDomain("b", 1).get(0);
+        String linkId = builder.addLink(switches.get(0), switches.get(1), 100, 4 * FLOW_KBPS, List.of());
+        builder.addLink(switches.get(0), switches.get(1), 200, 4 * FLOW_KBPS, List.of());
+        builder.addLink(switches.get(1), neighbour, 200, 4 * FLOW_KBPS, List.of());
+        Scheduler scheduler = new Scheduler(1, null);
+        scheduler.setConditions(Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(20, 1)));
+        Simulation simulation = Simulation.start(scheduler, builder.build(), DomainWrapper.NONE);
+        FlowSpec flow = TestNetworks.createFlow(1, FLOW_KBPS).toBuilder()
+                .setDestination(getEndpointId("a", 1))
+                .addDiversity(Diversity.LINK)
+                .build();
+        TestNetworks.installFlow(simulation, flow);
+        TestNetworks.installFlow(
+                simulation,
+                TestNetworks.createFlow(2, FLOW_KBPS).toBuilder()
+                        .setDestination(getEndpointId("b", 0))
+                        .build());
+        scheduler.runFor(5 * SECOND_NS);
+
+        simulation.fabric().setLinkCut(linkId, true, MILLISECOND_NS);
+        List<FlowState> states = new ArrayList<>();
+        for (int index = 0; index < 20_000; index++) {
+            scheduler.runFor(MILLISECOND_NS / 10);
+            states.add(simulation.getOperator().findState(flow.getId()));
+        }
+
+        assertThat(states.indexOf(FlowState.REFUSED)).isGreaterThan(states.lastIndexOf(FlowState.INSTALLED));
     }
 
     @Test
