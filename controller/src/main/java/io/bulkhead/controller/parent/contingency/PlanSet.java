@@ -38,6 +38,9 @@ final class PlanSet implements RouteTable.Listener {
     private static final long MAX_BACKLOG_NS = 200 * Timing.MS;
     private static final int MAX_CHANGES_PER_STEP = 1_024;
 
+    /** Planning also yields while most domains answer later than this, since their machines are saturated. */
+    private static final long MAX_LAG_NS = 150 * Timing.MS;
+
     /** The first plan is for the largest risk, and is worth a short delay of operators' requests. */
     private static final int FIRST_PLAN_ATTEMPT_COUNT = 16_384;
 
@@ -126,7 +129,7 @@ final class PlanSet implements RouteTable.Listener {
 
     /** {@link #invalidateEntries} must have run at the start of the step, when the changed flows were logged. */
     void advancePlans(long nowNs) {
-        if (busyUntilNs < nowNs + MIN_BACKLOG_NS) {
+        if (busyUntilNs < nowNs + MIN_BACKLOG_NS && parent.deadlines().getMedianLagNs() < MAX_LAG_NS) {
             attachDomains(nowNs);
             if (removeStaleEntries()) {
                 selectRisks(nowNs);
