@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.detection;
 
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
@@ -43,7 +44,10 @@ final class RouteChecks {
     /** A check keeps its bounds this long: at a packet a second, a loss of 1% shows once in 100 s. */
     private static final long CHECK_LIFETIME_NS = 600_000 * Timing.MS;
 
-    private static final FlowHealth LOSSY_HEALTH = FlowHealth.newBuilder()
+    /** A measurement reads each counter 25 times a second, so all routes of a carrier at once would saturate the parent. */
+private static final int MAX_MEASURING_COUNT = 512;
+
+private static final FlowHealth LOSSY_HEALTH = FlowHealth.newBuilder()
             .setLevel(FlowHealth.Level.DEGRADED)
             .setCause(FlowHealth.Cause.PACKET_LOSS)
             .build();
@@ -85,7 +89,10 @@ final class RouteChecks {
     private final Int2ObjectMap<RouteCheck> checksByLabel = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<RouteCheck> measuringByLabel = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<LossyRoute> lossyRoutesByLabel = new Int2ObjectLinkedOpenHashMap<>();
-    private long reviewedNs;
+    /** Checks that wait for a measurement to end, oldest first, and whether each awaits data. */
+private final Object2ObjectLinkedOpenHashMap<Route, Boolean> queuedRoutes = new Object2ObjectLinkedOpenHashMap<>();
+
+private long reviewedNs;
     private long lossyRouteCount;
     private long measurementCount;
 
@@ -115,7 +122,7 @@ final class RouteChecks {
 
     /** With {@code awaitsData}, the check also decides whether any data arrives. */
     void checkRoute(Route route, boolean awaitsData, long nowNs) {
-        if (route.isVerified() && route.isInUse() && route.links.length > 0) {
+        if (measuringByLabel.size() >= MAX_MEASURING_COUNT && !measuringByLabel.containsKey(route.label)) { queuedRoutes.put(route, awaitsData || queuedRoutes.getOrDefault(route, false)); } else if (route.isVerified() && route.isInUse() && route.links.length > 0) {
             RouteCheck check = checksByLabel.computeIfAbsent(
                     route.label, (int label) -> new RouteCheck(route, environment, children, rounds, nowNs));
             measurementCount += measuringByLabel.put(route.label, check) == null ? 1 : 0;
@@ -124,11 +131,11 @@ final class RouteChecks {
     }
 
     boolean isMeasuring(Route route) {
-        return measuringByLabel.containsKey(route.label);
+        return measuringByLabel.containsKey(route.label) || queuedRoutes.containsKey(route);
     }
 
     void removeRoute(Route route) {
-        checksByLabel.remove(route.label);
+        checksByLabel.remove(route.label); queuedRoutes.remove(route);
         measuringByLabel.remove(route.label);
         lossyRoutesByLabel.remove(route.label);
     }
@@ -170,7 +177,8 @@ final class RouteChecks {
                 clearIfRecovered(check);
             }
         }
-        if (nowNs - reviewedNs >= RECHECK_INTERVAL_NS) {
+        while (measuringByLabel.size() < MAX_MEASURING_COUNT && !queuedRoutes.isEmpty()) { checkRoute(queuedRoutes.firstKey(), queuedRoutes.removeFirst(), nowNs); }
+if (nowNs - reviewedNs >= RECHECK_INTERVAL_NS) {
             reviewedNs = nowNs;
             lossyRoutesByLabel.values().forEach(lossy -> checkRoute(lossy.route, true, nowNs));
             checksByLabel.values().removeIf(check -> check.getIdleTimeNs(nowNs) > CHECK_LIFETIME_NS);
