@@ -24,7 +24,7 @@ public final class PinnedPaths {
     static void recordPlacement(Flow flow) {
         if (!flow.getSpec().getPinned() || flow != flow.owner) {
             flow.pinnedPaths = List.of();
-        } else if (!flow.livePaths.isEmpty()
+        } else if (!flow.livePaths.isEmpty() && !isPartlyRestoredByChild(flow)
                 && (!flow.isDiverse()
                         || flow.livePaths.stream()
                                 .anyMatch(path -> flow.pinnedPaths.stream().noneMatch(path::hasSameLegs)))) {
@@ -32,7 +32,10 @@ public final class PinnedPaths {
         }
     }
 
-    /** Remembers the paths of its diversity group that {@code path} existed beside. */
+    /** A region names a path that it has restored by a new leg ID, which must not unpin the other path. */
+private static boolean isPartlyRestoredByChild(Flow flow) {return flow.livePaths.size() < flow.pinnedPaths.size() && flow.livePaths.get(0).isPlacedByChild() && flow.pinnedPaths.stream().anyMatch(PathRecord::hasRoute);}
+
+/** Remembers the paths of its diversity group that {@code path} existed beside. */
     static void recordLoss(Path path) {
         Flow flow = path.flow;
         if (flow.group != null && !flow.pinnedPaths.isEmpty()) {

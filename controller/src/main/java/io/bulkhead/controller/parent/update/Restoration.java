@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.state.Path;
 import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.protocol.PathRecord;
@@ -9,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Confines an update to {@code lostPath}, one of the paths that a pinned flow was placed on. */
-record Restoration(PathRecord lostPath) {
+record Restoration(PathRecord lostPath, @Nullable Path survivor) {
     /** Returns null if the flow of {@code update} has lost no more than {@code index} paths. */
     static @Nullable Restoration configureUpdate(Update update, int index) {
         List<PathRecord> lostPaths = PinnedPaths.listLostPaths(update.flow);
@@ -17,11 +18,12 @@ record Restoration(PathRecord lostPath) {
             return null;
         }
         PathRecord path = lostPaths.get(index);
-        update.survivor = Iterables.getFirst(PinnedPaths.listWholePaths(update.flow), null);
+        // If both paths count as lost, a live one is a region's own restoration, which this one replaces.
+update.survivor = lostPaths.size() > 1 ? null : Iterables.getFirst(PinnedPaths.listWholePaths(update.flow), null);
         update.isSinglePath = update.survivor == null;
         update.pinnedLegIds = Stream.concat(Stream.of(path.getFirstLegId()), path.getRoute().getLegIdsList().stream())
                 .toList();
-        return new Restoration(path);
+        return new Restoration(path, update.survivor);
     }
 
     /** Returns the boundary links that the path does not use. */
@@ -34,9 +36,9 @@ record Restoration(PathRecord lostPath) {
 
     /** A region, or a domain that has forgotten the legs, offers the best that it has. */
     boolean acceptsPaths(List<PathRecord> paths) {
-        PathRecord path = paths.get(0);
-        return paths.size() == 1
-                && path.getFirstLegId() == lostPath.getFirstLegId()
+        return paths.stream().anyMatch(this::isLostPath) && paths.stream().allMatch(path -> isLostPath(path) || (survivor != null && survivor.hasSameLegs(path)));}
+
+private boolean isLostPath(PathRecord path) {return path.getFirstLegId() == lostPath.getFirstLegId()
                 && path.getRoute().getPrefixId() == lostPath.getRoute().getPrefixId()
                 && path.getRoute().getLegIdsList().equals(lostPath.getRoute().getLegIdsList());
     }
