@@ -1,9 +1,3 @@
-
-## Contingency report and pinned flows
-
-- Networks with regions, diversity groups, switches and whole domains have no plans.
-- `contingency list` shows only the eight largest interior risks of each domain. It has not been timed above 30,000 flows.
-- A pinned path returns only while the parent is up. Through a region, it returns only if it is still that region's best.
 # Open problems
 
 What falls short today. All reviews named here are model-made.
@@ -68,3 +62,22 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 - A request for a flow that ends in a stalling domain stays pending for the endpoint timeout of 3 s.
 - In one run, an honest parent leader was deposed while the former leader of a region with `churn` still sent its backlog.
 - On 2 cores, a fiber cut takes 5 to 40 s at p99. In 1 of 33 runs without plans, 26 flows that fit were still refused 40 s after the cut.
+
+## Contingency report and pinned flows
+
+- Networks with regions, diversity groups, switches and whole domains have no plans.
+- `contingency list` shows only the eight largest interior risks of each domain. It has not been timed above 30,000 flows.
+- A pinned path returns only while the parent is up. Through a region, it returns only if it is still that region's best.
+- When the top group restores a pinned path beside one that a region has restored, it knows the latter only by its latency. The flow
+  could then move to another path of equal latency in that region.
+
+## Seeds, soaks and reviews
+
+- 85 of 300,000 seeds fail at 2ed94f02, without plans, and most are untraced: see [Simulator coverage](simulator-coverage.md). With plans,
+  one seed showed `deleted` while the switches still had the path.
+- With plans, memory did not level off in 30 minutes: the four parent replicas rose from 3,740 to 4,676 MiB.
+- The [containment review](containment-review-2.md) had no clean round.
+- Nobody has reviewed the relaxations of the simulator's new checks, the judge's fix for states of one microsecond, or the changed
+  expectations for a standby swap and a repaired pinned flow.
+- A parent replica that resigns after a restore raises a false `replica_deposed`. Fragmented datagrams are not handled.
+- A domain that rejects or delays an activation can force a cut to be negotiated.

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.detection;
 
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
@@ -14,6 +13,7 @@ import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.List;
 
 /** Runs the checks of single routes, and has the flows leave a route whose loss is proven. */
@@ -45,9 +45,9 @@ final class RouteChecks {
     private static final long CHECK_LIFETIME_NS = 600_000 * Timing.MS;
 
     /** A measurement reads each counter 25 times a second, so all routes of a carrier at once would saturate the parent. */
-private static final int MAX_MEASURING_COUNT = 512;
+    private static final int MAX_MEASURING_COUNT = 512;
 
-private static final FlowHealth LOSSY_HEALTH = FlowHealth.newBuilder()
+    private static final FlowHealth LOSSY_HEALTH = FlowHealth.newBuilder()
             .setLevel(FlowHealth.Level.DEGRADED)
             .setCause(FlowHealth.Cause.PACKET_LOSS)
             .build();
@@ -90,9 +90,9 @@ private static final FlowHealth LOSSY_HEALTH = FlowHealth.newBuilder()
     private final Int2ObjectMap<RouteCheck> measuringByLabel = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<LossyRoute> lossyRoutesByLabel = new Int2ObjectLinkedOpenHashMap<>();
     /** Checks that wait for a measurement to end, oldest first, and whether each awaits data. */
-private final Object2ObjectLinkedOpenHashMap<Route, Boolean> queuedRoutes = new Object2ObjectLinkedOpenHashMap<>();
+    private final Object2ObjectLinkedOpenHashMap<Route, Boolean> queuedRoutes = new Object2ObjectLinkedOpenHashMap<>();
 
-private long reviewedNs;
+    private long reviewedNs;
     private long lossyRouteCount;
     private long measurementCount;
 
@@ -122,7 +122,9 @@ private long reviewedNs;
 
     /** With {@code awaitsData}, the check also decides whether any data arrives. */
     void checkRoute(Route route, boolean awaitsData, long nowNs) {
-        if (measuringByLabel.size() >= MAX_MEASURING_COUNT && !measuringByLabel.containsKey(route.label)) { queuedRoutes.put(route, awaitsData || queuedRoutes.getOrDefault(route, false)); } else if (route.isVerified() && route.isInUse() && route.links.length > 0) {
+        if (measuringByLabel.size() >= MAX_MEASURING_COUNT && !measuringByLabel.containsKey(route.label)) {
+            queuedRoutes.put(route, awaitsData || queuedRoutes.getOrDefault(route, false));
+        } else if (route.isVerified() && route.isInUse() && route.links.length > 0) {
             RouteCheck check = checksByLabel.computeIfAbsent(
                     route.label, (int label) -> new RouteCheck(route, environment, children, rounds, nowNs));
             measurementCount += measuringByLabel.put(route.label, check) == null ? 1 : 0;
@@ -135,7 +137,8 @@ private long reviewedNs;
     }
 
     void removeRoute(Route route) {
-        checksByLabel.remove(route.label); queuedRoutes.remove(route);
+        checksByLabel.remove(route.label);
+        queuedRoutes.remove(route);
         measuringByLabel.remove(route.label);
         lossyRoutesByLabel.remove(route.label);
     }
@@ -177,8 +180,10 @@ private long reviewedNs;
                 clearIfRecovered(check);
             }
         }
-        while (measuringByLabel.size() < MAX_MEASURING_COUNT && !queuedRoutes.isEmpty()) { checkRoute(queuedRoutes.firstKey(), queuedRoutes.removeFirst(), nowNs); }
-if (nowNs - reviewedNs >= RECHECK_INTERVAL_NS) {
+        while (measuringByLabel.size() < MAX_MEASURING_COUNT && !queuedRoutes.isEmpty()) {
+            checkRoute(queuedRoutes.firstKey(), queuedRoutes.removeFirst(), nowNs);
+        }
+        if (nowNs - reviewedNs >= RECHECK_INTERVAL_NS) {
             reviewedNs = nowNs;
             lossyRoutesByLabel.values().forEach(lossy -> checkRoute(lossy.route, true, nowNs));
             checksByLabel.values().removeIf(check -> check.getIdleTimeNs(nowNs) > CHECK_LIFETIME_NS);

@@ -24,7 +24,8 @@ public final class PinnedPaths {
     static void recordPlacement(Flow flow) {
         if (!flow.getSpec().getPinned() || flow != flow.owner) {
             flow.pinnedPaths = List.of();
-        } else if (!flow.livePaths.isEmpty() && !isPartlyRestoredByChild(flow)
+        } else if (!flow.livePaths.isEmpty()
+                && !isPartlyRestoredByChild(flow)
                 && (!flow.isDiverse()
                         || flow.livePaths.stream()
                                 .anyMatch(path -> flow.pinnedPaths.stream().noneMatch(path::hasSameLegs)))) {
@@ -33,9 +34,13 @@ public final class PinnedPaths {
     }
 
     /** A region names a path that it has restored by a new leg ID, which must not unpin the other path. */
-private static boolean isPartlyRestoredByChild(Flow flow) {return flow.livePaths.size() < flow.pinnedPaths.size() && flow.livePaths.get(0).isPlacedByChild() && flow.pinnedPaths.stream().anyMatch(PathRecord::hasRoute);}
+    private static boolean isPartlyRestoredByChild(Flow flow) {
+        return flow.livePaths.size() < flow.pinnedPaths.size()
+                && flow.livePaths.get(0).isPlacedByChild()
+                && flow.pinnedPaths.stream().anyMatch(PathRecord::hasRoute);
+    }
 
-/** Remembers the paths of its diversity group that {@code path} existed beside. */
+    /** Remembers the paths of its diversity group that {@code path} existed beside. */
     static void recordLoss(Path path) {
         Flow flow = path.flow;
         if (flow.group != null && !flow.pinnedPaths.isEmpty()) {

@@ -1,7 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.controller.parent.state.Path;
 import com.google.common.collect.Iterables;
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PinnedPaths;
 import io.bulkhead.protocol.PathRecord;
 import java.util.BitSet;
@@ -19,7 +19,8 @@ record Restoration(PathRecord lostPath, @Nullable Path survivor) {
         }
         PathRecord path = lostPaths.get(index);
         // If both paths count as lost, a live one is a region's own restoration, which this one replaces.
-update.survivor = lostPaths.size() > 1 ? null : Iterables.getFirst(PinnedPaths.listWholePaths(update.flow), null);
+        update.survivor =
+                lostPaths.size() > 1 ? null : Iterables.getFirst(PinnedPaths.listWholePaths(update.flow), null);
         update.isSinglePath = update.survivor == null;
         update.pinnedLegIds = Stream.concat(Stream.of(path.getFirstLegId()), path.getRoute().getLegIdsList().stream())
                 .toList();
@@ -36,9 +37,21 @@ update.survivor = lostPaths.size() > 1 ? null : Iterables.getFirst(PinnedPaths.l
 
     /** A region, or a domain that has forgotten the legs, offers the best that it has. */
     boolean acceptsPaths(List<PathRecord> paths) {
-        return paths.stream().anyMatch(this::isLostPath) && paths.stream().allMatch(path -> isLostPath(path) || (survivor != null && survivor.hasSameLegs(path)));}
+        return paths.stream().anyMatch(this::isLostPath)
+                && paths.stream().allMatch(path -> isLostPath(path) || isSurvivor(path));
+    }
 
-private boolean isLostPath(PathRecord path) {return path.getFirstLegId() == lostPath.getFirstLegId()
+    /** A region does not name the leg of a path that it has placed, so only its latency identifies it. */
+    private boolean isSurvivor(PathRecord path) {
+        return survivor != null
+                && (survivor.hasSameLegs(path)
+                        || (survivor.isPlacedByChild()
+                                && path.getRoute().getLinksCount() == 0
+                                && path.getLatencyUs() == survivor.getRecord().getLatencyUs()));
+    }
+
+    private boolean isLostPath(PathRecord path) {
+        return path.getFirstLegId() == lostPath.getFirstLegId()
                 && path.getRoute().getPrefixId() == lostPath.getRoute().getPrefixId()
                 && path.getRoute().getLegIdsList().equals(lostPath.getRoute().getLegIdsList());
     }
