@@ -48,7 +48,7 @@ What falls short today. All reviews named here are model-made.
 ## Refusals and large blackholes
 
 - `wolders` `covert-blackhole` stalls the parent on 13 machines of 8 vCPUs, with and without plans and refusal proofs. The largest part of its
-  controller thread's time goes to `RouteChecks`, which has no limit on concurrent measurements.
+  controller thread's time goes to `RouteChecks`, which now measures at most 512 routes at once. With that limit the parent kept answering, but the run did not converge.
 - With 6,600 refused flows under the workload's changes, the simulator still counts 590 retries a second. See [refusals.md](refusals.md).
 
 ## Reroute time beside a liar
