@@ -37,3 +37,9 @@ Activate and Go are counted from the first report.
 This is from log lines and one coarse profile, not from a roofline. About 120 ms pass until the parent has all reports and has
 admitted the plan, 370 ms until the last domain is Ready, and 70 to 115 ms until the switches have the entries. No warm-up runs an
 activation, so all three run on cold code, and the background load is about 20 of 32 cores. Those two are the next things to change.
+
+## Against 0.2.0
+
+Three alternating runs at 26e96493 are in [Performance](../docs/performance.md). The host was contended and the ranges overlap, so they
+show no gain. In the one quiet pair the p99 fell from 1,299 to 788 ms, and every other time except the p50 and the overall outage
+became worse. One run had an unexplained loss, whose evidence was not kept. Planning has since been paused while domains lag.
