@@ -5,6 +5,9 @@ What falls short today. All reviews named here are model-made.
 ## Speed
 
 - The fiber cut misses the 100 ms goal by far: see [Contingency plans](contingency-plans.md).
+  One of three benchmark runs had an unexplained packet loss. Another missed the activation deadline, and took 3.0 s.
+- Slower than 0.2.0: the cut without plans (2.9 s in one run, against 1.3 s), the slowest flow (15 s), and requests (126 ms against 73).
+  Plans stay on despite their open faults, because the cut misses 2 s without them.
 - Plans do not cover regions, or bidirectional, grouped and pinned flows. A domain's plans do not fire with the parent down. A new
   parent generation builds them again.
 - The warm-ups do not run an activation, so the first one runs on cold code.
