@@ -43,3 +43,6 @@ activation, so all three run on cold code, and the background load is about 20 o
 Three alternating runs at 26e96493 are in [Performance](../docs/performance.md). The host was contended and the ranges overlap, so they
 show no gain. In the one quiet pair the p99 fell from 1,299 to 788 ms, and every other time except the p50 and the overall outage
 became worse. One run had an unexplained loss, whose evidence was not kept. Planning has since been paused while domains lag.
+
+One more run at 141f8bfe, beside the test suite, passed the checks with a p99 of 4,125 ms: 25,749 of 41,478 entries were committed in time.
+The activation's deadline (333 ms plus the congestion) is about what Ready takes, so a busy host falls back to negotiation.
