@@ -3,7 +3,6 @@ package io.bulkhead.openflow.session;
 import static java.util.Objects.requireNonNull;
 
 import io.bulkhead.openflow.DataPlane;
-import io.bulkhead.openflow.DataPlane.AuditResult;
 import io.bulkhead.openflow.DataPlane.PortCounters;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.pipeline.ChangeXids;
@@ -12,7 +11,6 @@ import io.bulkhead.openflow.pipeline.Difference;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
 import io.bulkhead.openflow.wire.PortState;
-import io.bulkhead.openflow.wire.SwitchFeatures;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -50,7 +48,6 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private static final int CONNECT_TIMEOUT_TICKS = SwitchDriver.toTicks(1500);
-    private static final int CAPACITY_TEST_INTERVAL_TICKS = SwitchDriver.toTicks(1000);
     private static final int MIN_RETRY_DELAY_TICKS = SwitchDriver.toTicks(500);
     private static final int MAX_RETRY_DELAY_TICKS = SwitchDriver.toTicks(4000);
 
@@ -59,18 +56,14 @@ final class ManagedSwitch implements SessionHandler {
     private final Term term;
     private final SwitchMonitor monitor;
     private final CounterReader counterReader;
+    private final SwitchAuditor auditor;
+    private final CapacityMonitor capacityMonitor;
     private final BarrierQueue barriers = new BarrierQueue();
     private @Nullable SwitchSession session;
     private @Nullable TableRead read;
 
     /** While waiting for adoption or segments: what the switch has. Nobody else can change that, so it is not read again. */
     private @Nullable TableRead comparedRead;
-
-    private @Nullable TableAudit audit;
-    private int auditedRuleCount;
-
-    /** The number of consecutive audits that found a difference. */
-    private int failedAuditCount;
 
     private Phase phase = Phase.SUSPENDED;
     private Availability availability = Availability.UNKNOWN;
@@ -87,8 +80,6 @@ final class ManagedSwitch implements SessionHandler {
     private boolean hasStaleSegments;
     private int remainingConnectTicks = CONNECT_TIMEOUT_TICKS;
     private int remainingRetryTicks;
-    private int remainingCapacityTestTicks;
-    private SwitchCapacity reportedCapacity = SwitchCapacity.UNLIMITED;
     private int retryDelayTicks = MIN_RETRY_DELAY_TICKS;
 
     ManagedSwitch(SwitchLayout layout, DesiredTables tables, Term term) {
@@ -97,6 +88,8 @@ final class ManagedSwitch implements SessionHandler {
         this.term = term;
         this.monitor = new SwitchMonitor(layout, term.listener());
         this.counterReader = new CounterReader(tables, term.listener());
+        this.auditor = new SwitchAuditor(switchNumber, tables, term.listener());
+        this.capacityMonitor = new CapacityMonitor(switchNumber, tables.getCapacity(), term.listener());
     }
 
     void attachSession(SwitchSession session) {
@@ -128,24 +121,19 @@ final class ManagedSwitch implements SessionHandler {
                 getSession().sendAll(changes);
                 barriers.sendBarrier(getSession());
             }
-            if (audit != null) {
-                audit.addConcurrentChanges(changes);
-            }
+            auditor.recordChanges(changes);
         }
         return changes.size();
     }
 
     void startAudit() {
-        if (audit == null && isAuditable()) {
-            SwitchFeatures features = getSession().getFeatures();
-            getSession().readTableFeatures(() -> tables.getCapacity().setFeatures(features));
-            audit = new TableAudit(getSession());
+        if (isAuditable()) {
+            auditor.startAudit(getSession());
         }
     }
 
-    /** Returns the number of entries and meters in the latest audit. */
     int getAuditedRuleCount() {
-        return auditedRuleCount;
+        return auditor.getAuditedRuleCount();
     }
 
     void readPortCounters(Consumer<List<PortCounters>> onRead) {
@@ -216,22 +204,13 @@ final class ManagedSwitch implements SessionHandler {
             }
         } else if (hasStaleSegments && phase == Phase.WRITING && term.takeover().canDeleteSegments()) {
             startSynchronization();
-        } else if (failedAuditCount == 1) {
-            // Checks the repair. One that did not last is repeated only at the pace of the schedule.
+        } else if (auditor.hasUnverifiedRepair()) {
             startAudit();
         }
-        if (remainingCapacityTestTicks > 0) {
-            remainingCapacityTestTicks--;
-        } else if (isAuditable() && audit == null && !barriers.hasBarriers()) {
-            testCapacity();
-        }
-    }
-
-    private void testCapacity() {
-        remainingCapacityTestTicks = CAPACITY_TEST_INTERVAL_TICKS;
-        List<byte[]> changes = tables.getCapacity().startTest().toMessages();
-        if (!changes.isEmpty()) {
-            getSession().sendAll(changes);
+        boolean isIdle = isAuditable() && auditor.findRead() == null && !barriers.hasBarriers();
+        List<byte[]> testChanges = capacityMonitor.pollTestChanges(isIdle);
+        if (!testChanges.isEmpty()) {
+            getSession().sendAll(testChanges);
             barriers.sendBarrier(getSession());
         }
     }
@@ -245,10 +224,7 @@ final class ManagedSwitch implements SessionHandler {
         } else if (remainingRetryTicks == 0) {
             remainingRetryTicks = MAX_RETRY_DELAY_TICKS;
         }
-        if (hasRejections || !capacity.equals(reportedCapacity)) {
-            reportedCapacity = capacity;
-            term.listener().onSwitchCapacity(switchNumber, capacity);
-        }
+        capacityMonitor.reportCapacity(capacity);
     }
 
     @Override
@@ -297,7 +273,7 @@ final class ManagedSwitch implements SessionHandler {
         attempt++;
         read = null;
         comparedRead = null;
-        audit = null;
+        auditor.cancelAudit();
         stepXid = SwitchSession.NO_XID;
         hasRejectedChange = false;
         remainingRetryTicks = 0;
@@ -350,8 +326,8 @@ final class ManagedSwitch implements SessionHandler {
         currentRead.addReply(reply);
         if (currentRead.isOversized()) {
             getSession().close("the tables have more than " + TableRead.MAX_ITEM_COUNT + " items");
-        } else if (currentRead.isComplete() && audit != null) {
-            finishAudit(audit);
+        } else if (currentRead.isComplete() && auditor.findRead() != null) {
+            finishAudit(currentRead);
         } else if (currentRead.isComplete()) {
             read = null;
             finishRead(currentRead);
@@ -371,7 +347,8 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private @Nullable TableRead findCurrentRead() {
-        return audit == null ? read : audit.read;
+        TableRead auditRead = auditor.findRead();
+        return auditRead == null ? read : auditRead;
     }
 
     private boolean isAuditable() {
@@ -379,17 +356,9 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     /** The repair is a synchronization, which also finds out whether a later leader made the changes. */
-    private void finishAudit(TableAudit finished) {
-        audit = null;
-        auditedRuleCount = finished.read.entries.size() + finished.read.meters.size();
-        monitor.reportPorts(finished.read.upPorts);
-        if (!isAuditable()) {
-            return;
-        }
-        AuditResult result = finished.compareWith(tables, !hasStaleSegments);
-        failedAuditCount = result.hasDifference() ? failedAuditCount + 1 : 0;
-        term.listener().onTablesAudited(switchNumber, result);
-        if (result.hasDifference()) {
+    private void finishAudit(TableRead actual) {
+        monitor.reportPorts(actual.upPorts);
+        if (auditor.finishAudit(isAuditable(), !hasStaleSegments)) {
             startSynchronization();
         }
     }
