@@ -17,6 +17,9 @@ public sealed interface RuleId {
 
     record ExitCounterId(int boundaryPort, int routeLabel) implements RouteRuleId {}
 
+    /** Meters the probes of one route that ends in this domain. */
+    record ProbeLimitId(int boundaryPort, int routeLabel) implements RuleId {}
+
     record IngressId(FlowMatch match, long version) implements RuleId {}
 
     /** Admits the frames of one queue from an interior port, or all its other frames if {@code queueId} is 0. */

@@ -206,7 +206,7 @@ class ForwardingTest {
     }
 
     @Test
-    void probesOfLastHopsShareOneMeterAfterTheirCounters() {
+    void floodedLastHopsGetOwnProbeMetersAfterTheirCounters() {
         putLegToLastSwitch();
         dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, 100_000, TO_DESTINATION);
         LegStart atEntrySwitch = new LegStart(NO_LABEL, SOURCE.getNumber(), NO_LABEL, SOURCE.getSwitchPort());
@@ -220,7 +220,8 @@ class ForwardingTest {
         dataPlane.requestHopCounters(1, null);
         domain.runEvents();
 
-        assertThat(replica.probes).hasSize(10_000);
+        // The port's threshold, and for each route the probe that exceeds it and the burst of its own meter.
+        assertThat(replica.probes.size()).isEqualTo(2_500 + 2 * (1 + 20));
         assertThat(replica.countersByRound.get(1L))
                 .extracting(HopCounter::packetCount)
                 .containsExactly(12_000L, 12_000L);

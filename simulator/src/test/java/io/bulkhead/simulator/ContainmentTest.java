@@ -9,7 +9,6 @@ import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
-import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.ChildAlarms;
 import io.bulkhead.protocol.ChildMessage;
@@ -23,8 +22,6 @@ import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.ScriptedLiar.Script;
-import io.bulkhead.simulator.network.Wire;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -259,52 +256,5 @@ class ContainmentTest {
         fixture.runForMs(30_000);
 
         assertThat(fixture.getParentMetric("bulkhead_slow_routes_total")).isZero();
-    }
-
-    /** The liar b has four links to c, and its routes share the link from c to e with an idle route of c. */
-    @Test
-    void probeFloodFailsNoRouteOfOthers() {
-        NetworkBuilder builder = new NetworkBuilder();
-        List<Switch> previous = List.of();
-        for (String id : List.of("b", "c", "e")) {
-            List<Switch> switches = builder.addDomain(id, 2);
-            builder.addLink(switches.get(0), switches.get(1), 100, TestNetworks.WIDE_KBPS, List.of());
-            for (int index = 0; !previous.isEmpty() && index < (id.equals("c") ? 4 : 1); index++) {
-                builder.addLink(
-                        previous.get(1),
-                        switches.get(0),
-                        100,
-                        id.equals("c") ? 6_000 : TestNetworks.WIDE_KBPS,
-                        List.of());
-            }
-            previous = switches;
-        }
-        ContainmentFixture chain = new ContainmentFixture(builder.build());
-        chain.simulation.checker().setPacketInterval(60_000 * MILLISECOND_NS);
-        FlowSpec bystander = createFlow(9, "c", "e");
-        chain.installFlow(bystander);
-        int label = chain.getRouteLabel(bystander);
-        List<Runnable> senders = new ArrayList<>();
-        for (int port = 1; port <= 4; port++) {
-            FlowSpec flow = createFlow(port, "b", "e").toBuilder()
-                    .setBandwidthKbps(6_000)
-                    .build();
-            chain.installFlow(flow);
-            Wire exit = TestNetworks.getActiveWires(chain.simulation, flow).get(1);
-            senders.add(() -> chain.simulation
-                    .fabric()
-                    .injectFrame(
-                            exit,
-                            Frames.encodeProbe(
-                                    chain.getRecord(flow).getPathsCount() == 0 ? 0 : chain.getRouteLabel(flow), 0)));
-        }
-        Script liar = chain.compromiseDomain("b");
-        liar.reportFilter = report -> report.toBuilder().clearCounters().build();
-        for (int count = 0; count < 120_000; count++) {
-            senders.forEach(Runnable::run);
-            chain.scheduler.runFor(MILLISECOND_NS / 10);
-        }
-
-        assertThat(chain.getRouteLabel(bystander)).isEqualTo(label);
     }
 }

@@ -49,7 +49,7 @@ final class RejectedRules {
         }
     }
 
-    /** A flow forwards without its exit counter, and a port without the entry for one queue, so those stay. */
+    /** A flow forwards without its exit counter or probe limit, and a port without the entry for one queue, so those stay. */
     private void withdrawRules(int switchNumber, List<RejectedRule> rules, long nowNs) {
         IntSet segmentLabels = new IntOpenHashSet();
         for (RejectedRule rule : rules) {

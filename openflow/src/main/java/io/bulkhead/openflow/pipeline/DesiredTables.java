@@ -17,6 +17,7 @@ import io.bulkhead.openflow.RuleId.ExitCounterId;
 import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.RuleId.IngressId;
 import io.bulkhead.openflow.RuleId.InteriorPortId;
+import io.bulkhead.openflow.RuleId.ProbeLimitId;
 import io.bulkhead.openflow.RuleId.RouteRuleId;
 import io.bulkhead.openflow.RuleId.SegmentId;
 import io.bulkhead.openflow.wire.FlowMods;
@@ -42,6 +43,7 @@ public final class DesiredTables {
     private static final long HOP_KEYS = 1L << 61;
     private static final long DORMANT_HOP_KEYS = HOP_KEYS | 1L << 60;
     private static final long EXIT_COUNTER_KEYS = 2L << 61;
+    private static final long PROBE_LIMIT_KEYS = EXIT_COUNTER_KEYS | 1L << 60;
     private static final long INTERIOR_PORT_KEYS = 3L << 61;
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
@@ -85,7 +87,15 @@ public final class DesiredTables {
     }
 
     public void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+        boolean hadProbeLimit = hasProbeLimit(boundaryPort, routeLabel);
         removeHop(boundaryPort, routeLabel);
+        stageHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+        if (hadProbeLimit) {
+            putProbeLimit(boundaryPort, routeLabel);
+        }
+    }
+
+    private void stageHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
         if (rateKbps == DataPlane.DORMANT_RATE) {
             rules.stage(
                     getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel),
@@ -106,6 +116,27 @@ public final class DesiredTables {
     public void removeHop(int boundaryPort, int routeLabel) {
         rules.stage(getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel), null);
         rules.stage(getLabelKey(HOP_KEYS, boundaryPort, routeLabel), null);
+        rules.stage(getLabelKey(PROBE_LIMIT_KEYS, boundaryPort, routeLabel), null);
+    }
+
+    public boolean hasProbeLimit(int boundaryPort, int routeLabel) {
+        return rules.findLatest(getLabelKey(PROBE_LIMIT_KEYS, boundaryPort, routeLabel)) != null;
+    }
+
+    /** Gives the probes of a last hop their own meter, until the hop is removed. Does nothing if it is absent. */
+    public void putProbeLimit(int boundaryPort, int routeLabel) {
+        Rule hop = rules.findLatest(getLabelKey(HOP_KEYS, boundaryPort, routeLabel));
+        if (hop == null) {
+            hop = rules.findLatest(getLabelKey(DORMANT_HOP_KEYS, boundaryPort, routeLabel));
+        }
+        if (hop != null) {
+            rules.stage(
+                    getLabelKey(PROBE_LIMIT_KEYS, boundaryPort, routeLabel),
+                    new Rule(
+                            new ProbeLimitId(boundaryPort, routeLabel),
+                            pipeline.compileRouteProbeLimit(boundaryPort, routeLabel, hop.entry),
+                            Meters.createRouteProbeMeter()));
+        }
     }
 
     public void putExitCounter(int boundaryPort, int routeLabel) {

@@ -2,6 +2,7 @@ package io.bulkhead.openflow.pipeline;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.wire.Wire;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -40,6 +41,11 @@ public final class Frames {
 
     /** Below the labels of routes, segments and endpoints. MPLS reserves it for maintenance packets. */
     private static final int LINK_TOKEN_LABEL = 13;
+
+    /** A locally administered MAC address, with 20 bits each for a boundary port and a route label. */
+    private static final long HOP_ADDRESS_PREFIX = 0x0a;
+
+    private static final int SOURCE_ADDRESS_OFFSET = 6;
 
     private Frames() {}
 
@@ -92,6 +98,19 @@ public final class Frames {
         return hasEtherType(frame, MPLS_ETHER_TYPE, NONCE_OFFSET + Long.BYTES)
                 ? OptionalLong.of(Wire.readU64(frame, NONCE_OFFSET))
                 : OptionalLong.empty();
+    }
+
+    /** Returns the source address that a route's last hop writes, since it replaces the route label. */
+    static long encodeHopAddress(int boundaryPort, int routeLabel) {
+        return HOP_ADDRESS_PREFIX << 40 | (long) boundaryPort << 20 | routeLabel;
+    }
+
+    /** Returns the last hop that {@code probe} has passed. {@code probe} must have a nonce. */
+    public static Optional<HopId> decodeLastHop(byte[] probe) {
+        long address = Wire.readU64(probe, SOURCE_ADDRESS_OFFSET) >>> Short.SIZE;
+        return address >>> 40 == HOP_ADDRESS_PREFIX
+                ? Optional.of(new HopId((int) (address >>> 20) & 0xfffff, (int) address & 0xfffff))
+                : Optional.empty();
     }
 
     private static ByteBuffer startFrame(int etherType, int length) {

@@ -14,6 +14,9 @@ final class Meters {
     /** A storm verifies a few thousand new routes at once. */
     private static final long PROBES_PER_SECOND = 10_000;
 
+    /** Above what verification, checks and the latency audit send along one route together. */
+    private static final long ROUTE_PROBES_PER_SECOND = 20;
+
     private static final long MAX_RATE_KBPS = 1_000_000_000;
     private static final long MIN_FRAME_BYTES = 60;
     private static final long LABEL_BYTES = 4;
@@ -77,6 +80,10 @@ final class Meters {
 
     static byte[] createProbeMeter(int boundaryPortIndex) {
         return MeterMods.createPacketMeter(2 + 2L * boundaryPortIndex, PROBES_PER_SECOND, PROBES_PER_SECOND);
+    }
+
+    static byte[] createRouteProbeMeter() {
+        return MeterMods.createPacketMeter(MeterIds.NO_METER, ROUTE_PROBES_PER_SECOND, ROUTE_PROBES_PER_SECOND);
     }
 
     /** Rounds down, so that a hop's rate covers the sum of its flows' rates. OpenFlow has no rate below 1 kbit/s. */

@@ -145,6 +145,7 @@ final class Pipeline {
                 matchHop(DEFAULT_PRIORITY, boundaryPort, routeLabel)
                         .match(Field.MPLS_BOS, 1)
                         .applyMeter(MeterIds.NO_METER),
+                boundaryPort,
                 routeLabel,
                 queueClass,
                 start);
@@ -158,7 +159,7 @@ final class Pipeline {
                 .match(Field.MPLS_BOS, 1)
                 .applyMeter(Meters.getDormantMeterId(
                         portIndex, layout.getBoundaryPorts().size()));
-        return finishHop(entry, routeLabel, QueueClasses.OVERBOOKED, start);
+        return finishHop(entry, boundaryPort, routeLabel, QueueClasses.OVERBOOKED, start);
     }
 
     private EntryWriter matchHop(int priority, int boundaryPort, int routeLabel) {
@@ -168,7 +169,7 @@ final class Pipeline {
                 .match(Field.MPLS_LABEL, routeLabel);
     }
 
-    private byte[] finishHop(EntryWriter entry, int routeLabel, int queueClass, LegStart start) {
+    private byte[] finishHop(EntryWriter entry, int boundaryPort, int routeLabel, int queueClass, LegStart start) {
         entry.setLabelTtl(Frames.INITIAL_TTL);
         selectQueue(entry, queueClass);
         if (getBottomLabel(start) != routeLabel) {
@@ -177,10 +178,24 @@ final class Pipeline {
         if (start.routeLabel() != NO_LABEL) {
             return startLeg(entry, start);
         }
-        // On the last hop, the next table separates probes from data.
+        // On the last hop, the next table separates probes from data, and knows their route by its address.
+        entry.setField(Field.ETH_SRC, Frames.encodeHopAddress(boundaryPort, routeLabel));
         return endsHere(start)
                 ? entry.goToTable(LABEL_TABLE)
                 : pushSegment(entry, start).writeMetadata(start.outPort()).goToTable(EXIT_TABLE);
+    }
+
+    /** Takes the probes that pass the entry {@code lastHop} past their port's meter, and through one of their own. */
+    byte[] compileRouteProbeLimit(int boundaryPort, int routeLabel, byte[] lastHop) {
+        int outPort = RuleDecoder.findOutPort(lastHop);
+        boolean endsHere = outPort == RuleDecoder.NO_PORT;
+        return new EntryWriter(endsHere ? LABEL_TABLE : EXIT_TABLE, OVERRIDE_PRIORITY + 2, 0)
+                .match(Field.IN_PORT, layout.getBoundaryPort(boundaryPort).getSwitchPort())
+                .match(Field.ETH_SRC, Frames.encodeHopAddress(boundaryPort, routeLabel))
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
+                .applyMeter(MeterIds.NO_METER)
+                .outputTo(endsHere ? EntryWriter.CONTROLLER_PORT : outPort);
     }
 
     byte[] compileExitCounter(int boundaryPort, int routeLabel) {

@@ -45,7 +45,7 @@ import org.projectfloodlight.openflow.protocol.oxm.OFOxmMplsLabel;
 
 /** The inverse of {@link Pipeline}: finds the rules among a switch's entries, and ignores all other entries. */
 final class RuleDecoder {
-    private static final int NO_PORT = 0;
+    static final int NO_PORT = 0;
 
     /** What an entry does with a packet. */
     private static final class Actions {
@@ -101,6 +101,11 @@ final class RuleDecoder {
         this.layout = layout;
         meters.forEach(meter -> ratesByMeter.put(MeterMods.getMeterId(meter), MeterMods.findRate(meter)));
         layout.getEndpoints().forEach(endpoint -> endpointsByPort.put(endpoint.getSwitchPort(), endpoint));
+    }
+
+    /** Returns {@link #NO_PORT} if {@code entry} leaves the choice to the next table. */
+    static int findOutPort(byte[] entry) {
+        return new Actions(entry).outPort;
     }
 
     SwitchRules decodeEntries(List<byte[]> entries) {

@@ -18,9 +18,7 @@ final class StagedRules {
 
     /** Stages {@code rule}, or a removal if it is null. */
     void stage(long key, @Nullable Rule rule) {
-        Rule stagedRule = staged.get(key);
-        Rule previous = stagedRule == null ? committed.get(key) : unwrapRemoval(stagedRule);
-        if (!Rule.areEqual(previous, rule)) {
+        if (!Rule.areEqual(findLatest(key), rule)) {
             staged.put(key, rule == null ? REMOVAL : rule);
         }
     }
@@ -37,6 +35,13 @@ final class StagedRules {
                 committed.put(key, previous);
             }
         }
+    }
+
+    /** Returns the rule as it will be after the next commit. */
+    @Nullable
+    Rule findLatest(long key) {
+        Rule stagedRule = staged.get(key);
+        return stagedRule == null ? committed.get(key) : unwrapRemoval(stagedRule);
     }
 
     @Nullable

@@ -7,10 +7,12 @@ import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.pipeline.DesiredTables;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.session.FlushQueue.Flush;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The data plane of one term: directs each call to the switch that it concerns. */
 final class DomainDataPlane implements DataPlane {
+    /** A quarter of the burst of a port's probe meter, so that a flood is isolated before that meter drops a probe. */
+    private static final int MAX_SHARED_PROBES_PER_TICK = 2_500;
+
     private final SwitchDriver driver;
     private final List<SwitchLayout> layouts;
     private final Int2ObjectMap<BoundaryPort> boundaryPorts = new Int2ObjectOpenHashMap<>();
@@ -36,6 +41,9 @@ final class DomainDataPlane implements DataPlane {
 
     /** The switches with changes since the last {@link #setGeneration}. */
     private final IntSet switchesAwaitingGeneration = new IntLinkedOpenHashSet();
+
+    /** By boundary port: the probes that have passed its meter in this tick. */
+    private final Int2IntOpenHashMap sharedProbeCounts = new Int2IntOpenHashMap();
 
     private final AuditSchedule audits = new AuditSchedule();
     private final FlushQueue flushes;
@@ -65,7 +73,12 @@ final class DomainDataPlane implements DataPlane {
             return;
         }
         generation = firstGeneration;
-        term = new Term(() -> generation, listener, new Takeover(tablesBySwitch.keySet()), this::resumeSynchronization);
+        term = new Term(
+                () -> generation,
+                listener,
+                new Takeover(tablesBySwitch.keySet()),
+                this::resumeSynchronization,
+                this::countProbe);
         for (SwitchLayout layout : layouts) {
             int switchNumber = layout.getEntry().getNumber();
             ManagedSwitch managedSwitch = new ManagedSwitch(layout, tablesBySwitch.get(switchNumber), term);
@@ -199,6 +212,7 @@ final class DomainDataPlane implements DataPlane {
     }
 
     void onTick() {
+        sharedProbeCounts.clear();
         if (term != null) {
             term.takeover().onTick();
             List.copyOf(switches.values()).forEach(ManagedSwitch::onTick);
@@ -224,6 +238,22 @@ final class DomainDataPlane implements DataPlane {
         driver.flushOutput();
         changedSwitches.clear();
         flush.release();
+    }
+
+    /** Once a port has had too many probes, each further one moves its route to a meter of its own. */
+    private void countProbe(HopId hop) {
+        BoundaryPort port = boundaryPorts.get(hop.boundaryPort());
+        if (port == null
+                || tablesBySwitch.get(port.getSwitchNumber()).hasProbeLimit(hop.boundaryPort(), hop.routeLabel())
+                || sharedProbeCounts.addTo(hop.boundaryPort(), 1) < MAX_SHARED_PROBES_PER_TICK) {
+            return;
+        }
+        // The controller decides when its own staged changes take effect.
+        boolean hasStagedChanges = !changedSwitches.isEmpty();
+        editTables(port.getSwitchNumber()).putProbeLimit(hop.boundaryPort(), hop.routeLabel());
+        if (!hasStagedChanges) {
+            flush(() -> {});
+        }
     }
 
     private void resumeSynchronization() {

@@ -86,7 +86,7 @@ final class ManagedSwitch implements SessionHandler {
         this.switchNumber = layout.getEntry().getNumber();
         this.tables = tables;
         this.term = term;
-        this.monitor = new SwitchMonitor(layout, term.listener());
+        this.monitor = new SwitchMonitor(layout, term.listener(), term.onProbe());
         this.counterReader = new CounterReader(tables, term.listener());
         this.auditor = new SwitchAuditor(switchNumber, tables, term.listener());
         this.capacityMonitor = new CapacityMonitor(switchNumber, tables.getCapacity(), term.listener());

@@ -3,6 +3,7 @@ package io.bulkhead.openflow.session;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.PortCounters;
+import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.PacketMessages;
@@ -20,11 +21,13 @@ import java.util.function.Consumer;
 final class SwitchMonitor {
     private final SwitchLayout layout;
     private final DataPlane.Listener listener;
+    private final Consumer<HopId> onProbe;
     private final IntSet unconfirmedDownPorts = new IntOpenHashSet();
 
-    SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener) {
+    SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener, Consumer<HopId> onProbe) {
         this.layout = layout;
         this.listener = listener;
+        this.onProbe = onProbe;
     }
 
     /** Reports every port of the inventory. One that the switch lacks is down. */
@@ -80,6 +83,7 @@ final class SwitchMonitor {
                 listener.onLinkToken(
                         layout.getEntry().getNumber(), PacketMessages.getInPort(packetIn), nonce.getAsLong());
             } else {
+                Frames.decodeLastHop(frame).ifPresent(onProbe);
                 listener.onProbe(nonce.getAsLong());
             }
             return;

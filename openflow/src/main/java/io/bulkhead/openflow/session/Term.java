@@ -1,11 +1,19 @@
 package io.bulkhead.openflow.session;
 
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.openflow.RuleId.HopId;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * What the switches of one leadership term share.
  *
  * @param onSegmentsInstalled runs once {@link Takeover#canStartLegs} becomes true
+ * @param onProbe receives the last hop of each probe that arrives
  */
-record Term(LongSupplier generation, DataPlane.Listener listener, Takeover takeover, Runnable onSegmentsInstalled) {}
+record Term(
+        LongSupplier generation,
+        DataPlane.Listener listener,
+        Takeover takeover,
+        Runnable onSegmentsInstalled,
+        Consumer<HopId> onProbe) {}

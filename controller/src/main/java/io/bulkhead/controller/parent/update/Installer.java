@@ -174,10 +174,7 @@ final class Installer implements RouteVerifier.Listener<Update> {
 
     @Override
     public void onTimeout(Route route, List<Update> waiters, long nowNs) {
-        if (route.isReached() && !route.hasLoss()) {
-            // After their last counter, probes share a meter that any other route's source can fill.
-            onProbeArrived(route, waiters);
-        } else if (!route.isVerified()) {
+        if (!route.isVerified()) {
             failures.failUnverifiedRoute(route, nowNs);
         } else {
             // Whether the route's installed flows must move is for the detectors to decide.
