@@ -12,6 +12,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,8 +67,8 @@ class ReportCostTest {
         return measureCpuTimeNs(fixture, 2_000);
     }
 
-    @Test
-    void repeatedPortFailureCostsNoMoreThanRepeatedPortStatus() {
+    /** Returns a network with 256 routes through the first port of x. */
+    private static ChainFixture createStar() {
         List<String> chains = new ArrayList<>(List.of("200 h x"));
         List<String> suffixes = List.of("abcdefghijklmnop".split("", 16));
         suffixes.forEach(suffix -> chains.addAll(List.of("200 s" + suffix + " h", "200 x d" + suffix)));
@@ -76,6 +77,34 @@ class ReportCostTest {
             suffixes.forEach(destination -> star.putFlow(star.createFlow("s" + source, "d" + destination), 0));
         }
         star.runForMs(2_000);
+        return star;
+    }
+
+    /** Each scan of the link's routes ends in a request to repeat the failure. */
+    @Test
+    void latePortFailuresCauseLimitedScans() {
+        ChainFixture star = createStar();
+        Script transit = star.liar.getScript("x");
+        AtomicInteger scanCount = new AtomicInteger();
+        transit.commandFilter = commands -> {
+            scanCount.addAndGet(commands.getRepeatsFailures() ? 1 : 0);
+            return commands.toBuilder().clearRepeatsFailures().build();
+        };
+
+        for (int count = 0; count < 2_000; count++) {
+            transit.sendReport(Report.newBuilder()
+                    .setReceivedSequence(1)
+                    .addPorts(transit.helloReport.getPorts(0).toBuilder().setDown(true)));
+            star.runForMs(1);
+        }
+        star.runForMs(100);
+
+        assertThat(scanCount.get()).isBetween(1, 400);
+    }
+
+    @Test
+    void repeatedPortFailureCostsNoMoreThanRepeatedPortStatus() {
+        ChainFixture star = createStar();
         Script transit = star.liar.getScript("x");
         PortStatus entryPort = transit.helloReport.getPorts(0);
         long[] costsNs = new long[2];

@@ -38,6 +38,12 @@ public final class Child {
     /** For its reports that cost time in proportion to the size of a plan. */
     public final TokenBucket planScanLimit;
 
+    /** For the routes that its current reports of port failures make the parent visit. The burst exceeds a child's routes. */
+    public final TokenBucket currentLinkScanLimit = TokenBucket.withRate(500_000, 20_000);
+
+    /** The same for its late reports. They must not use up the allowance of the answers that they cause. */
+    public final TokenBucket lateLinkScanLimit = TokenBucket.withRate(50_000, 20_000);
+
     private @Nullable Session session;
 
     private long sessionLostNs;

@@ -9,6 +9,8 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.replication.TokenBucket;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +50,9 @@ public final class FailureReports {
     private final PathValidator validator;
     private final DelayQueue<Route> unansweredRoutes;
     private final Map<Route, Query> queriesByRoute = new LinkedHashMap<>();
+    /** The links that each child has reported down beyond its allowance. */
+    private final Map<Child, IntLinkedOpenHashSet> deferredLinks = new LinkedHashMap<>();
+
     private @Nullable Query lastQuery;
 
     FailureReports(ParentContext parent, FailureHandler failures, PathValidator validator) {
@@ -63,14 +68,40 @@ public final class FailureReports {
         });
     }
 
-    /** Either end can cause the loss of signal that the other reports, so both are charged. */
+    /** A report beyond the child's allowance waits for it, and then counts as a late one. */
     public void onLinkDown(Child child, int link, boolean isCurrent, long nowNs) {
+        if (!tryScanLink(child, link, isCurrent, nowNs)) {
+            deferredLinks
+                    .computeIfAbsent(child, unused -> new IntLinkedOpenHashSet())
+                    .add(link);
+        }
+    }
+
+    /** Either end can cause the loss of signal that the other reports, so both are implicated. */
+    private boolean tryScanLink(Child child, int link, boolean isCurrent, long nowNs) {
+        TokenBucket limit = isCurrent ? child.currentLinkScanLimit : child.lateLinkScanLimit;
+        if (!limit.hasToken(nowNs)) {
+            return false;
+        }
         for (int directedLink = 2 * link; directedLink < 2 * link + 2; directedLink++) {
-            for (Route route : routes.copyRoutesOnLink(directedLink)) {
+            List<Route> linkRoutes = routes.copyRoutesOnLink(directedLink);
+            limit.chargeTokens(linkRoutes.size(), nowNs);
+            for (Route route : linkRoutes) {
                 int index = route.findLinkIndex(directedLink);
                 applyReport(child, route, index, index + 1, isCurrent, nowNs);
             }
         }
+        return true;
+    }
+
+    void scanDeferredLinks(long nowNs) {
+        deferredLinks.forEach((child, links) -> {
+            while (child.getSession() != null
+                    && !links.isEmpty()
+                    && tryScanLink(child, links.firstInt(), false, nowNs)) {
+                links.removeFirstInt();
+            }
+        });
     }
 
     /** {@code route} must cross {@code child}, whose word counts for no other. */

@@ -174,6 +174,7 @@ public final class UpdateEngine {
         installer.verifier.repeatProbes(nowNs);
         plannedCommits.activatedRoutes.verifier.repeatProbes(nowNs);
         failures.publishSlowRepairs(nowNs);
+        failureReports.scanDeferredLinks(nowNs);
         failureReports.impairUnansweredRoutes(nowNs);
         damper.applyDeferredStatuses(nowNs);
         health.checkChildren(nowNs);
