@@ -35,7 +35,7 @@ final class ParentMachine implements StateMachine, PeerHandler<AdminRequest, Adm
     private final ByteString inventory;
     private final Generation generation;
     private final ParentController controller;
-    private final int maxChildMessageBytes;
+    private final PeerLimits childLimits;
     private boolean isStopped;
 
     ParentMachine(ByteString initialInventory, StoreContents store, Generation generation)
@@ -43,20 +43,18 @@ final class ParentMachine implements StateMachine, PeerHandler<AdminRequest, Adm
         this.generation = generation;
         inventory = StoredInventory.read(store, initialInventory);
         ParentInventory parsed = ParentInventory.parseFrom(inventory);
-        maxChildMessageBytes = ChildLimits.compute(parsed).maxMessageBytes();
+        childLimits = ChildLimits.compute(parsed);
         controller = new ParentController(parsed, store, generation);
     }
 
     @Override
     public @Nullable Endpoint<?, ?> findEndpoint(Identity peer) {
-        int maxTrustedBytes = PeerLimits.TRUSTED.maxMessageBytes();
         return switch (peer.role()) {
-            case CONTROLLER ->
-                new Endpoint<>(ChildMessage.parser(), maxChildMessageBytes, controller.getChildHandler());
-            case GATEWAY -> new Endpoint<>(GatewayMessage.parser(), maxTrustedBytes, controller.getGatewayHandler());
+            case CONTROLLER -> new Endpoint<>(ChildMessage.parser(), childLimits, controller.getChildHandler());
+            case GATEWAY -> new Endpoint<>(GatewayMessage.parser(), PeerLimits.TRUSTED, controller.getGatewayHandler());
             case ADMINISTRATOR ->
                 peer.isAdministratorOf(Identity.PARENT_GROUP)
-                        ? new Endpoint<>(AdminRequest.parser(), maxTrustedBytes, this)
+                        ? new Endpoint<>(AdminRequest.parser(), PeerLimits.TRUSTED, this)
                         : null;
             case SWITCH -> null;
         };

@@ -40,7 +40,7 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
         Link(Identity peer) {
             this.peer = peer;
             origin = peer.toString();
-            account = peer.role() + " " + peer.getPeerName();
+            account = getAccount(peer);
         }
     }
 
@@ -74,6 +74,11 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
         this.reportSession = reportSession;
         this.maxHeapBytes = maxHeapBytes;
         this.currentGeneration = currentGeneration;
+    }
+
+    /** The replicas of a child share one account. */
+    static String getAccount(Identity peer) {
+        return peer.role() + " " + peer.getPeerName();
     }
 
     @Override

@@ -38,7 +38,7 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
     /** Of a message that has an object for every two bytes. */
     private static final long DECODING_NS_PER_BYTE = 40;
 
-    private record DeferredAction(long dueNs, Runnable action) {}
+    private record DeferredAction(long dueNs, int byteCount, Runnable action) {}
 
     final Identity peer;
     final long number;
@@ -46,6 +46,7 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
     private final String origin;
     private final StateMachine.Endpoint<I, O> endpoint;
     private final Parser<I> parser;
+    private final Allowance allowance;
     private final Consumer<PendingOutput> outbox;
     private final Map<String, Long> lossTimesNsByReplica = new HashMap<>();
     private final Queue<DeferredAction> deferredActions = new ArrayDeque<>();
@@ -55,12 +56,20 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
     private long keptAliveNs;
     private long sentBytes;
     private long acknowledgedBytes;
+    private long deferredBytes;
+    private long batchTimeNs;
     private boolean isClosed;
 
-    ReplaySession(Identity peer, long number, StateMachine.Endpoint<I, O> endpoint, Consumer<PendingOutput> outbox) {
+    ReplaySession(
+            Identity peer,
+            long number,
+            StateMachine.Endpoint<I, O> endpoint,
+            Allowance allowance,
+            Consumer<PendingOutput> outbox) {
         this.peer = peer;
         this.number = number;
         this.endpoint = endpoint;
+        this.allowance = allowance;
         this.outbox = outbox;
         origin = peer.toString();
         parser = DiscardUnknownFieldsParser.wrap(endpoint.parser());
@@ -70,6 +79,7 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
     public void send(O message) {
         if (!isClosed) {
             sentBytes += peer.role() == Role.GATEWAY ? message.getSerializedSize() : 0;
+            allowance.creditAnswer(message, batchTimeNs);
             addOutput(Output.newBuilder(), message);
         }
     }
@@ -93,6 +103,7 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
     }
 
     void open(long nowNs) {
+        batchTimeNs = nowNs;
         keptAliveNs = nowNs;
         addOutput(Output.newBuilder(), null);
         endpoint.handler().onConnected(this, peer.getPeerName());
@@ -109,11 +120,13 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
 
     /** Starts to decode {@code bytes}, and returns the action that passes the message to the controller. */
     Runnable prepareDelivery(ByteString bytes, Executor helpers) {
-        if (bytes.size() > endpoint.maxMessageBytes()) {
-            return () -> close("a message has " + bytes.size() + " bytes; the limit is " + endpoint.maxMessageBytes());
+        int maxBytes = endpoint.limits().maxMessageBytes();
+        if (bytes.size() > maxBytes) {
+            return () -> close("a message has " + bytes.size() + " bytes; the limit is " + maxBytes);
         }
         FutureTask<@Nullable I> decoding = new FutureTask<>(() -> decodeMessage(bytes));
-        if (bytes.size() >= MIN_HELPER_MESSAGE_BYTES) {
+        // A decoded message can be 30 times as large, so one that must wait for the allowance stays encoded.
+        if (bytes.size() >= MIN_HELPER_MESSAGE_BYTES && allowance.hasTokens(batchTimeNs)) {
             helpers.execute(decoding);
         }
         return () -> {
@@ -131,14 +144,24 @@ final class ReplaySession<I extends Message, O extends MessageLite> implements C
 
     /** Runs the action of an input of {@code byteCount} bytes after those of the earlier inputs. */
     void runInOrder(int byteCount, long nowNs, Runnable action) {
-        long deferredBytes = peer.role() == Role.CONTROLLER ? Math.max(0, byteCount - MAX_UNDEFERRED_BYTES) : 0;
-        deferredActions.add(new DeferredAction(nowNs + deferredBytes * DECODING_NS_PER_BYTE, action));
+        long excessBytes = peer.role() == Role.CONTROLLER ? Math.max(0, byteCount - MAX_UNDEFERRED_BYTES) : 0;
+        deferredActions.add(new DeferredAction(nowNs + excessBytes * DECODING_NS_PER_BYTE, byteCount, action));
+        deferredBytes += byteCount;
         runDueActions(nowNs);
+        if (!allowance.admitsBacklog(deferredActions.size(), deferredBytes)) {
+            close(deferredActions.size() + " messages of " + deferredBytes + " bytes exceed the allowance of "
+                    + peer.getPeerName());
+        }
     }
 
     void runDueActions(long nowNs) {
-        while (!deferredActions.isEmpty() && deferredActions.element().dueNs - nowNs <= 0) {
-            deferredActions.remove().action.run();
+        batchTimeNs = nowNs;
+        while (!deferredActions.isEmpty()
+                && deferredActions.element().dueNs - nowNs <= 0
+                && allowance.tryAcquire(deferredActions.element().byteCount, nowNs)) {
+            DeferredAction due = deferredActions.remove();
+            deferredBytes -= due.byteCount;
+            due.action.run();
         }
     }
 

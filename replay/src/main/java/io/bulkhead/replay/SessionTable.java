@@ -23,6 +23,7 @@ final class SessionTable {
     private final Executor helpers;
     private final Map<String, ReplaySession<?, ?>> sessionsByOrigin = new LinkedHashMap<>();
     private final Map<String, Identity> identitiesByOrigin = new HashMap<>();
+    private final Map<String, Allowance> allowancesByAccount = new HashMap<>();
     private final List<ReplaySession<?, ?>> openSessions = new ArrayList<>();
     private List<PendingOutput> outputs = new ArrayList<>();
 
@@ -70,8 +71,10 @@ final class SessionTable {
         if (endpoint == null) {
             return;
         }
+        Allowance allowance = allowancesByAccount.computeIfAbsent(
+                PeerEndpoint.getAccount(peer), unused -> new Allowance(endpoint.limits()));
         ReplaySession<?, ?> session =
-                new ReplaySession<>(peer, input.getSession(), endpoint, output -> outputs.add(output));
+                new ReplaySession<>(peer, input.getSession(), endpoint, allowance, output -> outputs.add(output));
         ReplaySession<?, ?> previous = sessionsByOrigin.put(input.getOrigin(), session);
         actions.add(() -> {
             if (previous != null) {

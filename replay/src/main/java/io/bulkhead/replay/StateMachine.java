@@ -8,6 +8,7 @@ import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.PeerLimits;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas execute in one generation. It must be deterministic. */
@@ -20,9 +21,9 @@ public interface StateMachine extends Controller {
         void onPeerFailure(Identity peer);
     }
 
-    /** The handler of one kind of peer. A larger message than {@code maxMessageBytes} ends its session. */
+    /** The handler of one kind of peer. A larger message than {@code limits} allows ends its session. */
     record Endpoint<I extends Message, O extends MessageLite>(
-            Parser<I> parser, int maxMessageBytes, PeerHandler<I, O> handler) {}
+            Parser<I> parser, PeerLimits limits, PeerHandler<I, O> handler) {}
 
     /** Returns null if {@code peer} may have no session. */
     @Nullable

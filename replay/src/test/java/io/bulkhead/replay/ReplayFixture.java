@@ -16,6 +16,7 @@ import io.bulkhead.protocol.Connection;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.PeerLimits;
 import io.bulkhead.transport.Role;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -126,7 +127,10 @@ final class ReplayFixture
 
     @Override
     public Endpoint<?, ?> findEndpoint(Identity peer) {
-        return new Endpoint<>(StringValue.parser(), peer.equals(GATEWAY) ? 100 : 8 << 20, this);
+        return new Endpoint<>(
+                StringValue.parser(),
+                peer.equals(GATEWAY) ? new PeerLimits(100, 1 << 20, 1 << 20, 1_000, 10_000) : PeerLimits.CHILD,
+                this);
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -232,6 +233,53 @@ final class ReplayTest {
 
         assertThat(fixture.getGeneration().readContents().getTable(0).keySet().toLongArray())
                 .containsExactly(2, 70);
+    }
+
+    /** Each parent replica reads one allowance from a child, which can send each of them another session. */
+    @Test
+    void appliesOneAllowanceToAllSessionsOfAChild() {
+        List<String> texts = new ArrayList<>();
+        fixture.onRequest = (connection, text) -> texts.add(text);
+        List<Identity> origins = List.of(openSession("west", 1), openSession("west", 2), openSession("west", 3));
+        Identity bystander = openSession("east", 1);
+
+        for (int second = 0; second < 60; second++) {
+            origins.forEach(origin -> addMessages(origin, "west", 1_000));
+            addMessages(bystander, "east", 1_000);
+            fixture.advanceTime(1_000);
+        }
+
+        assertThat(Collections.frequency(texts, "west")).isLessThanOrEqualTo(20_000 + 60_000);
+        assertThat(Collections.frequency(texts, "east")).isEqualTo(60_000);
+    }
+
+    @Test
+    void defersNoAnswerOfAChild() {
+        List<Integer> lengths = new ArrayList<>();
+        String text = "x".repeat(1_000);
+        fixture.onRequest = (connection, received) -> {
+            lengths.add(received.length());
+            connection.send(StringValue.of(text));
+        };
+
+        addMessages(openSession("west", 1), text, 40_000);
+        fixture.executeBatch(ByteString.EMPTY);
+
+        assertThat(lengths.size()).isEqualTo(40_000);
+    }
+
+    private Identity openSession(String domain, int replicaNumber) {
+        Identity origin = new Identity(Role.CONTROLLER, domain, domain + "-" + replicaNumber);
+        fixture.addInput(origin, SessionInput.newBuilder());
+        return origin;
+    }
+
+    private void addMessages(Identity origin, String text, int count) {
+        for (int index = 0; index < count; index++) {
+            fixture.addInput(
+                    origin,
+                    SessionInput.newBuilder().setMessage(StringValue.of(text).toByteString()));
+        }
     }
 
     private void storeAndReply(Connection<StringValue> connection, String text) {

@@ -18,7 +18,11 @@ public final class TokenBucket {
     }
 
     public boolean hasToken(long nowNs) {
-        return fullAtNs <= nowNs + toleranceNs;
+        return hasTokens(1, nowNs);
+    }
+
+    public boolean hasTokens(long tokenCount, long nowNs) {
+        return fullAtNs <= nowNs + toleranceNs - (tokenCount - 1) * intervalNs;
     }
 
     public boolean isFull(long nowNs) {

@@ -13,6 +13,9 @@ public record PeerLimits(
         long messagesPerSecond,
         long burstMessages,
         int maxFieldCount) {
+    /** How many messages and bytes a peer may answer to each that it is sent. */
+    public static final int ANSWER_RATIO = 4;
+
     private static final int MIB = 1 << 20;
 
     /**

@@ -6,8 +6,6 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The remaining allowance of one peer. Thread-safe. */
 final class RateLimiter {
-    /** How many messages and bytes a peer may answer to each that it is sent. */
-    private static final int ANSWER_RATIO = 4;
 
     private final LongAdder throttledCount = new LongAdder();
     private final Bucket bytes;
@@ -35,8 +33,8 @@ final class RateLimiter {
 
     /** Allows for the answer to a message that is sent to the peer. */
     void creditAnswer(int sentByteCount) {
-        messages.addTokens(ANSWER_RATIO);
-        bytes.addTokens((long) ANSWER_RATIO * sentByteCount);
+        messages.addTokens(PeerLimits.ANSWER_RATIO);
+        bytes.addTokens((long) PeerLimits.ANSWER_RATIO * sentByteCount);
     }
 
     long getThrottledCount() {

@@ -12,12 +12,12 @@ import io.bulkhead.replay.StateMachine;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.simulator.runtime.Endpoint;
 import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.PeerLimits;
 import io.bulkhead.transport.Role;
 import java.util.function.ObjDoubleConsumer;
 
 /** The parent's controller as the replicas execute it. */
 record ParentMachine(ParentController controller) implements StateMachine {
-    private static final int MAX_MESSAGE_BYTES = 8 << 20;
 
     static StateMachine.Factory createFactory(ParentInventory inventory, Settings settings) {
         return new StateMachine.Factory() {
@@ -42,8 +42,8 @@ record ParentMachine(ParentController controller) implements StateMachine {
     @Override
     public Endpoint<?, ?> findEndpoint(Identity peer) {
         return peer.role() == Role.GATEWAY
-                ? new Endpoint<>(GatewayMessage.parser(), MAX_MESSAGE_BYTES, controller.getGatewayHandler())
-                : new Endpoint<>(ChildMessage.parser(), MAX_MESSAGE_BYTES, controller.getChildHandler());
+                ? new Endpoint<>(GatewayMessage.parser(), PeerLimits.TRUSTED, controller.getGatewayHandler())
+                : new Endpoint<>(ChildMessage.parser(), PeerLimits.CHILD, controller.getChildHandler());
     }
 
     /** The replay would start a new generation after an exception, and so hide it from the run. */
