@@ -11,6 +11,7 @@ import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
 import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.Role;
 import io.bulkhead.transport.Transport;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -36,8 +37,16 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     /** A restarted process must not repeat the number of a session that it signed and no replica has executed. */
     private static final long MAX_SESSION_STEP = 1 << 24;
 
+    /** A replica's message has at most 6 fields, since its payload is opaque until two replicas have sent it. */
+    private static final int MAX_FIELD_COUNT = 32;
+
     /** A replica may be hostile. The size covers the commands that synchronize a child of 200,000 flows. */
-    private static final PeerLimits REPLICA_LIMITS = new PeerLimits(32 << 20, 128 << 20, 128 << 20, 20_000, 20_000);
+    private static final PeerLimits LIMITS_AT_CHILD =
+            new PeerLimits(32 << 20, 16 << 20, 64 << 20, 2_000, 20_000, MAX_FIELD_COUNT);
+
+    /** A gateway receives the changes of all flows. */
+    private static final PeerLimits LIMITS_AT_GATEWAY =
+            new PeerLimits(32 << 20, 128 << 20, 128 << 20, 20_000, 20_000, MAX_FIELD_COUNT);
 
     private final ReplicaLinks links = new ReplicaLinks();
     private final StallTimer stallTimer = new StallTimer();
@@ -78,7 +87,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
         var replicaProtocol = new MessageProtocol<>(
                 ReplicaOutput.parser(),
                 peer -> peer.isControllerOf(Identity.PARENT_GROUP),
-                REPLICA_LIMITS,
+                credentials.getIdentity().role() == Role.CONTROLLER ? LIMITS_AT_CHILD : LIMITS_AT_GATEWAY,
                 executor,
                 decorator.apply(client));
         for (Address address : replicas) {
