@@ -1,7 +1,6 @@
 package io.bulkhead.agreement;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import io.bulkhead.agreement.wire.ChainRequest;
@@ -35,7 +34,6 @@ public final class Agreement {
     /** No honest replica's message has more fields, nested ones included. A full reply has 4,096 entries of 7. */
     public static final int MAX_MESSAGE_FIELD_COUNT = 1 << 15;
 
-    private static final long REVOCATION_CHECK_INTERVAL_NS = SECONDS.toNanos(1);
     private static final long MAX_STEP_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
     /** A status has at most 20 signatures. Parts of it are retained before they are checked. */
@@ -56,7 +54,7 @@ public final class Agreement {
     private final List<Arrival> arrivals = new ArrayList<>();
     private final List<Consumer<Generation>> calls = new ArrayList<>();
     private @Nullable Long originNs;
-    private long nextRevocationCheckNs;
+
     private boolean isShuttingDown;
 
     /**
@@ -212,10 +210,7 @@ public final class Agreement {
         replica.clock().step(wallTimeMs);
         arrivals.forEach(this::recordStatus);
         recovery.step();
-        if (recovery.isComplete() && peers.getNowNs() >= nextRevocationCheckNs) {
-            nextRevocationCheckNs = peers.getNowNs() + REVOCATION_CHECK_INTERVAL_NS;
-            store.setRevocationTime(replica.keyring().getRevocationTime());
-        }
+
         generations.step();
 
         Generation current = generations.getCurrent();
@@ -232,7 +227,7 @@ public final class Agreement {
         Appender appender = findAppender();
         Position copyFloor = appender == null ? Position.START : appender.findLag();
         if (copyFloor != null) {
-            store.followPeers(copyFloor, recovery.getRevocationTime());
+            store.followPeers(copyFloor);
         }
         store.startWrite();
         statusSender.sendStatus(

@@ -3,10 +3,12 @@ package io.bulkhead.agreement;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.bulkhead.agreement.wire.Certificate;
+import io.bulkhead.agreement.wire.Signature;
 import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
 import io.bulkhead.replication.StoreContents;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The store's side of an executing replica. It endorses each entry that it builds, stores the entry once a peer has
  * endorsed the same, and counts it as committed once a quorum has it on disk.
+ *
+ * <p>A tip gets a third signature if one arrives in time, so that it stays provable after one key is revoked. A commit
+ * needs a third replica anyway. That signature is checked only when it is used.
  */
 final class Appender {
     private static final int MAX_EARLY_ENDORSEMENT_COUNT = 64;
@@ -43,6 +48,9 @@ final class Appender {
     private Certificate endorsement = Certificate.getDefaultInstance();
     private Entry lastEntry;
     private long currentNs;
+
+    /** Since when the next tip has waited for its third signature. */
+    private long waitStartNs = Long.MAX_VALUE;
 
     Appender(long generation, Replica replica, EntryChain base) {
         this.generation = generation;
@@ -110,18 +118,53 @@ final class Appender {
             }
         }
         copied.clear();
+        boolean mayWait = mayWaitForThirdSignature();
+        boolean isWaiting = false;
         for (Map.Entry<Peer, NavigableMap<Long, Certificate>> peer : endorsements.entrySet()) {
-            int sender = peer.getKey().getIndex();
-            NavigableMap<Long, Certificate> reached = peer.getValue().headMap(lastEntry.getIndex(), true);
-            for (Certificate theirs : reached.descendingMap().values()) {
+            Iterator<Certificate> reached = peer.getValue()
+                    .headMap(lastEntry.getIndex(), true)
+                    .descendingMap()
+                    .values()
+                    .iterator();
+            while (reached.hasNext()) {
+                Certificate theirs = reached.next();
                 Entry entry = uncertified.get(theirs.getStatement().getIndex());
-                if (entry != null && !certifyEntry(entry, theirs, sender)) {
+                if (entry != null
+                        && mayWait
+                        && listPeerSignatures(theirs.getStatement()).size() == 1) {
+                    isWaiting = true;
+                } else if (entry == null
+                        || certifyEntry(entry, theirs, peer.getKey().getIndex())) {
+                    reached.remove();
+                } else {
                     return entry.getIndex();
                 }
             }
-            reached.clear();
         }
+        waitStartNs = isWaiting ? Math.min(waitStartNs, peers.getNowNs()) : Long.MAX_VALUE;
         return 0;
+    }
+
+    /** A peer that copies entries signs none in advance, and needs a tip at once. */
+    private boolean mayWaitForThirdSignature() {
+        return peers.getNowNs() - MAX_LAG_NS < waitStartNs
+                && peers.count(peer -> peers.isLive(peer) && peer.getStatus().getCopying()) == 0;
+    }
+
+    /** Returns each peer's own signature of {@code statement}, unchecked. */
+    private List<Signature> listPeerSignatures(Statement statement) {
+        List<Signature> signatures = new ArrayList<>();
+        endorsements.forEach((peer, certificates) -> {
+            Certificate theirs = certificates.get(statement.getIndex());
+            if (theirs != null && theirs.getStatement().equals(statement)) {
+                theirs.getSignaturesList().stream()
+                        .filter(signature -> signature.getReplica() == peer.getIndex())
+                        .findFirst()
+                        .filter(signature -> Certifier.isWellFormed(statement, signature))
+                        .ifPresent(signatures::add);
+            }
+        });
+        return signatures;
     }
 
     /** Returns the position after which to copy the peers' entries, or null while this replica builds its own in time. */
@@ -129,6 +172,9 @@ final class Appender {
     Position findLag() {
         Position built = new Position(generation, lastEntry.getIndex());
         if (peers.count(peer -> Position.ofTip(peer.getStatus().getTip()).isAfter(built)) == 0
+                && peers.count(peer -> Position.ofTip(peer.getStatus().getEndorsement())
+                                .isAfter(built))
+                        < Quorums.WEAK_QUORUM
                 && !Position.ofTip(store.getState().getTip()).isAfter(built)) {
             currentNs = peers.getNowNs();
         }
@@ -158,7 +204,12 @@ final class Appender {
                 .add(theirs, sender)
                 .toCertificate();
         if (tip != null) {
-            store.advanceTip(tip, List.copyOf(certified.values()));
+            Certificate.Builder extended = tip.toBuilder();
+            listPeerSignatures(own).stream()
+                    .filter(signature -> !tip.getSignaturesList().contains(signature))
+                    .limit(Quorums.REPLICA_COUNT - Quorums.WEAK_QUORUM)
+                    .forEach(extended::addSignatures);
+            store.advanceTip(extended.build(), List.copyOf(certified.values()));
             certified.clear();
         }
         return true;

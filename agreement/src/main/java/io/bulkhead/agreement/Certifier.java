@@ -27,7 +27,7 @@ final class Certifier {
     /** The votes of a batch, the endorsement of its entry, and a tip. */
     private static final int CHECKS_PER_BATCH = 6;
 
-    private record SignedStatement(Statement statement, Signature signature, long revocationTime) {}
+    private record SignedStatement(Statement statement, Signature signature) {}
 
     private final Peers peers;
     private final Keyring keyring;
@@ -48,6 +48,17 @@ final class Certifier {
         return certificate.hasStatement();
     }
 
+    static boolean isWellFormed(Statement statement, Signature signature) {
+        return signature.getReplica() >= 0
+                && signature.getReplica() < Quorums.REPLICA_COUNT
+                && signature.getValue().size() <= MAX_SIGNATURE_BYTES
+                && signature.getReason().length() <= MAX_REASON_LENGTH
+                && signature.getReason().chars().noneMatch(Character::isISOControl)
+                && signature.getUnknownFields().getSerializedSize() == 0
+                && statement.getDigest().size() <= Digest.SIZE_BYTES
+                && statement.getUnknownFields().getSerializedSize() == 0;
+    }
+
     Certificate sign(Statement statement) {
         return sign(statement, "");
     }
@@ -59,7 +70,7 @@ final class Certifier {
                 .setValue(keyring.sign(Statements.computeDigest(statement, text)))
                 .setReason(text)
                 .build();
-        cacheResult(new SignedStatement(statement, signature, Long.MAX_VALUE), true);
+        cacheResult(new SignedStatement(statement, signature), true);
         return Certificate.newBuilder()
                 .setStatement(statement)
                 .addSignatures(signature)
@@ -73,12 +84,8 @@ final class Certifier {
 
     /** Starts to collect {@code requiredCount} signatures of {@code statement}. */
     Tally startTally(Statement statement, int requiredCount) {
-        return startTally(statement, requiredCount, Long.MAX_VALUE);
-    }
 
-    /** Also accepts the keys that were revoked after {@code revocationTime}. */
-    Tally startTally(Statement statement, int requiredCount, long revocationTime) {
-        return new Tally(statement, requiredCount, revocationTime);
+        return new Tally(statement, requiredCount);
     }
 
     /** Returns {@code certificate} with exactly {@code requiredCount} valid signatures, or null. */
@@ -104,8 +111,8 @@ final class Certifier {
                 .orElse(null);
     }
 
-    private boolean isValid(Statement statement, Signature signature, int sender, long revocationTime) {
-        SignedStatement key = new SignedStatement(statement, signature, revocationTime);
+    private boolean isValid(Statement statement, Signature signature, int sender) {
+        SignedStatement key = new SignedStatement(statement, signature);
         Boolean cached = results.get(key);
         if (cached != null) {
             return cached;
@@ -114,11 +121,10 @@ final class Certifier {
                 || (sender != peers.getSelf() && !checks.get(sender).tryAcquire(1, peers.getNowNs()))) {
             return false;
         }
-        boolean isValid = keyring.wasSignedByReplica(
+        boolean isValid = keyring.isSignedByReplica(
                 signature.getReplica(),
                 Statements.computeDigest(statement, signature.getReason()),
-                signature.getValue(),
-                revocationTime);
+                signature.getValue());
         cacheResult(key, isValid);
         if (!isValid && sender != peers.getSelf()) {
             penaltyEndNs[sender] = peers.getNowNs() + PENALTY_NS;
@@ -137,11 +143,11 @@ final class Certifier {
     final class Tally {
         private final Statement statement;
         private final int requiredCount;
-        private final long revocationTime;
+
         private final Map<Integer, Signature> signatures = new TreeMap<>();
 
-        private Tally(Statement statement, int requiredCount, long revocationTime) {
-            this.revocationTime = revocationTime;
+        private Tally(Statement statement, int requiredCount) {
+
             this.statement = statement;
             this.requiredCount = requiredCount;
         }
@@ -169,22 +175,11 @@ final class Certifier {
         private Tally add(Signature signature, int sender) {
             if (signatures.size() < requiredCount
                     && !signatures.containsKey(signature.getReplica())
-                    && isWellFormed(signature)
-                    && isValid(statement, signature, sender, revocationTime)) {
+                    && isWellFormed(statement, signature)
+                    && isValid(statement, signature, sender)) {
                 signatures.put(signature.getReplica(), signature);
             }
             return this;
-        }
-
-        private boolean isWellFormed(Signature signature) {
-            return signature.getReplica() >= 0
-                    && signature.getReplica() < Quorums.REPLICA_COUNT
-                    && signature.getValue().size() <= MAX_SIGNATURE_BYTES
-                    && signature.getReason().length() <= MAX_REASON_LENGTH
-                    && signature.getReason().chars().noneMatch(Character::isISOControl)
-                    && signature.getUnknownFields().getSerializedSize() == 0
-                    && statement.getDigest().size() <= Digest.SIZE_BYTES
-                    && statement.getUnknownFields().getSerializedSize() == 0;
         }
     }
 }

@@ -53,21 +53,6 @@ final class Recovery {
         return lastPriorGeneration;
     }
 
-    /**
-     * Returns the time after which revocations do not apply to the peers' tips. When the whole group has stopped, the last tip
-     * may be on one disk, endorsed by a replica that has been replaced since. That key was trusted when the group last ran.
-     */
-    long getRevocationTime() {
-        DiskState state = replica.store().getState();
-        Peers peers = replica.peers();
-        boolean hasGroupStopped = !isComplete
-                && 1
-                                + peers.count(peer ->
-                                        peers.isLive(peer) && peer.getStatus().getRecovering())
-                        >= Quorums.QUORUM;
-        return hasGroupStopped && state.hasRevocationTime() ? state.getRevocationTime() : Long.MAX_VALUE;
-    }
-
     /** Names the two peers that were heard from last, since they are the most likely to answer the next process. */
     Shutdown createShutdown(long ownIncarnation) {
         Peers peers = replica.peers();

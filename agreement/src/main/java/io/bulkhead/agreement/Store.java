@@ -60,10 +60,6 @@ final class Store {
                 .build();
     }
 
-    void setRevocationTime(long revocationTime) {
-        state = state.toBuilder().setRevocationTime(revocationTime).build();
-    }
-
     void setShutdown(Shutdown shutdown) {
         state = state.toBuilder().setShutdown(shutdown).build();
     }
@@ -87,32 +83,27 @@ final class Store {
     /** Returns a certificate of {@code tip} that verifies now, or null. The empty store needs no signature. */
     @Nullable
     Certificate proveTip(Certificate tip, int sender) {
-        return proveTip(tip, sender, Long.MAX_VALUE);
-    }
 
-    private @Nullable Certificate proveTip(Certificate tip, int sender, long revocationTime) {
         if (!Certifier.isPresent(tip)) {
             return Certificate.getDefaultInstance();
         }
         if (tip.getStatement().getKind() != Kind.ENDORSEMENT) {
             return null;
         }
-        Certifier.Tally tally = certifier
-                .startTally(tip.getStatement(), Quorums.WEAK_QUORUM, revocationTime)
-                .add(tip, sender);
+        Certifier.Tally tally =
+                certifier.startTally(tip.getStatement(), Quorums.WEAK_QUORUM).add(tip, sender);
         peers.getAll().forEach(peer -> tally.add(peer.getStatus().getEndorsement(), peer.getIndex()));
         return tally.add(tipEndorsement, peers.getSelf()).toCertificate();
     }
 
-    /** Copies the entries of the peers whose tips are ahead, and after {@code floor}. Revocations after {@code revocationTime} are ignored. */
-    void followPeers(Position floor, long revocationTime) {
+    /** Copies the entries of the peers whose tips are ahead, and after {@code floor}.  */
+    void followPeers(Position floor) {
         if (download.replaceFailedSource()) {
             downloadTarget = null;
         }
         while (!download.isWaiting()) {
-            Certificate target = downloadTarget != null && isAhead(downloadTarget, floor)
-                    ? downloadTarget
-                    : findPeerTip(floor, revocationTime);
+            Certificate target =
+                    downloadTarget != null && isAhead(downloadTarget, floor) ? downloadTarget : findPeerTip(floor);
             downloadTarget = target;
             if (target == null) {
                 return;
@@ -146,13 +137,11 @@ final class Store {
     }
 
     /** Returns a proven tip that is ahead, and makes its holder the source. It prefers the present source. */
-    private @Nullable Certificate findPeerTip(Position floor, long revocationTime) {
+    private @Nullable Certificate findPeerTip(Position floor) {
         Peer peer = download.getSource();
         for (int attempt = 1; attempt < Quorums.REPLICA_COUNT; attempt++) {
             Certificate claimed = peer.getStatus().getTip();
-            Certificate tip = isAhead(claimed, floor) && peers.isLive(peer)
-                    ? proveTip(claimed, peer.getIndex(), revocationTime)
-                    : null;
+            Certificate tip = isAhead(claimed, floor) && peers.isLive(peer) ? proveTip(claimed, peer.getIndex()) : null;
             if (tip != null) {
                 download.setSource(peer);
                 return tip;

@@ -119,16 +119,17 @@ class QuorumRulesTest {
     }
 
     @Test
-    void keyRevokedSinceTheLastRunEndorsesATipOnlyWhileThreeReplicasRecover() {
+    void revokedKeyEndorsesNoTipEvenWhileThreeReplicasRecover() {
         Statement tip = Statements.createEndorsement(
                 new EntryBuilder(1, new EntryChain(), 0).buildEntry(new EncodedWrites(List.of())));
+        peers.editStatus(2).setRecovering(true);
         peers.revokedReplica = 3;
         peers.editStatus(1).setTip(sign(tip, 1, 3)).setDurableTip(tip).setRecovering(true);
         IntStream.range(0, 5).forEach(unused -> peers.exchangeStatuses());
         assertThat(peers.sent).noneMatch(ReplicaMessage::hasEntryRequest);
 
-        peers.editStatus(2).setRecovering(true);
-        peers.exchangeStatuses();
+        peers.editStatus(1).setTip(sign(tip, 1, 3, 2));
+        IntStream.range(0, 20).forEach(unused -> peers.exchangeStatuses());
         assertThat(peers.sent).anyMatch(ReplicaMessage::hasEntryRequest);
     }
 

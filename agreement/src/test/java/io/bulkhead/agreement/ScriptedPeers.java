@@ -33,7 +33,7 @@ final class ScriptedPeers implements Keyring, Effects, Application {
 
     private final Agreement agreement = new Agreement(
             0,
-            new DiskContents(DiskState.newBuilder().setRevocationTime(0).build(), List.of(), false),
+            new DiskContents(DiskState.getDefaultInstance(), List.of(), false),
             this,
             this,
             this,
@@ -114,13 +114,8 @@ final class ScriptedPeers implements Keyring, Effects, Application {
     }
 
     @Override
-    public long getRevocationTime() {
-        return revokedReplica < 0 ? 0 : 1;
-    }
-
-    @Override
-    public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature, long revocationTime) {
-        return signature.equals(createSignature(replica, digest)) && (replica != revokedReplica || revocationTime < 1);
+    public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
+        return signature.equals(createSignature(replica, digest)) && replica != revokedReplica;
     }
 
     @Override

@@ -39,12 +39,7 @@ final class CertificateKeyring implements Keyring {
     }
 
     @Override
-    public long getRevocationTime() {
-        return verifier.getRevocationTimeMs();
-    }
-
-    @Override
-    public boolean wasSignedByReplica(int replica, ByteString digest, ByteString signature, long revocationTime) {
+    public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
         int valueOffset = signature.size() < Short.BYTES
                 ? -1
                 : Short.BYTES + signature.asReadOnlyByteBuffer().getShort();
@@ -55,7 +50,7 @@ final class CertificateKeyring implements Keyring {
         return holder != null
                 && holder.identity().isControllerOf(Identity.PARENT_GROUP)
                 && replicaNames.indexOf(holder.identity().name()) == replica
-                && verifier.wasCurrent(holder, revocationTime)
+                && verifier.isCurrent(holder)
                 && holder.hasSigned(digest, signature.substring(valueOffset));
     }
 

@@ -6,12 +6,10 @@ import java.security.KeyFactory;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
-import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the signatures of {@link DigestSigner}. Its arguments are untrusted, and it never throws. Not thread-safe. */
@@ -53,27 +51,8 @@ public final class DigestVerifier {
 
     /** Returns whether the certificate of {@code signer} is neither expired nor revoked. */
     public boolean isCurrent(Signer signer) {
-        return wasCurrent(signer, Long.MAX_VALUE);
-    }
-
-    /** Like {@link #isCurrent}, but ignores the revocations after {@code revocationTimeMs}. */
-    public boolean wasCurrent(Signer signer, long revocationTimeMs) {
-        X509CRLEntry revocation = credentials.getMaterial().revocations().getRevokedCertificate(signer.certificate);
         return Instant.now().isBefore(signer.certificate.getNotAfter().toInstant())
-                && (revocation == null || getTimeMs(revocation) > revocationTimeMs);
-    }
-
-    /** Returns the time of the last revocation, or 0 if there has been none. */
-    public long getRevocationTimeMs() {
-        Set<? extends X509CRLEntry> entries =
-                credentials.getMaterial().revocations().getRevokedCertificates();
-        return entries == null
-                ? 0
-                : entries.stream().mapToLong(DigestVerifier::getTimeMs).max().orElse(0);
-    }
-
-    private static long getTimeMs(X509CRLEntry revocation) {
-        return revocation.getRevocationDate().toInstant().toEpochMilli();
+                && !credentials.getMaterial().revocations().isRevoked(signer.certificate);
     }
 
     private @Nullable Signer parseSigner(ByteString encoded) {

@@ -105,14 +105,8 @@ final class LyingReplica implements ParentDecorator {
             }
 
             @Override
-            public long getRevocationTime() {
-                return keyring.getRevocationTime();
-            }
-
-            @Override
-            public boolean wasSignedByReplica(
-                    int replica, ByteString digest, ByteString signature, long revocationTime) {
-                return keyring.wasSignedByReplica(replica, digest, signature, revocationTime);
+            public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
+                return keyring.isSignedByReplica(replica, digest, signature);
             }
 
             @Override

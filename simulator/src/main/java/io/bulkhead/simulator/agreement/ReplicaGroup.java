@@ -38,7 +38,7 @@ public final class ReplicaGroup {
     private final ReplicaProcess[] processes = new ReplicaProcess[Quorums.REPLICA_COUNT];
     private final ReplicaDisk[] disks = new ReplicaDisk[Quorums.REPLICA_COUNT];
     private final ReplicaDisk[] oldDisks = new ReplicaDisk[Quorums.REPLICA_COUNT];
-    /** One element for each revocation, whose time is its position from 1. */
+    /** One element for each revocation. */
     private final List<Integer> replacedIndexes = new ArrayList<>();
 
     private final boolean[][] isDropping = new boolean[Quorums.REPLICA_COUNT][Quorums.REPLICA_COUNT];
@@ -160,7 +160,7 @@ public final class ReplicaGroup {
 
     /** @param onInputCheck runs whenever the signature of an input is checked */
     Keyring createKeyring(int index, Runnable onInputCheck) {
-        SimulatedKeys own = getKeys(index, replacedIndexes.size());
+        SimulatedKeys own = getKeys(index);
         return new Keyring() {
             @Override
             public ByteString sign(ByteString digest) {
@@ -168,19 +168,8 @@ public final class ReplicaGroup {
             }
 
             @Override
-            public long getRevocationTime() {
-                return replacedIndexes.size();
-            }
-
-            @Override
-            public boolean wasSignedByReplica(
-                    int replica, ByteString digest, ByteString signature, long revocationTime) {
-                for (long time = Math.min(revocationTime, getRevocationTime()); time <= getRevocationTime(); time++) {
-                    if (signature.equals(getKeys(replica, (int) time).sign(digest))) {
-                        return true;
-                    }
-                }
-                return false;
+            public boolean isSignedByReplica(int replica, ByteString digest, ByteString signature) {
+                return signature.equals(getKeys(replica).sign(digest));
             }
 
             @Override
@@ -191,9 +180,9 @@ public final class ReplicaGroup {
         };
     }
 
-    private SimulatedKeys getKeys(int index, int revocationTime) {
-        return new SimulatedKeys(SimulatedKeys.ofReplica(index).name()
-                + "'".repeat(Collections.frequency(replacedIndexes.subList(0, revocationTime), index)));
+    private SimulatedKeys getKeys(int index) {
+        return new SimulatedKeys(
+                SimulatedKeys.ofReplica(index).name() + "'".repeat(Collections.frequency(replacedIndexes, index)));
     }
 
     /** Kills the replica if it runs, and starts it again. */
