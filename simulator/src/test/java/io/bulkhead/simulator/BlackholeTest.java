@@ -214,17 +214,4 @@ class BlackholeTest {
 
         assertThat(fixture.isRoutedThrough(flow, "c")).isTrue();
     }
-
-    @Test
-    void fullProbeMeterDelaysFlowByOneTimeout() {
-        ContainmentFixture fixture = createFixture(createDiamond(500, 1));
-        // What a flood of another route's probes does: they pass the last counter, and never reach the controller.
-        fixture.liar.getScript("e").reportFilter =
-                report -> report.toBuilder().clearReceivedProbes().build();
-        FlowSpec flow = createFlow(1, "a", "e");
-
-        fixture.putFlow(flow, 1_500);
-
-        assertThat(fixture.deliversPacket(flow)).isTrue();
-    }
 }

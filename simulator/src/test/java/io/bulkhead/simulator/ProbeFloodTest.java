@@ -89,4 +89,14 @@ class ProbeFloodTest {
 
         assertThat(chain.isRoutedThrough(BYSTANDER, "e")).isTrue();
     }
+
+    @Test
+    void routeWhoseProbesOnlyReachItsLastCounterIsNotCommitted() {
+        chain.compromiseDomain("e").reportFilter =
+                report -> report.toBuilder().clearReceivedProbes().build();
+
+        chain.putFlow(BYSTANDER, 1_500);
+
+        assertThat(chain.getRecord(BYSTANDER).getPathsList()).isEmpty();
+    }
 }
