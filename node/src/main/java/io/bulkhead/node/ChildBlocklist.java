@@ -1,7 +1,9 @@
 package io.bulkhead.node;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +18,10 @@ final class ChildBlocklist {
     void blockChild(String child) {
         LOG.error("Refusing {} for {} s: its message broke the controller", child, BLOCK_DURATION.toSeconds());
         endTimesNsByChild.put(child, System.nanoTime() + BLOCK_DURATION.toNanos());
+    }
+
+    Set<String> listBlockedChildren() {
+        return Sets.filter(endTimesNsByChild.keySet(), this::isBlocked);
     }
 
     boolean isBlocked(String child) {

@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.leadership.SurveyResponder;
+import io.bulkhead.protocol.RelayRequest;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.ReplicaListener;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Survey;
+import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -85,6 +87,13 @@ final class Leadership implements ReplicaListener {
     @Override
     public int answerSurvey(Survey survey) {
         return surveyResponder.answerSurvey(survey);
+    }
+
+    @Override
+    public ByteString answerCall(ByteString request) throws IOException {
+        return tier instanceof RegionTier region
+                ? region.relayServer.answerPoll(RelayRequest.parseFrom(request))
+                : ReplicaListener.super.answerCall(request);
     }
 
     @Override

@@ -104,7 +104,11 @@ final class PeerRouter<I, O> implements ConnectionListener<I, O> {
         }
     }
 
+    /** A relayed connection is no link. */
     private List<ControlLink> selectLinks(Set<Connection<O>> connections) {
-        return connections.stream().map(ControlLink.class::cast).toList();
+        return connections.stream()
+                .filter(ControlLink.class::isInstance)
+                .map(ControlLink.class::cast)
+                .toList();
     }
 }

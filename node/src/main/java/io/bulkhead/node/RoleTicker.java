@@ -7,6 +7,7 @@ import io.bulkhead.controller.leadership.HandoverPolicy;
 import io.bulkhead.replication.Replica;
 import io.bulkhead.replication.Survey;
 import io.bulkhead.transport.Transport;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
@@ -52,6 +53,16 @@ final class RoleTicker implements HandoverPolicy.Followers {
     public void transferLeadership(String replicaId, String reason) {
         LOG.warn("Handing term {} over to {}: {}", leadership.getTermNumber(), replicaId, reason);
         replica.transferLeadership(replicaId);
+    }
+
+    @Override
+    public void startRelay(String replicaId, Set<String> reachedChildren) {
+        tier.startRelay(replica, leadership.getTermNumber(), replicaId, reachedChildren);
+    }
+
+    @Override
+    public void stopRelay() {
+        tier.stopRelay();
     }
 
     private void runTick() {

@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.leadership.HandoverPolicy;
 import io.bulkhead.controller.leadership.PeerLinks;
+import io.bulkhead.replication.Replica;
 import io.bulkhead.replication.StoreContents;
+import java.util.Set;
 import java.util.function.ObjDoubleConsumer;
 
 /** What differs between a region's replica and a domain's. Every method runs on the controller's thread. */
@@ -21,6 +24,11 @@ interface Tier {
     default void followInventory(ByteString inventory) throws InvalidProtocolBufferException {}
 
     PeerLinks getLinks();
+
+    /** See {@link HandoverPolicy.Followers#startRelay}. Only a region has children. */
+    default void startRelay(Replica replica, long term, String followerId, Set<String> reachedChildren) {}
+
+    default void stopRelay() {}
 
     InventoryRules getInventoryRules();
 

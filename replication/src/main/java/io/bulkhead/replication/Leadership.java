@@ -1,5 +1,7 @@
 package io.bulkhead.replication;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -73,6 +75,10 @@ final class Leadership {
         return CompletableFuture.supplyAsync(() -> listener.answerSurvey(survey), listenerExecutor)
                 .completeOnTimeout(Survey.DECLINED, tuning.heartbeatInterval().toNanos(), TimeUnit.NANOSECONDS)
                 .join();
+    }
+
+    ByteString answerCall(ByteString request) throws IOException {
+        return listener.answerCall(request);
     }
 
     /** Ends the current term and starts no other. */

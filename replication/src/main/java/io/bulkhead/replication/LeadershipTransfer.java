@@ -1,5 +1,6 @@
 package io.bulkhead.replication;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -8,13 +9,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.RatisInternals;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The leader's side of a handover: it surveys the followers, and makes one of them stand for election. */
+/** The leader's side of a handover: it surveys and calls the followers, and makes one of them stand for election. */
 final class LeadershipTransfer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
     private static final long CATCH_UP_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -46,6 +48,22 @@ final class LeadershipTransfer {
                 executor.execute(() -> onScore.accept(client.getPeerId(), requestScore(client, survey)));
             }
         }
+    }
+
+    void callFollower(
+            String replicaId,
+            long term,
+            ByteString request,
+            Consumer<ByteString> onReply,
+            Consumer<Exception> onError) {
+        PeerClient client = Objects.requireNonNull(clients.get(replicaId), replicaId);
+        executor.execute(() -> {
+            try {
+                onReply.accept(ByteString.copyFrom(client.callListener(term, request.toByteArray())));
+            } catch (IOException | RuntimeException e) {
+                onError.accept(e);
+            }
+        });
     }
 
     /** Ends {@code term}, in which nothing more is appended. If the peer fails, an ordinary election follows. */

@@ -86,6 +86,10 @@ final class PeerClient {
         return Ints.fromByteArray(call(FrameType.SURVEY, survey.toByteArray(), CALL_TIMEOUT_FACTOR));
     }
 
+    byte[] callListener(long term, byte[] request) throws IOException {
+        return call(FrameType.CALL, Bytes.concat(Longs.toByteArray(term), request), CALL_TIMEOUT_FACTOR);
+    }
+
     /** Makes a follower in {@code term} a candidate in the next term. */
     void requestElection(long term) throws IOException {
         call(FrameType.START_ELECTION, Longs.toByteArray(term), VOTE_TIMEOUT_FACTOR);

@@ -32,7 +32,8 @@ final class PeerConnection {
         HEARTBEAT,
         SURVEY,
         START_ELECTION,
-        RECORD_STOP
+        RECORD_STOP,
+        CALL
     }
 
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared, and a copy would cost a megabyte.

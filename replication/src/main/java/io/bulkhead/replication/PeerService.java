@@ -1,5 +1,6 @@
 package io.bulkhead.replication;
 
+import com.google.protobuf.ByteString;
 import io.bulkhead.replication.PeerConnection.Frame;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -65,6 +66,7 @@ final class PeerService {
             case RECORD_STOP -> recordStop(peerId, body);
             case HEARTBEAT -> acceptHeartbeat(peerId, Longs.fromByteArray(body));
             case SURVEY -> answerSurvey(Survey.parse(body));
+            case CALL -> answerCall(body);
             case START_ELECTION -> startElection(Longs.fromByteArray(body));
             case REQUEST_VOTE ->
                 requestVote(peerId, RequestVoteRequestProto.parseFrom(body)).toByteArray();
@@ -98,6 +100,13 @@ final class PeerService {
     private byte[] answerSurvey(Survey survey) throws IOException {
         checkRecoveredInTerm(survey.term());
         return Ints.toByteArray(leadership.answerSurvey(survey));
+    }
+
+    private byte[] answerCall(byte[] body) throws IOException {
+        checkRecoveredInTerm(Longs.fromByteArray(body));
+        return leadership
+                .answerCall(ByteString.copyFrom(body).substring(Long.BYTES))
+                .toByteArray();
     }
 
     private byte[] startElection(long term) throws IOException {

@@ -18,6 +18,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftGroup;
@@ -155,6 +156,16 @@ final class RatisReplica implements Replica {
                 }
             });
         }
+    }
+
+    @Override
+    public void callFollower(
+            String replicaId,
+            long term,
+            ByteString request,
+            Consumer<ByteString> onReply,
+            Consumer<Exception> onError) {
+        transfer.callFollower(replicaId, term, request, onReply, onError);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.bulkhead.replication;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,10 @@ public interface Replica extends AutoCloseable {
 
     /** Asks the followers without blocking. {@code onScore} gets each ID and answer, on the listener's executor. */
     void sendSurvey(Survey survey, ObjIntConsumer<String> onScore);
+
+    /** Calls the listener of a follower in {@code term} without blocking. The callbacks run on a thread of the replica. */
+    void callFollower(
+            String replicaId, long term, ByteString request, Consumer<ByteString> onReply, Consumer<Exception> onError);
 
     /** Like {@link #stepDown}, and makes {@code replicaId} stand for election as soon as it has the whole log. */
     void transferLeadership(String replicaId);

@@ -2,6 +2,7 @@ package io.bulkhead.controller.leadership;
 
 import io.bulkhead.replication.Survey;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,12 @@ public final class HandoverPolicy {
         void sendSurvey(Survey survey, ObjIntConsumer<String> onScore);
 
         void transferLeadership(String replicaId, String reason);
+
+        /** Has a follower relay the sessions of the children other than {@code reachedChildren}. It is repeated while it applies. */
+        void startRelay(String replicaId, Set<String> reachedChildren);
+
+        /** Ends the relay, if there is one. */
+        void stopRelay();
     }
 
     private final Supplier<PeerLinks> linkSource;
@@ -126,11 +133,16 @@ public final class HandoverPolicy {
             if (reachability.getScore() < previous.getScore()) {
                 lossTick = tick;
             }
+            if (reachability.downstreamCount() > previous.downstreamCount()) {
+                followers.stopRelay();
+            }
             if (!reachability.equals(previous)) {
                 candidateId = null;
                 startSurvey();
             } else if (candidateId != null && isConfirmed()) {
-                transferLeadership(candidateId);
+                useCandidate(candidateId);
+                candidateId = null;
+                startSurvey();
             } else if (tick - survey.id() >= SURVEY_TICKS) {
                 startSurvey();
             }
@@ -177,9 +189,21 @@ public final class HandoverPolicy {
         /** Returns the least score that is half as high again as the leader's, or as it would be without a liar. */
         private int getMajorScore() {
             int score = reachability.getScore();
-            Reachability withoutLiar =
-                    new Reachability(reachability.downstreamCount() + downstream.liarCount, reachability.hasParent());
-            return Math.max(score + (score + 1) / 2, withoutLiar.getScore() + 1);
+            return Math.max(score + (score + 1) / 2, getScoreWithoutLiar() + 1);
+        }
+
+        private int getScoreWithoutLiar() {
+            return new Reachability(reachability.downstreamCount() + downstream.liarCount, reachability.hasParent())
+                    .getScore();
+        }
+
+        /** A gain that one lying child explains deposes nobody. */
+        private void useCandidate(String replicaId) {
+            if (candidateScore == getScoreWithoutLiar()) {
+                followers.startRelay(replicaId, monitor.listReachedPeers(linkSource.get()));
+            } else {
+                transferLeadership(replicaId);
+            }
         }
 
         private void transferLeadership(String replicaId) {
@@ -197,8 +221,6 @@ public final class HandoverPolicy {
                                     reachability.hasParent() ? "the parent" : "not the parent",
                                     reachability.getScore(),
                                     candidateScore));
-            candidateId = null;
-            startSurvey();
         }
     }
 }

@@ -3,6 +3,9 @@ package io.bulkhead.controller.leadership;
 import io.bulkhead.protocol.ControlLink;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Finds the leader's links that have fallen silent. While all work, it sends one ping a tick to the tier below. */
 final class LinkMonitor {
@@ -37,7 +40,18 @@ final class LinkMonitor {
                     .min(Comparator.comparingLong(link -> getState(link).receiveTick))
                     .ifPresent(link -> pingIfIdle(link, 1));
         }
-        return links.computeReachability(link -> tick < getState(link).pingDeadlineTick);
+        return links.computeReachability(this::isWorking);
+    }
+
+    Set<String> listReachedPeers(PeerLinks links) {
+        return links.downlinks().stream()
+                .filter(this::isWorking)
+                .map(ControlLink::getPeerName)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private boolean isWorking(ControlLink link) {
+        return tick < getState(link).pingDeadlineTick;
     }
 
     private void updateState(ControlLink link) {

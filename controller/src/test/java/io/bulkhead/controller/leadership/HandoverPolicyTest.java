@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ final class HandoverPolicyTest {
     private long leaderBacklogMs;
     private long term = 1;
     private int leaderIndex;
+    private boolean isRelaying;
     private int pingCount;
 
     @ParameterizedTest
@@ -163,13 +165,18 @@ final class HandoverPolicyTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 8})
-    void childThatIgnoresTheLeaderDeposesEachReplicaAtMostOnceAnHour(int childCount) {
+    void childThatIgnoresTheLeaderIsRelayedAndDeposesNobody(int childCount) {
         startGroup(Downstream.CHILDREN, childCount);
 
         isSilent = (replica, peer) -> replica == leaderIndex && peer.equals("d0");
         runFor(HOUR_MS);
 
-        assertThat(handoverTimesMs).hasSizeBetween(1, replicas.size());
+        assertThat(handoverTimesMs).isEmpty();
+        assertThat(isRelaying).isTrue();
+
+        isSilent = (replica, peer) -> false;
+        runFor(1_000);
+        assertThat(isRelaying).isFalse();
     }
 
     @Test
@@ -236,6 +243,17 @@ final class HandoverPolicyTest {
             leaderIndex = Integer.parseInt(replicaId);
             term++;
             handoverTimesMs.add(nowMs);
+        }
+
+        @Override
+        public void startRelay(String replicaId, Set<String> reachedChildren) {
+            assertThat(reachedChildren).doesNotContain("d0");
+            isRelaying = true;
+        }
+
+        @Override
+        public void stopRelay() {
+            isRelaying = false;
         }
 
         private List<Link> createLinks(String prefix, int count) {

@@ -14,6 +14,7 @@ import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -219,6 +220,17 @@ public final class Group {
                     target.host.schedule(MILLISECOND_NS, () -> onScore.accept(follower.toString(), score));
                 });
             }
+
+            /** The model's followers have no connections, so a relay just restores the leader's. */
+            @Override
+            public void startRelay(String replicaId, Set<String> reachedChildren) {
+                scheduler.trace(() -> follower + " relays a child to " + target.host);
+                partitionedLeader = null;
+                target.host.setIsolatedFrom(host -> false);
+            }
+
+            @Override
+            public void stopRelay() {}
 
             @Override
             public void transferLeadership(String replicaId, String reason) {
