@@ -83,7 +83,12 @@ final class DomainWarmUp {
             runSteps();
             parent.placeFlows();
             runSteps();
-            cutLinks();
+            BoundaryPort cutPort = inventory.getPorts(environment.getRandom().nextInt(inventory.getPortsCount()));
+            parent.planFlows(cutPort.getNumber());
+            runSteps();
+            cutLinks(cutPort);
+            parent.activatePlan();
+            runSteps();
             parent.removePaths();
             runSteps();
         }
@@ -99,12 +104,11 @@ final class DomainWarmUp {
                 .forEach(port -> switches.onPortStatus(port.getSwitchNumber(), port.getSwitchPort(), true));
     }
 
-    private void cutLinks() {
+    private void cutLinks(BoundaryPort cutPort) {
         for (int count = 0; count < LINKS_PER_CUT; count++) {
             InteriorLink link = inventory.getLinks(environment.getRandom().nextInt(inventory.getLinksCount()));
             switches.onPortStatus(link.getSwitchA(), link.getPortA(), false);
         }
-        BoundaryPort cutPort = inventory.getPorts(environment.getRandom().nextInt(inventory.getPortsCount()));
         switches.onPortStatus(cutPort.getSwitchNumber(), cutPort.getSwitchPort(), false);
         for (BoundaryPort port : inventory.getPortsList()) {
             NeighbourMessage.Builder message = NeighbourMessage.newBuilder().addFailedRoutes(parent.chooseRouteLabel());

@@ -1,5 +1,6 @@
 package io.bulkhead.node;
 
+import java.util.stream.IntStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.model.DomainInventory;
@@ -32,8 +33,8 @@ final class ParentWarmUp {
     private static final int FLOW_COUNT = 2_000;
     private static final int CUT_COUNT = 8;
     private static final int LINKS_PER_CUT = 4;
-    private static final int STEPS_PER_PHASE = 30;
-    private static final long STEP_INTERVAL_NS = 20_000_000;
+    private static final int STEPS_PER_PHASE = 60;
+    private static final long STEP_INTERVAL_NS = 50_000_000;
 
     private final WarmUpEnvironment environment = new WarmUpEnvironment();
     private final Random random;
@@ -86,7 +87,8 @@ final class ParentWarmUp {
                         GatewayMessage.newBuilder().setSubmit(submit).build());
         runSteps();
         for (int cut = 0; cut < CUT_COUNT; cut++) {
-            int[] cutLinks = random.ints(LINKS_PER_CUT, 0, linkCount).toArray();
+            IntStream links = cut % 4 == 3 ? random.ints(LINKS_PER_CUT, 0, linkCount) : children.stream().flatMapToInt(WarmUpChild::streamPlannedPorts);
+            int[] cutLinks = links.toArray();
             children.forEach(child -> child.reportCut(cutLinks, random));
             runSteps();
         }

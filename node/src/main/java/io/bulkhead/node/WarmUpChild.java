@@ -1,5 +1,14 @@
 package io.bulkhead.node;
 
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Objects;
+import io.bulkhead.protocol.PlanCommand;
+import io.bulkhead.protocol.PlanReport;
+import io.bulkhead.protocol.PlannedIngress;
+import io.bulkhead.protocol.PlannedPath;
+import io.bulkhead.protocol.Ready;
+import java.util.TreeMap;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.PeerHandler;
@@ -34,12 +43,15 @@ final class WarmUpChild implements Connection<ParentMessage> {
     /** One in this many routes, and first legs, fails inside the domain in each cut. */
     private static final int FAILURE_RATIO = 24;
 
+    private record Plan(List<Integer> failedPorts, Map<Integer, PlannedIngress> ingressesBySlot) {}
+
     private final DomainInventory inventory;
     private final InteriorRouter router;
     private final Map<Integer, WarmUpChild> destinationsByLabel;
     private final Map<Long, Leg> legs = new HashMap<>();
     private final Map<Long, IngressStatus> statuses = new HashMap<>();
     private final Queue<ParentMessage> messages = new ArrayDeque<>();
+    private final Map<Long, Plan> plans = new TreeMap<>();
     private Report.Builder report = Report.newBuilder();
 
     /** {@code destinationsByLabel} is shared by all children, and takes each probe to the end of its route. */
@@ -62,9 +74,20 @@ final class WarmUpChild implements Connection<ParentMessage> {
     @Override
     public void close(String reason) {}
 
+    /** Returns this domain's ports in the risk of the oldest plan. */
+    IntStream streamPlannedPorts() {
+        return plans.values().stream().limit(1).flatMap(plan -> plan.failedPorts.stream()).mapToInt(Integer::intValue);
+    }
+
     /** Repairs the last cut, and fails {@code cutLinks} and a sample of the routes and first legs. */
     void reportCut(int[] cutLinks, Random random) {
         addPorts(cutLinks);
+        plans.forEach((id, plan) -> {
+            long downCount = plan.failedPorts.stream().filter(port -> Ints.contains(cutLinks, port)).count();
+            if (downCount > 0) {
+                report.addPlansBuilder().setPlan(id).setState(downCount == plan.failedPorts.size() ? PlanReport.State.FAILED : PlanReport.State.DAMAGED);
+            }
+        });
         destinationsByLabel.forEach((label, destination) -> {
             if (destination.equals(this) && random.nextInt(FAILURE_RATIO) == 0) {
                 report.addFailedRoutes(label);
@@ -119,6 +142,7 @@ final class WarmUpChild implements Connection<ParentMessage> {
             }
         }
         commands.getIngressesList().forEach(this::adoptPaths);
+ commands.getPlansList().forEach(this::applyPlanCommand);
         for (Reserve reserve : commands.getReservesList()) {
             LegOffer offer = router.answerRequest(reserve.getRequest(), null, null, legs::get);
             offer.legs().forEach(leg -> legs.put(leg.getId(), leg));
@@ -130,6 +154,33 @@ final class WarmUpChild implements Connection<ParentMessage> {
         for (Probe probe : commands.getProbesList()) {
             destinationsByLabel.getOrDefault(probe.getRouteLabel(), this).report.addReceivedProbes(probe.getNonce());
         }
+    }
+
+    private void applyPlanCommand(PlanCommand command) {
+        if (command.hasRisk()) {
+            plans.put(command.getPlan(), new Plan(command.getFailedPortsList(), new HashMap<>()));
+            report.addPlansBuilder().setPlan(command.getPlan()).setState(command.getFailedPortsCount() == 0 ? PlanReport.State.NO_PART : PlanReport.State.INTACT);
+        }
+        Map<Integer, PlannedIngress> ingresses = Objects.requireNonNull(plans.get(command.getPlan())).ingressesBySlot;
+        command.getIngressesList().forEach(ingress -> ingresses.put(ingress.getSlot(), ingress));
+        if (command.hasActivate()) {
+            report.addPlansBuilder().setPlan(command.getPlan()).setReady(Ready.getDefaultInstance());
+        }
+        command.getGoSlotsList().forEach(slot -> commitEntry(Objects.requireNonNull(ingresses.get(slot))));
+        if (command.getCloses()) {
+            plans.remove(command.getPlan());
+        }
+    }
+
+    private void commitEntry(PlannedIngress planned) {
+        Ingress.Builder ingress = Ingress.newBuilder().setFlowKey(planned.getFlowKey()).setEpoch(planned.getEpoch()).setRevision(planned.getRevision());
+        if (planned.getKeepsSurvivor()) {
+            ingress.addPathsBuilder().setVersion(planned.getSurvivingVersion());
+        }
+        for (PlannedPath path : planned.getPathsList()) {
+            ingress.addPathsBuilder().setVersion(path.getVersion()).setRouteLabel(path.getRouteLabel());
+        }
+        adoptPaths(ingress.build());
     }
 
     private void adoptPaths(Ingress ingress) {

@@ -1,5 +1,6 @@
 package io.bulkhead.node;
 
+import io.bulkhead.controller.Settings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.bulkhead.controller.Environment;
@@ -19,6 +20,9 @@ import java.util.random.RandomGenerator;
 
 /** The environment of a warm-up: a manual clock, a queue of events, and a store in memory. */
 final class WarmUpEnvironment implements Environment, LeaderLog, StoreContents, Executor {
+    /** Each cut activates one plan, so a small budget suffices. */
+    private static final Settings SETTINGS = Settings.DEFAULTS.withPlans(1, Settings.DEFAULTS.minPlannedFlowCount());
+
     private final Queue<Runnable> events = new ArrayDeque<>();
     private final Int2ObjectMap<Long2ObjectMap<ByteString>> tables = new Int2ObjectOpenHashMap<>();
     private final Random random = new Random(0);
@@ -75,8 +79,13 @@ final class WarmUpEnvironment implements Environment, LeaderLog, StoreContents, 
         return random;
     }
 
+    
     @Override
-    public LeaderLog getLog() {
+    public Settings getSettings() {
+        return SETTINGS;
+    }
+
+    @Override public LeaderLog getLog() {
         return this;
     }
 

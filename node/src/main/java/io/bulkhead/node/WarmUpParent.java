@@ -1,5 +1,9 @@
 package io.bulkhead.node;
 
+import io.bulkhead.protocol.IngressStatus;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.bulkhead.protocol.PlanReport;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.model.AccessPort;
@@ -30,17 +34,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The parent of {@link DomainWarmUp}: requests random legs, and installs those that the domain offers. */
+/** The parent of {@link DomainWarmUp}: requests random legs, installs those that the domain offers, and activates plans. */
 final class WarmUpParent implements Connection<ChildMessage> {
     private static final int FLOW_COUNT = 60;
-    private static final int BANDWIDTH_KBPS = 16;
+    static final int BANDWIDTH_KBPS = 16;
     private static final int MAX_LATENCY_US = 100_000;
 
     private final DomainInventory inventory;
     private final RandomGenerator random;
     private final Long2ObjectMap<Reserve> reserves = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<HeldLeg> previousLegs = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<IngressStatus> statuses = new Long2ObjectOpenHashMap<>();
     private final List<Hop> hops = new ArrayList<>();
+    private @Nullable WarmUpPlan plan;
     private Commands.Builder outbox = Commands.newBuilder();
     private long sequence;
     private int nextLabel = DataPlane.MIN_LABEL;
@@ -84,8 +90,21 @@ final class WarmUpParent implements Connection<ChildMessage> {
         }
     }
 
+    /** Opens a plan for the failure of {@code port} and an SRLG, and requests another leg for each flow that had one. */
+    void planFlows(int port) {
+        plan = new WarmUpPlan(sequence);
+        outbox.addPlans(plan.createOpening(port, random.nextInt(1 + inventory.getSharedSrlgsCount())));
+        reserves.values().forEach(reserve -> outbox.addReserves(reserve.toBuilder().setPlan(sequence)));
+    }
+
+    void activatePlan() {
+        Objects.requireNonNull(plan).addActivation(outbox, hops);
+    }
+
     /** Fails a tenth of the routes, and removes all hops and a few flows. */
     void removePaths() {
+        outbox.addPlans(Objects.requireNonNull(plan).createCommand().setCloses(true));
+        plan = null;
         for (int label = DataPlane.MIN_LABEL; label < nextLabel; label += 9) {
             outbox.addFailedRoutes(label);
         }
@@ -131,6 +150,10 @@ final class WarmUpParent implements Connection<ChildMessage> {
     @Override
     public void send(ChildMessage message) {
         var unused = message.toByteArray();
+        message.getReport().getIngressesList().forEach(status -> statuses.put(status.getFlowKey(), status));
+        if (plan != null && message.getReport().getPlansList().stream().anyMatch(PlanReport::hasReady)) {
+            outbox.addPlans(plan.createGo());
+        }
         for (ReserveReply reply : message.getReport().getRepliesList()) {
             if (reply.getAnswer().getLegsCount() > 0) {
                 installLegs((int) reply.getFlowKey(), reply.getAnswer().getLegsList());
@@ -141,7 +164,10 @@ final class WarmUpParent implements Connection<ChildMessage> {
     private void installLegs(int flowKey, List<HeldLeg> legs) {
         previousLegs.put(flowKey, legs.get(0));
         SideRequest side = reserves.get(flowKey).getRequest().getSides(0);
-        if (Terminal.isEndpoint(side.getTerminals(0))) {
+        if (Terminal.isEndpoint(side.getTerminals(0)) && plan != null) {
+            IngressStatus status = statuses.getOrDefault(flowKey, IngressStatus.getDefaultInstance());
+            outbox.addPlans(plan.addEntry(status, legs.get(0).getId(), nextLabel++));
+        } else if (Terminal.isEndpoint(side.getTerminals(0))) {
             Ingress.Builder ingress = createIngress(flowKey, "");
             for (HeldLeg leg : legs) {
                 ingress.addPaths(IngressPath.newBuilder()
@@ -159,8 +185,7 @@ final class WarmUpParent implements Connection<ChildMessage> {
                     .setRouteLabel(nextLabel++)
                     .setEntryPort(Terminal.getNumber(side.getTerminals(0)))
                     .setLegId(legs.get(0).getId())
-                    .setRateKbps(BANDWIDTH_KBPS)
-                    .build();
+                    .setRateKbps(BANDWIDTH_KBPS).setIsDormant(plan != null).build();
             hops.add(hop);
             outbox.addHops(hop).addReleasedHolds(flowKey);
         }

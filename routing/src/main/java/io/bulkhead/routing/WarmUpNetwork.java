@@ -20,6 +20,9 @@ public final class WarmUpNetwork {
     private static final int CHORD_COUNT = 3;
     private static final int BOUNDARY_LINK_COUNT = 60;
     private static final int SRLG_COUNT = 40;
+    /** These SRLGs share a third of the boundary links, so each gets a large contingency plan. */
+    private static final int TRUNK_COUNT = 4;
+
     private static final int FIRST_IP = 0x0a000001;
 
     private WarmUpNetwork() {}
@@ -49,7 +52,8 @@ public final class WarmUpNetwork {
     }
 
     private static void addLink(Random random, List<Link> links, int from, int to) {
-        List<String> srlgs = random.nextInt(3) == 0 ? List.of("g" + random.nextInt(SRLG_COUNT)) : List.of();
+        int srlgCount = from / RING_SIZE == to / RING_SIZE ? SRLG_COUNT : TRUNK_COUNT;
+        List<String> srlgs = random.nextInt(3) == 0 ? List.of("g" + random.nextInt(srlgCount)) : List.of();
         if (from != to) {
             int latencyUs = random.nextInt(20, 300);
             long capacityKbps = 1000L * random.nextInt(2, 20);

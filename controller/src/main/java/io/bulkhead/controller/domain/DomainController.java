@@ -144,6 +144,9 @@ public final class DomainController implements Controller {
             return false;
         }
         if (isNetworkChanged) {
+            if (plans.onNetworkChanged(nowNs)) {
+                parent.sendPlanReports();
+            }
             fences.updateFences();
         }
         if (network.takeNewRepair()) {
@@ -169,7 +172,7 @@ public final class DomainController implements Controller {
             context.linkVerifier.updateLinkStates(nowNs);
             parent.markNetworkChanged(context.interior.updateRouters());
             context.neighbours.updatePortStates(nowNs);
-            plans.onNetworkChanged(nowNs);
+            
             routingQueue.retryRefusedFlows();
         }
         return true;
@@ -220,7 +223,8 @@ public final class DomainController implements Controller {
             collector.accept("bulkhead_domain_rejected_offers_total{reason=\"" + label + "\"}", (double)
                     updater.getRejectedCount(reason));
         }
-        collector.accept("bulkhead_domain_local_searches_total", (double) localRouter.getSearchCount());
+        collector.accept("bulkhead_domain_planned_commits_total", (double) plans.getCommitCount());
+collector.accept("bulkhead_domain_local_searches_total", (double) localRouter.getSearchCount());
         collector.accept("bulkhead_domain_failed_routes_total", (double) context.routes.getFailureCount());
         collector.accept("bulkhead_domain_switchovers_total", (double) failures.getSwitchoverCount());
         collector.accept(

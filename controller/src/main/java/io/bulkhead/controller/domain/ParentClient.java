@@ -103,6 +103,16 @@ final class ParentClient implements Uplink.Child {
         return session != null && session.isWritable() && processor.processCommands(session, nowNs);
     }
 
+    /** Reports the plans alone, so that the parent admits one while this domain handles the failure. */
+    void sendPlanReports() {
+        ParentSession session = uplink.findOpenSession();
+        if (session != null && session.isWritable()) {
+            Report.Builder report = Report.newBuilder();
+            plans.addReports(report, false);
+            session.sendEarlyReport(report);
+        }
+    }
+
     /** {@code hasMoreCommands} says that the next step follows at once, with more to report. */
     void sendReport(long nowNs, boolean hasMoreCommands) {
         if (!isNetworkChanged || !isSessionOpen()) {

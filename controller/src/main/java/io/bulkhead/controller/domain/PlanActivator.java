@@ -47,6 +47,8 @@ final class PlanActivator {
     /** The open batch would delete a record that is appended now. */
     private boolean isDeletingRecord;
 
+ private long commitCount;
+
     PlanActivator(
             DomainContext context, HopTable hops, IngressTable flows, PathResources resources, IngressUpdater updater) {
         this.context = context;
@@ -229,8 +231,7 @@ final class PlanActivator {
         if (!flow.isRemoved && flow.receivedEpoch < update.ingress().getEpoch()) {
             flow.receivedEpoch = update.ingress().getEpoch();
             flow.epoch = flow.receivedEpoch;
-            if (!paths.isEmpty()) {
-                flows.commitAheadOfLog(
+            if (!paths.isEmpty()) { commitCount++; flows.commitAheadOfLog(
                         flow, List.copyOf(paths), update.ingress().getRevision());
             }
         }
@@ -260,4 +261,6 @@ final class PlanActivator {
             context.pipeline.beforeSubmit(() -> isDeletingRecord = false);
         }
     }
+
+long getCommitCount() { return commitCount; }
 }

@@ -135,9 +135,11 @@ final class PlanTable {
         }
     }
 
-    void onNetworkChanged(long nowNs) {
+    /** Returns whether the change has damaged a plan whose activation is expected. */
+    boolean onNetworkChanged(long nowNs) {
         isNetworkChanged = true;
         reviewedNs = nowNs;
+        boolean isDamaged = false;
         for (PlanPart plan : plans.values()) {
             if (!plan.onNetworkChanged()) {
                 continue;
@@ -147,7 +149,9 @@ final class PlanTable {
                 nextTimeoutStartNs = nowNs + MIN_TIMEOUT_INTERVAL_NS;
                 expectActivation(plan, nowNs);
             }
+            isDamaged = true;
         }
+        return isDamaged && isActivationExpected(nowNs);
     }
 
     private void expectActivation(PlanPart plan, long nowNs) {
@@ -204,4 +208,6 @@ final class PlanTable {
             plan.drainReport(report);
         }
     }
+
+long getCommitCount() { return activator.getCommitCount(); }
 }

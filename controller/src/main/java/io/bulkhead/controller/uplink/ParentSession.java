@@ -98,8 +98,13 @@ public final class ParentSession {
         reportedSequence = appliedSequence;
         reportedAtNs = nowNs;
         isAcknowledgementAwaited = false;
+        sendEarlyReport(report);
+    }
+
+    /** Sends a report that overtakes other events, and therefore acknowledges no further Commands. */
+    public void sendEarlyReport(Report.Builder report) {
         connection.send(ChildMessage.newBuilder()
-                .setReport(report.setAppliedSequence(appliedSequence).setReceivedSequence(receivedSequence))
+                .setReport(report.setAppliedSequence(reportedSequence).setReceivedSequence(receivedSequence))
                 .build());
     }
 
