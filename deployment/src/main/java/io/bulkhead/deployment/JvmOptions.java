@@ -20,6 +20,9 @@ public enum JvmOptions {
             "-XX:+AlwaysPreTouch",
             "-XX:+UseG1GC",
             "-XX:ParallelGCThreads=16",
+            // An activation's methods run once for each cut, so the warm-up would not reach the usual thresholds.
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=CompileThresholdScaling,io.bulkhead.controller.parent.contingency.*::*,0.02",
             "-XX:MaxTenuringThreshold=1",
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0"),

@@ -1,6 +1,5 @@
 package io.bulkhead.node;
 
-import java.util.stream.IntStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.model.DomainInventory;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
@@ -87,7 +87,9 @@ final class ParentWarmUp {
                         GatewayMessage.newBuilder().setSubmit(submit).build());
         runSteps();
         for (int cut = 0; cut < CUT_COUNT; cut++) {
-            IntStream links = cut % 4 == 3 ? random.ints(LINKS_PER_CUT, 0, linkCount) : children.stream().flatMapToInt(WarmUpChild::streamPlannedPorts);
+            IntStream links = cut % 4 == 3
+                    ? random.ints(LINKS_PER_CUT, 0, linkCount)
+                    : children.stream().flatMapToInt(WarmUpChild::streamPlannedPorts);
             int[] cutLinks = links.toArray();
             children.forEach(child -> child.reportCut(cutLinks, random));
             runSteps();

@@ -1,14 +1,5 @@
 package io.bulkhead.node;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Objects;
-import io.bulkhead.protocol.PlanCommand;
-import io.bulkhead.protocol.PlanReport;
-import io.bulkhead.protocol.PlannedIngress;
-import io.bulkhead.protocol.PlannedPath;
-import io.bulkhead.protocol.Ready;
-import java.util.TreeMap;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.PeerHandler;
@@ -22,7 +13,12 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressPath;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.PlanCommand;
+import io.bulkhead.protocol.PlanReport;
+import io.bulkhead.protocol.PlannedIngress;
+import io.bulkhead.protocol.PlannedPath;
 import io.bulkhead.protocol.Probe;
+import io.bulkhead.protocol.Ready;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.routing.InteriorGraph;
@@ -31,9 +27,13 @@ import io.bulkhead.routing.Leg;
 import io.bulkhead.routing.LegOffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** A domain of {@link ParentWarmUp}: it searches for real legs, and confirms every change at once. */
 final class WarmUpChild implements Connection<ParentMessage> {
@@ -76,16 +76,26 @@ final class WarmUpChild implements Connection<ParentMessage> {
 
     /** Returns this domain's ports in the risk of the oldest plan. */
     IntStream streamPlannedPorts() {
-        return plans.values().stream().limit(1).flatMap(plan -> plan.failedPorts.stream()).mapToInt(Integer::intValue);
+        return plans.values().stream()
+                .limit(1)
+                .flatMap(plan -> plan.failedPorts.stream())
+                .mapToInt(Integer::intValue);
     }
 
     /** Repairs the last cut, and fails {@code cutLinks} and a sample of the routes and first legs. */
     void reportCut(int[] cutLinks, Random random) {
         addPorts(cutLinks);
         plans.forEach((id, plan) -> {
-            long downCount = plan.failedPorts.stream().filter(port -> Ints.contains(cutLinks, port)).count();
+            long downCount = plan.failedPorts.stream()
+                    .filter(port -> Ints.contains(cutLinks, port))
+                    .count();
             if (downCount > 0) {
-                report.addPlansBuilder().setPlan(id).setState(downCount == plan.failedPorts.size() ? PlanReport.State.FAILED : PlanReport.State.DAMAGED);
+                report.addPlansBuilder()
+                        .setPlan(id)
+                        .setState(
+                                downCount == plan.failedPorts.size()
+                                        ? PlanReport.State.FAILED
+                                        : PlanReport.State.DAMAGED);
             }
         });
         destinationsByLabel.forEach((label, destination) -> {
@@ -142,7 +152,7 @@ final class WarmUpChild implements Connection<ParentMessage> {
             }
         }
         commands.getIngressesList().forEach(this::adoptPaths);
- commands.getPlansList().forEach(this::applyPlanCommand);
+        commands.getPlansList().forEach(this::applyPlanCommand);
         for (Reserve reserve : commands.getReservesList()) {
             LegOffer offer = router.answerRequest(reserve.getRequest(), null, null, legs::get);
             offer.legs().forEach(leg -> legs.put(leg.getId(), leg));
@@ -159,7 +169,9 @@ final class WarmUpChild implements Connection<ParentMessage> {
     private void applyPlanCommand(PlanCommand command) {
         if (command.hasRisk()) {
             plans.put(command.getPlan(), new Plan(command.getFailedPortsList(), new HashMap<>()));
-            report.addPlansBuilder().setPlan(command.getPlan()).setState(command.getFailedPortsCount() == 0 ? PlanReport.State.NO_PART : PlanReport.State.INTACT);
+            report.addPlansBuilder()
+                    .setPlan(command.getPlan())
+                    .setState(command.getFailedPortsCount() == 0 ? PlanReport.State.NO_PART : PlanReport.State.INTACT);
         }
         Map<Integer, PlannedIngress> ingresses = Objects.requireNonNull(plans.get(command.getPlan())).ingressesBySlot;
         command.getIngressesList().forEach(ingress -> ingresses.put(ingress.getSlot(), ingress));
@@ -173,7 +185,10 @@ final class WarmUpChild implements Connection<ParentMessage> {
     }
 
     private void commitEntry(PlannedIngress planned) {
-        Ingress.Builder ingress = Ingress.newBuilder().setFlowKey(planned.getFlowKey()).setEpoch(planned.getEpoch()).setRevision(planned.getRevision());
+        Ingress.Builder ingress = Ingress.newBuilder()
+                .setFlowKey(planned.getFlowKey())
+                .setEpoch(planned.getEpoch())
+                .setRevision(planned.getRevision());
         if (planned.getKeepsSurvivor()) {
             ingress.addPathsBuilder().setVersion(planned.getSurvivingVersion());
         }

@@ -1,9 +1,9 @@
 package io.bulkhead.node;
 
-import io.bulkhead.controller.Settings;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.Settings;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
@@ -79,13 +79,13 @@ final class WarmUpEnvironment implements Environment, LeaderLog, StoreContents, 
         return random;
     }
 
-    
     @Override
     public Settings getSettings() {
         return SETTINGS;
     }
 
-    @Override public LeaderLog getLog() {
+    @Override
+    public LeaderLog getLog() {
         return this;
     }
 

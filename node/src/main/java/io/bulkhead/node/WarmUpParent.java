@@ -1,9 +1,5 @@
 package io.bulkhead.node;
 
-import io.bulkhead.protocol.IngressStatus;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.bulkhead.protocol.PlanReport;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.model.AccessPort;
@@ -19,9 +15,11 @@ import io.bulkhead.protocol.HeldLeg;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressPath;
+import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Probe;
 import io.bulkhead.protocol.Reserve;
 import io.bulkhead.protocol.ReserveReply;
@@ -32,7 +30,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The parent of {@link DomainWarmUp}: requests random legs, installs those that the domain offers, and activates plans. */
 final class WarmUpParent implements Connection<ChildMessage> {
@@ -94,7 +94,8 @@ final class WarmUpParent implements Connection<ChildMessage> {
     void planFlows(int port) {
         plan = new WarmUpPlan(sequence);
         outbox.addPlans(plan.createOpening(port, random.nextInt(1 + inventory.getSharedSrlgsCount())));
-        reserves.values().forEach(reserve -> outbox.addReserves(reserve.toBuilder().setPlan(sequence)));
+        reserves.values()
+                .forEach(reserve -> outbox.addReserves(reserve.toBuilder().setPlan(sequence)));
     }
 
     void activatePlan() {
@@ -185,7 +186,9 @@ final class WarmUpParent implements Connection<ChildMessage> {
                     .setRouteLabel(nextLabel++)
                     .setEntryPort(Terminal.getNumber(side.getTerminals(0)))
                     .setLegId(legs.get(0).getId())
-                    .setRateKbps(BANDWIDTH_KBPS).setIsDormant(plan != null).build();
+                    .setRateKbps(BANDWIDTH_KBPS)
+                    .setIsDormant(plan != null)
+                    .build();
             hops.add(hop);
             outbox.addHops(hop).addReleasedHolds(flowKey);
         }

@@ -4,12 +4,12 @@ import io.bulkhead.protocol.Activate;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.IngressStatus;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.PlannedPath;
 import io.bulkhead.protocol.Risk;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 
 /** The commands of one contingency plan of {@link WarmUpParent}. Each entry replaces its flow's active path. */
@@ -36,7 +36,10 @@ final class WarmUpPlan {
                 .setFlowKey(status.getFlowKey())
                 .setEpoch(status.getEpoch() + 1)
                 .setRevision(status.getRevision())
-                .addPaths(PlannedPath.newBuilder().setVersion(label).setFirstLegId(legId).setRouteLabel(label));
+                .addPaths(PlannedPath.newBuilder()
+                        .setVersion(label)
+                        .setFirstLegId(legId)
+                        .setRouteLabel(label));
         slots.add(slots.size());
         if (status.getPathsCount() > 0) {
             failedLabels.add(status.getPaths(0).getRouteLabel());

@@ -17,7 +17,13 @@ final class DomainWarmUpTest {
     void exercisesFailuresAndRepairs() throws IOException {
         Map<String, Double> metrics = DomainWarmUp.run(readInventory());
 
-        assertThat(List.of("adopted_updates", "planned_commits", "failed_routes", "switchovers", "local_searches", "rejected_reserves"))
+        assertThat(List.of(
+                        "adopted_updates",
+                        "planned_commits",
+                        "failed_routes",
+                        "switchovers",
+                        "local_searches",
+                        "rejected_reserves"))
                 .allSatisfy(name -> assertThat(metrics.get("bulkhead_domain_" + name + "_total"))
                         .as(name)
                         .isPositive());

@@ -13,7 +13,7 @@ final class ParentWarmUpTest {
         assertThat(metrics.get("bulkhead_failed_routes_total")).isGreaterThan(1_000);
         assertThat(metrics.get("bulkhead_flows_installed")).isGreaterThan(1_000);
         assertThat(metrics.get("bulkhead_plan_commits_total")).isGreaterThan(1_000);
- assertThat(metrics.get("bulkhead_flows_refused")).isPositive();
+        assertThat(metrics.get("bulkhead_flows_refused")).isPositive();
         assertThat(metrics.get("bulkhead_domains_quarantined")).isZero();
     }
 }

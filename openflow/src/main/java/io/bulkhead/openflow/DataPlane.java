@@ -97,6 +97,11 @@ public interface DataPlane {
      */
     void putHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start);
 
+    /** As {@link #putHop}, but may leave the deletion of the hop's dormant entry to the next call for that hop. */
+    default void activateHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+        putHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+    }
+
     void removeHop(int boundaryPort, int routeLabel);
 
     /** Counts a route's packets that leave by a boundary port, without affecting them. */

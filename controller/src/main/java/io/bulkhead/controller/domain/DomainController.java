@@ -172,7 +172,7 @@ public final class DomainController implements Controller {
             context.linkVerifier.updateLinkStates(nowNs);
             parent.markNetworkChanged(context.interior.updateRouters());
             context.neighbours.updatePortStates(nowNs);
-            
+
             routingQueue.retryRefusedFlows();
         }
         return true;
@@ -224,7 +224,7 @@ public final class DomainController implements Controller {
                     updater.getRejectedCount(reason));
         }
         collector.accept("bulkhead_domain_planned_commits_total", (double) plans.getCommitCount());
-collector.accept("bulkhead_domain_local_searches_total", (double) localRouter.getSearchCount());
+        collector.accept("bulkhead_domain_local_searches_total", (double) localRouter.getSearchCount());
         collector.accept("bulkhead_domain_failed_routes_total", (double) context.routes.getFailureCount());
         collector.accept("bulkhead_domain_switchovers_total", (double) failures.getSwitchoverCount());
         collector.accept(

@@ -24,6 +24,7 @@ final class HopActivation {
     private final Interior interior;
     private final UpdatePipeline pipeline;
     private final HopTable hops;
+    private final LegTable legs;
     private final CapacityLedger ledger;
     private final IntSet fullPorts;
     private final Collection<FlowPath> withdrawnPaths;
@@ -48,6 +49,7 @@ final class HopActivation {
         this.hops = hops;
         interior = context.interior;
         pipeline = context.pipeline;
+        legs = context.legs;
         ledger = interior.router.getLedger();
         fullPorts = new IntOpenHashSet(activate.getFullPortsList());
         pendingKbps = new long[2 * interior.graph.getLinkCount()];
@@ -119,7 +121,7 @@ final class HopActivation {
         }
         return !blockedPorts.contains(leg.getExitPort())
                 && pipeline.isConfirmed(installed.loggedBatch)
-                && !installed.hasRejectedSegment()
+                && !legs.hasRejectedSegment(installed)
                 && interior.router.isUsable(leg)
                 && (!leg.hasExitPort() || interior.network.isPortUsable(leg.getExitPort()));
     }

@@ -158,7 +158,7 @@ final class HopTable {
         StoredHopRates.Builder record = StoredHopRates.newBuilder();
         for (InstalledHop installed : dirtyHops) {
             if (installed.isProgrammed) {
-                programHop(installed);
+                programHop(installed, true);
                 record.addKeys(getKey(installed.hop)).addRatesKbps(installed.hop.getRateKbps());
             }
         }
@@ -239,7 +239,7 @@ final class HopTable {
         InstalledHop installed = addHop(hop, installedLeg);
         detectOverbooking(installed);
         markDirty(installed);
-        if (installedLeg.hasRejectedSegment()) {
+        if (legs.hasRejectedSegment(installedLeg)) {
             routes.failRoute(hop.getRouteLabel(), nowNs);
         }
     }
@@ -370,6 +370,11 @@ final class HopTable {
     }
 
     private void programHop(InstalledHop installed) {
+        programHop(installed, false);
+    }
+
+    /** A hop that {@code isActivation} must be dirty, so that its batch completes the change. */
+    private void programHop(InstalledHop installed, boolean isActivation) {
         Hop hop = installed.hop;
         if (hop.getRateKbps() == 0) {
             if (installed.isProgrammed) {
@@ -383,12 +388,12 @@ final class HopTable {
         int queueClass = hop.getIsOverbooked() || overbookedHops.contains(installed)
                 ? QueueClasses.OVERBOOKED
                 : hop.getQueueClass();
-        dataPlane.putHop(
-                hop.getEntryPort(),
-                hop.getRouteLabel(),
-                queueClass,
-                hop.getIsDormant() ? DataPlane.DORMANT_RATE : hop.getRateKbps(),
-                start);
+        long rateKbps = hop.getIsDormant() ? DataPlane.DORMANT_RATE : hop.getRateKbps();
+        if (isActivation && !hop.getIsDormant()) {
+            dataPlane.activateHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, rateKbps, start);
+        } else {
+            dataPlane.putHop(hop.getEntryPort(), hop.getRouteLabel(), queueClass, rateKbps, start);
+        }
     }
 
     private void removeHop(InstalledHop installed) {

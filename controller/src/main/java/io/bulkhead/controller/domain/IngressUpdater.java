@@ -272,7 +272,7 @@ final class IngressUpdater {
 
     boolean canAdopt(IngressFlow flow, FlowPath path) {
         return !path.isRouteFailed()
-                && !path.installedLeg.hasRejectedSegment()
+                && !context.legs.hasRejectedSegment(path.installedLeg)
                 && interior.isUsable(path.getLeg())
                 && !interior.conflictsWithStalePaths(path.getLeg(), flow.getReservations());
     }

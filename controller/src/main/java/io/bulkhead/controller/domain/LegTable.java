@@ -53,15 +53,6 @@ final class LegTable {
             this.leg = leg;
             this.segments = segments;
         }
-
-        boolean hasRejectedSegment() {
-            for (Segment segment : segments) {
-                if (segment.isRejected) {
-                    return true;
-                }
-            }
-            return false;
-        }
     }
 
     private static final class Segment {
@@ -356,9 +347,13 @@ final class LegTable {
     /** Checks each leg once, however many paths and hops use it. */
     void markBrokenLegs() {
         for (InstalledLeg installed : legs.values()) {
-            installed.isBroken = interior.isBroken(installed.leg)
-                    || (!rejectingSwitches.isEmpty() && installed.hasRejectedSegment());
+            installed.isBroken = interior.isBroken(installed.leg) || hasRejectedSegment(installed);
         }
+    }
+
+    boolean hasRejectedSegment(InstalledLeg installed) {
+        return !rejectingSwitches.isEmpty()
+                && Arrays.stream(installed.segments).anyMatch(segment -> segment.isRejected);
     }
 
     /** Drops a reference. The caller has made sure that the entry which held it sends no more packets. */

@@ -47,7 +47,7 @@ final class PlanActivator {
     /** The open batch would delete a record that is appended now. */
     private boolean isDeletingRecord;
 
- private long commitCount;
+    private long commitCount;
 
     PlanActivator(
             DomainContext context, HopTable hops, IngressTable flows, PathResources resources, IngressUpdater updater) {
@@ -231,7 +231,9 @@ final class PlanActivator {
         if (!flow.isRemoved && flow.receivedEpoch < update.ingress().getEpoch()) {
             flow.receivedEpoch = update.ingress().getEpoch();
             flow.epoch = flow.receivedEpoch;
-            if (!paths.isEmpty()) { commitCount++; flows.commitAheadOfLog(
+            if (!paths.isEmpty()) {
+                commitCount++;
+                flows.commitAheadOfLog(
                         flow, List.copyOf(paths), update.ingress().getRevision());
             }
         }
@@ -262,5 +264,7 @@ final class PlanActivator {
         }
     }
 
-long getCommitCount() { return commitCount; }
+    long getCommitCount() {
+        return commitCount;
+    }
 }

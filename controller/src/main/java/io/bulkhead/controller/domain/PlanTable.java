@@ -209,5 +209,7 @@ final class PlanTable {
         }
     }
 
-long getCommitCount() { return activator.getCommitCount(); }
+    long getCommitCount() {
+        return activator.getCommitCount();
+    }
 }

@@ -103,8 +103,13 @@ public final class DesiredTables {
                             new HopId(boundaryPort, routeLabel),
                             pipeline.compileDormantHop(boundaryPort, routeLabel, start),
                             null));
-            return;
+        } else {
+            activateHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
         }
+    }
+
+    /** The entry overrides a dormant one. */
+    public void activateHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
         rules.stage(
                 getLabelKey(HOP_KEYS, boundaryPort, routeLabel),
                 new Rule(

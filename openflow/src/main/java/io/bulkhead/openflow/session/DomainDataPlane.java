@@ -126,6 +126,11 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
+    public void activateHop(int boundaryPort, int routeLabel, int queueClass, long rateKbps, LegStart start) {
+        editBoundaryTables(boundaryPort).activateHop(boundaryPort, routeLabel, queueClass, rateKbps, start);
+    }
+
+    @Override
     public void removeHop(int boundaryPort, int routeLabel) {
         editBoundaryTables(boundaryPort).removeHop(boundaryPort, routeLabel);
     }
@@ -233,8 +238,11 @@ final class DomainDataPlane implements DataPlane {
     }
 
     private void commitChanges(Flush flush) {
-        changedSwitches.forEach(
-                switchNumber -> audits.recordChanges(switches.get(switchNumber).commitChanges(flush)));
+        changedSwitches.forEach(switchNumber -> {
+            audits.recordChanges(switches.get(switchNumber).commitChanges(flush));
+            // One switch applies its changes while those of the next are encoded.
+            driver.flushOutput();
+        });
         driver.flushOutput();
         changedSwitches.clear();
         flush.release();
