@@ -49,7 +49,10 @@ final class PlanSet implements RouteTable.Listener {
     /** The other plans are paced, since a failure that finds the parent saturated waits in its queue. */
     private static final int PACED_ATTEMPTS_PER_SECOND = 2_000;
 
-    private static final int PACED_ATTEMPTS_PER_STEP = 128;
+    private static final int PACED_ATTEMPTS_PER_STEP = 200;
+
+    /** A message costs far more than a request in it, so only the first plan is built without this pause between steps. */
+    private static final long STEP_INTERVAL_NS = 100 * Timing.MS;
 
     final RiskRanking ranking;
 
@@ -68,6 +71,10 @@ final class PlanSet implements RouteTable.Listener {
     private final long[] nextAttachmentsNs;
 
     private long selectedNs;
+    private long nextStepNs;
+
+    /** The ID of the last first plan whose negotiations had all ended at some time. */
+    private long builtPlanId;
 
     /** Each change of a flow adds to a backlog that drains in real time. */
     private long busyUntilNs;
@@ -79,6 +86,7 @@ final class PlanSet implements RouteTable.Listener {
 
         selectedNs = parent.getTimeNs();
         busyUntilNs = selectedNs;
+        nextStepNs = selectedNs;
         nextAttachmentsNs = new long[parent.topology().getDomainCount()];
         Arrays.fill(nextAttachmentsNs, selectedNs);
         parent.routes().addListener(this);
@@ -129,17 +137,35 @@ final class PlanSet implements RouteTable.Listener {
 
     /** {@link #invalidateEntries} must have run at the start of the step, when the changed flows were logged. */
     void advancePlans(long nowNs) {
+        if (nowNs >= nextStepNs || isBuildingFirstPlan()) {
+            nextStepNs = nowNs + STEP_INTERVAL_NS;
+            runStep(nowNs);
+        }
+        builders.values().forEach(builder -> builder.plan.overlay.sendCommands());
+    }
+
+    private boolean isBuildingFirstPlan() {
+        if (builders.isEmpty()) {
+            return false;
+        }
+        PlanBuilder first = builders.get(builders.firstLongKey());
+        if (first.hasStartedAll() && first.getAttemptCount() == 0) {
+            builtPlanId = first.plan.id;
+        }
+        return builtPlanId != first.plan.id;
+    }
+
+    private void runStep(long nowNs) {
         if (busyUntilNs < nowNs + MIN_BACKLOG_NS && parent.deadlines().getMedianLagNs() < MAX_LAG_NS) {
             attachDomains(nowNs);
             if (removeStaleEntries()) {
                 selectRisks(nowNs);
                 startAttempts(nowNs);
+            } else {
+                nextStepNs = nowNs;
             }
         }
-        for (PlanBuilder builder : builders.values()) {
-            builder.advanceAttempts(nowNs);
-            builder.plan.overlay.sendCommands();
-        }
+        builders.values().forEach(builder -> builder.advanceAttempts(nowNs));
     }
 
     private void attachDomains(long nowNs) {
