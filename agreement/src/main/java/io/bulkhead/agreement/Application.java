@@ -36,6 +36,11 @@ public interface Application {
     /** Returns whether the leader should propose a batch although no input is waiting. */
     boolean hasWork();
 
+    /** Returns whether latency matters more than CPU time, so that the leader should not pace its batches. */
+    default boolean isUrgent() {
+        return false;
+    }
+
     /** Returns the leader's own part of the next batch, which is lost if the view ends before the batch commits. It has at most {@link #MAX_LEADER_DATA_BYTES}. */
     ByteString takeLeaderData();
 }

@@ -2,8 +2,6 @@ package io.bulkhead.agreement;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.bulkhead.agreement.wire.Batch;
-
 /**
  * Limits the rate of batches, each of which costs every replica signatures, messages and a step of its application,
  * whatever its size. A short burst goes out at once. The sustained interval follows the time that the votes take, so
@@ -13,16 +11,9 @@ final class BatchPacer {
     private static final long MIN_INTERVAL_NS = MILLISECONDS.toNanos(4);
     private static final long MAX_INTERVAL_NS = MILLISECONDS.toNanos(25);
     private static final int BURST_COUNT = 4;
-    private static final int VOTE_DELAY_FACTOR = 3;
+    private static final int VOTE_DELAY_FACTOR = 2;
     private static final int SMOOTHING_DIVISOR = 8;
 
-    /** This much leader data means that many updates wait for every batch, so latency matters more than CPU. */
-    private static final int STORM_LEADER_DATA_BYTES = 1 << 10;
-
-    private static final long STORM_DURATION_NS = MILLISECONDS.toNanos(1_500);
-    private static final int STORM_RATE_FACTOR = 4;
-
-    private long stormEndNs;
     private long intervalNs = MIN_INTERVAL_NS;
     private long paidUntilNs;
 
@@ -31,11 +22,11 @@ final class BatchPacer {
         return paidUntilNs - (BURST_COUNT - 1) * intervalNs;
     }
 
-    void recordBatch(Batch batch, long nowNs) {
-        if (batch.getLeaderData().size() >= STORM_LEADER_DATA_BYTES) {
-            stormEndNs = nowNs + STORM_DURATION_NS;
+    /** A batch that was exempt from the limit delays no later one. */
+    void recordBatch(long nowNs) {
+        if (nowNs >= getAllowedNs()) {
+            paidUntilNs = Math.max(paidUntilNs, nowNs) + intervalNs;
         }
-        paidUntilNs = Math.max(paidUntilNs, nowNs) + (nowNs < stormEndNs ? intervalNs / STORM_RATE_FACTOR : intervalNs);
     }
 
     void recordVoteDelay(long delayNs) {

@@ -14,7 +14,7 @@ record Entry(StoreEntry content, ByteString digest) {
     }
 
     static ByteString computeRecordsDigest(ByteString records) {
-        return new Digest("bulkhead records", records.size()).add(records).finish();
+        return new Digest("bulkhead records").add(records).finish();
     }
 
     static Entry of(StoreEntry content, ByteString recordsDigest) {

@@ -70,6 +70,10 @@ final class Execution {
         return appender != null && application.isOverloaded();
     }
 
+    boolean isUrgent() {
+        return isLeader && application.isUrgent();
+    }
+
     boolean hasWork() {
         return isLeader && application.hasWork();
     }

@@ -23,7 +23,7 @@ public final class HashedInput {
 
     /** Returns what the origin signs. */
     public static ByteString computeDigest(SignedInputOrBuilder input) {
-        return new Digest("bulkhead input", input.getBody().size())
+        return new Digest("bulkhead input")
                 .add(input.getOriginBytes())
                 .add(input.getGeneration())
                 .add(input.getSession())

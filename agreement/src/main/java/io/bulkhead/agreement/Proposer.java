@@ -86,7 +86,7 @@ final class Proposer {
         }
         proposal = completeProposal(next);
         proposedNs = nowNs;
-        pacer.recordBatch(proposal.getBatch(), nowNs);
+        pacer.recordBatch(nowNs);
         isAwaitingVotes = true;
         if (proposal.getBatch().getInputDigestsCount() > 0
                 || !proposal.getBatch().getLeaderData().isEmpty()) {
@@ -97,7 +97,7 @@ final class Proposer {
     }
 
     private boolean isBatchDue(long nowNs) {
-        if (nowNs < pacer.getAllowedNs()) {
+        if (nowNs < pacer.getAllowedNs() && !execution.isUrgent()) {
             nextStepNs = pacer.getAllowedNs();
             return false;
         }

@@ -26,9 +26,7 @@ public final class Statements {
     }
 
     static ByteString computeDigest(Batch batch) {
-        return new Digest("bulkhead batch", batch.getSerializedSize())
-                .add(batch.toByteString())
-                .finish();
+        return new Digest("bulkhead batch").add(batch.toByteString()).finish();
     }
 
     static Statement createEndorsement(Entry entry) {

@@ -17,6 +17,11 @@ public interface Controller {
      */
     boolean step();
 
+    /** Returns whether flows are being rerouted, so that the delay of inputs matters more than their cost. */
+    default boolean isUrgent() {
+        return false;
+    }
+
     /** Reports each metric by its Prometheus name. Names that end in {@code _total} are counters. */
     void collectMetrics(ObjDoubleConsumer<String> collector);
 }

@@ -73,8 +73,9 @@ public enum JvmOptions {
 
     private static final List<String> COMMON = List.of(
             "-XX:+ExitOnOutOfMemoryError",
-            // The counters are a memory-mapped file, whose writeback can stall a safepoint.
-            "-XX:+PerfDisableSharedMem",
+            // The counters are a memory-mapped file, whose writeback can stall a safepoint, and a thread samples them
+            // every 50 ms.
+            "-XX:-UsePerfData",
             // Page faults and TLB misses are costly in virtual machines.
             "-XX:+UseTransparentHugePages",
             // Above what the classes need, or loading them causes a full collection.

@@ -61,6 +61,11 @@ final class ParentMachine implements StateMachine, PeerHandler<AdminRequest, Adm
     }
 
     @Override
+    public boolean isUrgent() {
+        return controller.isUrgent();
+    }
+
+    @Override
     public boolean step() {
         return !isStopped && controller.step();
     }

@@ -22,22 +22,16 @@ final class Execution implements Generation, LeaderLog {
     /** With more tasks than this, the leader's workers may be the cause of a delay. */
     private static final int MAX_UNQUEUED_TASK_COUNT = 4;
 
-    /**
-     * The effects of a batch, which must wait until {@code requiredCount} appends are committed.
-     *
-     * @param endReason why the generation ends after this batch, if it does
-     */
-    record Result(
-            List<PendingOutput> outputs,
-            long requiredCount,
-            boolean hasWork,
-            @Nullable String endReason) {}
+    /** Outputs that must wait until {@code requiredCount} appends are committed. */
+    record Outputs(List<PendingOutput> outputs, long requiredCount) {}
+
+    final CommitQueue commits = new CommitQueue();
 
     private final long generation;
     private final Ordering ordering;
     private final RandomGenerator random;
     private final StoreMirror store;
-    private final CommitQueue commits = new CommitQueue();
+
     private final TaskTable tasks;
     private final GroupAlarms alarms;
     private final CrawlDetector searchDelays;
@@ -63,7 +57,8 @@ final class Execution implements Generation, LeaderLog {
                 machine, context.factory(), alarms, context.executors().helpers());
     }
 
-    Result executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep) {
+    /** Returns whether the controller has more work. */
+    boolean executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep, Consumer<Outputs> onOutputs) {
         timeNs = batch.timeNs();
         wallTimeMs = batch.wallTimeMs();
         batch.depositions().forEach(deposition -> alarms.addDeposition(deposition, timeNs));
@@ -73,8 +68,28 @@ final class Execution implements Generation, LeaderLog {
         searchDelays.recordBatch(batch);
         completeTasks(dueTasks);
         boolean hasWork = !hasStep || machine.step();
-        hasWork |= commits.runCallbacks(data.getCommittedCount(), timeNs);
-        return new Result(sessions.finishBatch(timeNs), commits.getAssumedCount(), hasWork, endReason);
+        onOutputs.accept(takeOutputs());
+        if (commits.runCallbacks(data.getCommittedCount(), timeNs)) {
+            // A second step sends what the callbacks have queued, which saves a batch.
+            hasWork |= hasStep && machine.step();
+            hasWork |= commits.runCallbacks(data.getCommittedCount(), timeNs);
+            onOutputs.accept(takeOutputs());
+        }
+        return hasWork;
+    }
+
+    private Outputs takeOutputs() {
+        return new Outputs(sessions.finishBatch(timeNs), commits.getAssumedCount());
+    }
+
+    /** Returns why the generation ends after the last batch, if it does. */
+    @Nullable
+    String getEndReason() {
+        return endReason;
+    }
+
+    boolean isUrgent() {
+        return machine.isUrgent();
     }
 
     void recordLag(long lagNs) {
@@ -130,7 +145,7 @@ final class Execution implements Generation, LeaderLog {
 
     @Override
     public void append(List<Write> writes, Runnable onCommit) {
-        commits.addWaiter(!writes.isEmpty(), timeNs, onCommit);
+        commits.addWaiter(writes.size(), timeNs, onCommit);
         if (!writes.isEmpty()) {
             store.append(writes);
             ordering.append(generation, writes);

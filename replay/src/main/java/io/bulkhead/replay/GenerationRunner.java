@@ -51,8 +51,10 @@ final class GenerationRunner {
     private final AtomicLong backlogBytes = new AtomicLong();
     private volatile boolean hasEnded;
     private volatile boolean hasControllerWork;
+    private volatile boolean awaitsCommit;
+    private volatile boolean isUrgent;
     private volatile long lastBatchTimeNs;
-    private long lastStepTimeNs;
+    private volatile long lastStepTimeNs;
 
     /** Belongs to the controller's thread. */
     private @Nullable Execution execution;
@@ -99,8 +101,9 @@ final class GenerationRunner {
             executeBatch(batch, data, hasStep);
             backlogStepCount.addAndGet(hasStep ? -1 : 0);
             backlogBytes.addAndGet(-byteCount);
-            backlogCount.decrementAndGet();
-            context.ordering().requestStep();
+            if (backlogCount.decrementAndGet() > 0 || hasWork()) {
+                context.ordering().requestStep();
+            }
         });
     }
 
@@ -131,8 +134,13 @@ final class GenerationRunner {
         return !hasEnded && backlogBytes.get() > OVERLOAD_BACKLOG_BYTES;
     }
 
+    boolean isUrgent() {
+        return isUrgent;
+    }
+
     boolean hasWork() {
-        return !outbox.isEmpty()
+        return outbox.hasCompletions()
+                || (awaitsCommit && outbox.hasUnannouncedCommits())
                 || (backlogStepCount.get() == 0 && (hasControllerWork || lastStepTimeNs != lastBatchTimeNs));
     }
 
@@ -145,19 +153,26 @@ final class GenerationRunner {
     }
 
     private void executeBatch(OrderedBatch batch, LeaderData data, boolean hasStep) {
-        Execution.Result result = Objects.requireNonNull(execution).executeBatch(batch, data, hasStep);
-        execution.recordLag(lastBatchTimeNs - batch.timeNs());
-        hasControllerWork = result.hasWork();
-        result.outputs().stream()
-                .collect(Collectors.groupingBy(
-                        output -> Math.floorMod(output.origin().hashCode(), gates.size())))
-                .forEach((index, outputs) -> gates.get(index).addOutputs(outputs, result.requiredCount()));
-        String endReason = result.endReason();
+        Execution running = Objects.requireNonNull(execution);
+        hasControllerWork = running.executeBatch(batch, data, hasStep, this::addOutputs);
+        awaitsCommit = running.commits.hasWaiters();
+        isUrgent = running.isUrgent();
+        running.recordLag(lastBatchTimeNs - batch.timeNs());
+        String endReason = running.getEndReason();
         if (endReason != null) {
             hasEnded = true;
             gates.get(0)
-                    .addEffect(result.requiredCount(), () -> context.ordering().stopExecuting(generation, endReason));
+                    .addEffect(
+                            running.commits.getAssumedCount(),
+                            () -> context.ordering().stopExecuting(generation, endReason));
         }
+    }
+
+    private void addOutputs(Execution.Outputs added) {
+        added.outputs().stream()
+                .collect(Collectors.groupingBy(
+                        output -> Math.floorMod(output.origin().hashCode(), gates.size())))
+                .forEach((index, outputs) -> gates.get(index).addOutputs(outputs, added.requiredCount()));
     }
 
     private void measureAnnouncements(OrderedBatch batch, LeaderData data) {

@@ -29,8 +29,12 @@ final class LeaderOutbox {
         committedCount = count;
     }
 
-    synchronized boolean isEmpty() {
-        return completions.isEmpty() && announcedCount == committedCount;
+    synchronized boolean hasCompletions() {
+        return !completions.isEmpty();
+    }
+
+    synchronized boolean hasUnannouncedCommits() {
+        return announcedCount != committedCount;
     }
 
     synchronized ByteString takeData(boolean omitsStep) {

@@ -66,6 +66,11 @@ public final class Replay implements Application {
     }
 
     @Override
+    public boolean isUrgent() {
+        return getRunner().isUrgent();
+    }
+
+    @Override
     public boolean hasWork() {
         return getRunner().hasWork();
     }

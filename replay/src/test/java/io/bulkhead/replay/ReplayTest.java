@@ -57,6 +57,36 @@ final class ReplayTest {
     }
 
     @Test
+    void repliesToASmallWriteWithoutAnotherBatch() {
+        fixture.onRequest = this::storeAndReply;
+        fixture.addRequest("put");
+        fixture.executeBatch(ByteString.EMPTY);
+        assertThat(fixture.replies).isEmpty();
+
+        fixture.replay.onCommitted(1);
+
+        assertThat(fixture.replies).containsExactly("put");
+        assertThat(fixture.replay.hasWork()).isFalse();
+    }
+
+    @Test
+    void largeUncommittedWriteDelaysNoOtherOutput() {
+        List<Write> writes = Collections.nCopies(1_000, new Write(0, 1, null));
+        fixture.onRequest =
+                (connection, text) -> fixture.getGeneration().getLog().append(writes, () -> {});
+        fixture.addRequest("import");
+        fixture.executeBatch(ByteString.EMPTY);
+
+        fixture.onRequest = (connection, text) -> connection.send(StringValue.of(text));
+        fixture.addRequest("reserve");
+        fixture.executeBatch(ByteString.EMPTY);
+        assertThat(fixture.replies).containsExactly("reserve");
+
+        fixture.replay.onCommitted(1);
+        assertThat(fixture.replay.hasWork()).isTrue();
+    }
+
+    @Test
     void repliesAtADeadlineAndSuspectsALeaderThatAnnouncesNoCommit() {
         fixture.onRequest = this::storeAndReply;
 

@@ -1,6 +1,7 @@
 package io.bulkhead.transport;
 
 import io.github.bucket4j.Bucket;
+import io.github.bucket4j.local.SynchronizationStrategy;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -44,6 +45,8 @@ final class RateLimiter {
     private static Bucket createBucket(long capacity, long tokensPerSecond) {
         return Bucket.builder()
                 .withNanosecondPrecision()
+                // The default strategy copies the state in each call.
+                .withSynchronizationStrategy(SynchronizationStrategy.SYNCHRONIZED)
                 .addLimit(limit -> limit.capacity(capacity).refillGreedy(tokensPerSecond, Duration.ofSeconds(1)))
                 .build();
     }

@@ -242,6 +242,11 @@ public final class ParentController implements Controller {
         return feed.sendChanges() || hasMore || engine.hasScheduledFlows();
     }
 
+    @Override
+    public boolean isUrgent() {
+        return contingencies.isActivating() || engine.failures.hasRecentFailure(context.getTimeNs());
+    }
+
     private void writeChanges(boolean isBusy, long nowNs) {
         AccessServices access = gatewaySessions.getAccess();
         LogBatch batch = context.batch();

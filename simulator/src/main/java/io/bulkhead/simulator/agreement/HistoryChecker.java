@@ -201,6 +201,11 @@ public final class HistoryChecker {
         }
 
         @Override
+        public boolean isUrgent() {
+            return getApplication().isUrgent();
+        }
+
+        @Override
         public boolean hasWork() {
             return getApplication().hasWork();
         }

@@ -48,6 +48,11 @@ record ParentMachine(ParentController controller) implements StateMachine {
 
     /** The replay would start a new generation after an exception, and so hide it from the run. */
     @Override
+    public boolean isUrgent() {
+        return controller.isUrgent();
+    }
+
+    @Override
     public boolean step() {
         try {
             return controller.step();

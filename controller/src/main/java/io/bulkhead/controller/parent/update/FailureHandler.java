@@ -54,6 +54,11 @@ public final class FailureHandler {
         return failedRouteCount;
     }
 
+    /** Returns whether a path has failed within about the time that its repair may take. */
+    public boolean hasRecentFailure(long nowNs) {
+        return nowNs - context.settings.deadlineNs() < coalesceUntilNs;
+    }
+
     /** Returns whether a failure is so recent that more reports of it are likely on their way. */
     boolean isCoalescing(long nowNs) {
         return nowNs < coalesceUntilNs;
