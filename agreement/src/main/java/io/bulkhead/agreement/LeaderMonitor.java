@@ -57,7 +57,7 @@ final class LeaderMonitor {
     String findComplaint(boolean isExecuting, boolean isOverloaded) {
         resetIfViewChanged();
         if (views.isLeader()) {
-            return isExecuting ? null : "it resigned, since it does not execute this generation";
+            return isExecuting ? null : Deposition.NOT_EXECUTING;
         }
         Peer leader = peers.getPeer(views.getLeader());
         measureLateness(isOverloaded);
@@ -71,7 +71,7 @@ final class LeaderMonitor {
         if (leader.getStatus().getRecovering()
                 || (leader.isOrdering(views.generation)
                         && !views.getStatus(leader).getExecuting())) {
-            return "it does not execute this generation";
+            return Deposition.NOT_EXECUTING;
         }
         return lateness;
     }

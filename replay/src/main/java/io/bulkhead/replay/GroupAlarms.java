@@ -37,7 +37,10 @@ final class GroupAlarms {
     }
 
     void addDeposition(Deposition deposition, long nowNs) {
-        String evidence = deposition.complaints().stream()
+        if (deposition.isResignation()) {
+return;
+}
+String evidence = deposition.complaints().stream()
                 .map(complaint -> replicaNames.get(complaint.replica()) + ": " + complaint.reason())
                 .collect(Collectors.joining("; "));
         raiseAlarm(
