@@ -71,6 +71,11 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
+    public void markChanged(int switchNumber) {
+        delegate.markChanged(switchNumber);
+    }
+
+    @Override
     public void resumeSwitch(int switchNumber) {
         delegate.resumeSwitch(switchNumber);
     }

@@ -76,10 +76,14 @@ public interface DataPlane {
     void start(long generation, Listener listener);
 
     /**
-     * Raises the {@code generation_id} of the master role, and sends it to each switch with changes since the last call.
-     * The caller must have logged it, so that a switch with a higher one shows a loss of logged state.
+     * Raises the {@code generation_id} of the master role. The caller must have logged it, so that a switch with a higher one
+     * shows a loss of logged state. The next flush confirms it at each switch with changes since the last call. Any other
+     * switch gets it before its next change, or at the driver's next tick.
      */
     void setGeneration(long generation);
+
+    /** Makes a switch count as changed for the next {@link #setGeneration}, although its rules may be the same. */
+    void markChanged(int switchNumber);
 
     /** Writes the flushed state to a switch for which {@link Listener#onTablesRead} returned false. */
     void resumeSwitch(int switchNumber);
@@ -173,7 +177,10 @@ public interface DataPlane {
         /** Starts the reason of a switch that rejected a rule which all flows need. The OpenFlow error follows. */
         String REJECTED_CHANGE = "rejected a change: ";
 
-        /** The switch has this {@code generation_id}, or -1 if none. {@link #confirmLeadership} follows, then the role request. */
+        /**
+         * The switch has this {@code generation_id}, which is at most 0 if it has had no master since it started.
+         * {@link #confirmLeadership} follows, then the role request.
+         */
         default void onGenerationRead(int switchNumber, long generation) {}
 
         /** Returns whether the switch may be written now. Otherwise it keeps its rules until {@link #resumeSwitch}. */

@@ -38,9 +38,9 @@ final class GroupAlarms {
 
     void addDeposition(Deposition deposition, long nowNs) {
         if (deposition.isResignation()) {
-return;
-}
-String evidence = deposition.complaints().stream()
+            return;
+        }
+        String evidence = deposition.complaints().stream()
                 .map(complaint -> replicaNames.get(complaint.replica()) + ": " + complaint.reason())
                 .collect(Collectors.joining("; "));
         raiseAlarm(

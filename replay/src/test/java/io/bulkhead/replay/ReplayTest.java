@@ -255,7 +255,14 @@ final class ReplayTest {
 
     @Test
     void raisesNoAlarmWhenAWitnessPassesOnTheLeadership() {
-        fixture.executeBatch(ByteString.EMPTY, new Deposition(2, 0, List.of(new Deposition.Complaint(2, Deposition.NOT_EXECUTING), new Deposition.Complaint(3, Deposition.NOT_EXECUTING))));
+        fixture.executeBatch(
+                ByteString.EMPTY,
+                new Deposition(
+                        2,
+                        0,
+                        List.of(
+                                new Deposition.Complaint(2, Deposition.NOT_EXECUTING),
+                                new Deposition.Complaint(3, Deposition.NOT_EXECUTING))));
 
         assertThat(fixture.getGeneration().listReplicaAlarms()).isEmpty();
     }

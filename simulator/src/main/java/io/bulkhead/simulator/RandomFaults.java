@@ -44,7 +44,7 @@ final class RandomFaults {
         fabric.setControlFrameFaultRate(scheduler.drawChance(0.5) ? 0.2 : 0);
         if (profile == Profile.FULL) {
             enableFault(0.4, () -> scheduler.drawElement(cluster.getGroups()).slowDown(drawFaultDuration()));
-            enableFault(0.2, () -> drawDomain().loseDisks(scheduler.drawChance(0.5), drawFaultDuration()));
+            enableFault(0.2, () -> loseDisks(drawDomain()));
             enableFault(0.06, this::startLongOutage);
             enableFault(
                     0.25,
@@ -65,6 +65,15 @@ final class RandomFaults {
     private Group drawDomain() {
         return cluster.getGroup(
                 scheduler.drawElement(fabric.getNetwork().domains()).id());
+    }
+
+    /** The old disks are from the first quiescence, or from any instant of a later update or fault. */
+    private void loseDisks(Group group) {
+        if (scheduler.drawChance(0.25)) {
+            cluster.getGroups().forEach(Group::saveBackup);
+        } else {
+            group.loseDisks(scheduler.drawChance(0.67), drawFaultDuration());
+        }
     }
 
     /** Outlasts every timeout of the controllers. */

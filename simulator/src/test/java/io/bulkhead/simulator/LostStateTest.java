@@ -103,6 +103,70 @@ class LostStateTest {
     }
 
     @Test
+    void restartedSwitchGetsNoRuleFromOldDisks() {
+        NetworkBuilder builder = new NetworkBuilder();
+        builder.addLink(
+                builder.addDomain("a", 1).get(0), builder.addDomain("b", 1).get(0), 100, WIDE_KBPS, List.of());
+        Simulation simulation = Simulation.start(scheduler, builder.build(), DomainWrapper.NONE);
+        FlowSpec flow = createLocalFlow(1, 0, 0, 100).toBuilder()
+                .setDestination(getEndpointId("b", 0))
+                .build();
+        installFlow(simulation, flow);
+        simulation.cluster().getGroup("a").saveBackup();
+        simulation.getOperator().deleteFlow(flow.getId());
+        simulation.quiescence().waitUntilResolved();
+
+        simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 10 * SECOND_NS, true);
+        simulation.cluster().getGroup("a").loseDisks(true, SECOND_NS);
+        simulation.fabric().setSwitchDown(simulation.fabric().getEndpointSwitch(flow.getSource()), true, 0);
+        simulation.fabric().setSwitchDown(simulation.fabric().getEndpointSwitch(flow.getSource()), false, 0);
+        scheduler.runFor(5 * SECOND_NS);
+
+        assertThat(simulation.checker().findActivePath(flow)).isNull();
+    }
+
+    @Test
+    void oldDisksDoNotInstallAFlowThatWasDeletedWhileRefused() {
+        NetworkBuilder builder = new NetworkBuilder();
+        List<Switch> switches = builder.addDomain("a", 2);
+        String linkId = builder.addLink(switches.get(0), switches.get(1), 100, WIDE_KBPS, List.of());
+        Simulation simulation = Simulation.start(scheduler, builder.build(), DomainWrapper.NONE);
+        simulation.fabric().setLinkCut(linkId, true, 0);
+        FlowSpec flow = createLocalFlow(1, 0, 1, 100);
+        simulation.getOperator().putFlow(flow);
+        simulation.quiescence().waitUntilResolved();
+        simulation.cluster().getGroup("a").saveBackup();
+        simulation.getOperator().deleteFlow(flow.getId());
+        while (simulation.getOperator().findState(flow.getId()) != FlowState.DELETED) {
+            scheduler.runFor(Scheduler.MILLISECOND_NS);
+        }
+
+        simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 10 * SECOND_NS, true);
+        simulation.fabric().setLinkCut(linkId, false, 0);
+        loseDisks(simulation, "a", true);
+
+        assertThat(simulation.checker().findActivePath(flow)).isNull();
+    }
+
+    @Test
+    void domainWithEmptyDisksDoesNotObeyADeposedParentLeader() {
+        Simulation simulation = Simulation.start(scheduler, createLadder(), DomainWrapper.NONE);
+        scheduler.runFor(5 * SECOND_NS);
+        Group parent = simulation.cluster().getGroup(Network.PARENT_GROUP);
+        parent.injectFault(Group.Fault.DEPOSE, 20 * SECOND_NS, false);
+        scheduler.runFor(SECOND_NS);
+        FlowSpec flow = createFlow(1, 100);
+        simulation.getOperator().putFlow(flow);
+        scheduler.runFor(8 * SECOND_NS);
+        long version = simulation.checker().findActivePath(flow).version();
+
+        parent.injectFault(Group.Fault.KILL, 10 * SECOND_NS, true);
+        loseDisks(simulation, "c", false);
+
+        assertThat(simulation.checker().findActivePath(flow).version()).isEqualTo(version);
+    }
+
+    @Test
     void domainReusesNoPathVersion() {
         Simulation simulation = Simulation.start(scheduler, createLadder(), DomainWrapper.NONE);
         List<Long> versions = new ArrayList<>();

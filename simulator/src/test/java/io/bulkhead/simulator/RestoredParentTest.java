@@ -12,10 +12,12 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Alarm;
+import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.simulator.cluster.Cluster;
-import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.cluster.ParentMode;
 import io.bulkhead.simulator.network.Fabric;
@@ -27,30 +29,47 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** The top group or a region returns to a backup from before a cut. */
+/** The top group or a region returns to a backup from before a cut, or has old or empty disks. */
 class RestoredParentTest {
+    private static final List<String> GROUPS_AND_REGIONS = List.of(
+            "parent:",
+            "parent:a=west b=west c=east d=east e=east",
+            "west:a=west b=west c=east d=east e=east",
+            "east:a=west b=west c=east d=east e=east",
+            "ends:a=ends e=ends b=middle c=middle d=middle",
+            "middle:a=ends e=ends b=middle c=middle d=middle",
+            "most:a=most b=most c=most e=most",
+            "outer:a=inner c=inner inner=outer e=outer",
+            "inner:a=inner c=inner inner=outer e=outer");
+
+    private enum Loss {
+        BACKUP,
+        OLD_DISKS,
+        EMPTY_DISKS
+    }
+
     private final Scheduler scheduler = new Scheduler(1, null);
     private final Fabric fabric = new Fabric(scheduler, TestNetworks.createBranches(WIDE_KBPS, WIDE_KBPS));
+    private final ScriptedLiar liar = new ScriptedLiar();
     private final List<String> outcomes = new ArrayList<>();
 
+    static Stream<Arguments> streamLosses() {
+        return Lists.<Object>cartesianProduct(GROUPS_AND_REGIONS, List.of(Loss.values()), List.of("", "a", "c", "e"))
+                .stream()
+                .map(values -> Arguments.of(values.toArray()));
+    }
+
     @ParameterizedTest
-    @CsvSource({
-        "parent, ''",
-        "parent, a=west b=west c=east d=east e=east",
-        "west, a=west b=west c=east d=east e=east",
-        "east, a=west b=west c=east d=east e=east",
-        "ends, a=ends e=ends b=middle c=middle d=middle",
-        "middle, a=ends e=ends b=middle c=middle d=middle",
-        "most, a=most b=most c=most e=most",
-        "outer, a=inner c=inner inner=outer e=outer",
-        "inner, a=inner c=inner inner=outer e=outer"
-    })
-    void flowsThatMovedSinceTheBackupStay(String groupId, String regions) {
-        Cluster cluster = startCluster(regions);
+    @MethodSource("streamLosses")
+    void flowsThatMovedSinceTheBackupStay(String groupAndRegions, Loss loss, String absentId) {
+        String groupId = groupAndRegions.split(":", -1)[0];
+        Cluster cluster = startCluster(groupAndRegions.split(":", -1)[1]);
         List<FlowSpec> flows = new ArrayList<>(List.of(
                 createFlow(1).build(),
                 createFlow(2).setBidirectional(true).setPriority(7).build(),
@@ -71,7 +90,17 @@ class RestoredParentTest {
                 .map(flow -> getRecord(cluster, flow).getPathsList())
                 .toList();
 
-        restoreWithTraffic(cluster.getGroup(groupId), flows);
+        if (!absentId.isEmpty()) {
+            cluster.getGroup(absentId).injectFault(Group.Fault.KILL, 14 * SECOND_NS, true);
+        }
+        if (loss != Loss.BACKUP) {
+            cluster.getGroup(groupId).loseDisks(loss == Loss.OLD_DISKS, SECOND_NS);
+            runWithTraffic(flows);
+        }
+        if (loss == Loss.BACKUP || groupId.equals(Network.PARENT_GROUP)) {
+            restoreWithTraffic(cluster.getGroup(groupId), flows);
+        }
+        runWithTraffic(flows);
 
         assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);
         assertThat(flows).map(flow -> getRecord(cluster, flow).getPathsList()).isEqualTo(paths);
@@ -109,10 +138,71 @@ class RestoredParentTest {
         }
     }
 
+    @Test
+    void parentWithoutABackupTakesOverTheFlowsThatArePutAgain() {
+        Cluster cluster = startCluster("");
+        List<FlowSpec> flows = List.of(
+                createFlow(1).setBidirectional(true).build(),
+                createFlow(2).setDestination(getEndpointId("a", 1)).build());
+        putFlows(cluster, flows);
+        Group parent = cluster.getGroup(Network.PARENT_GROUP);
+
+        parent.loseDisks(false, SECOND_NS);
+        runWithTraffic(flows);
+        assertThat(cluster.getOperator().findOverview().getAlarmsList())
+                .map(Alarm::getKind)
+                .contains("parent_state_lost");
+        putFlows(cluster, Lists.reverse(flows));
+        parent.saveBackup();
+        restoreWithTraffic(parent, flows);
+
+        assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);
+    }
+
+    @Test
+    void flowOfAnAbsentSourceKeepsItsCapacity() {
+        ChainFixture fixture = new ChainFixture("200 a b", "200/1000 b c");
+        Group parent = fixture.cluster.getGroup(Network.PARENT_GROUP);
+        parent.saveBackup();
+        FlowSpec lost = fixture.putFlow(fixture.createFlow("a", "c").setBandwidthKbps(800), 1_000);
+        fixture.cluster.getGroup("a").injectFault(Group.Fault.KILL, 20 * SECOND_NS, true);
+        parent.restoreBackup(SECOND_NS);
+        fixture.runForMs(15_000);
+
+        FlowSpec later = fixture.putFlow(fixture.createFlow("b", "c").setBandwidthKbps(800), 3_000);
+        assertThat(fixture.isForwarding(lost)).isTrue();
+        assertThat(fixture.getRecord(later).getState()).isEqualTo(FlowState.REFUSED);
+
+        fixture.runForMs(8_000);
+        assertThat(fixture.isForwarding(lost)).isFalse();
+        assertThat(fixture.isForwarding(later)).isTrue();
+    }
+
+    @Test
+    void liarCannotClaimTheKeyOfAnotherDomainsFlow() {
+        Cluster cluster = startCluster("a=most b=most d=most e=most");
+        cluster.getGroup("most").saveBackup();
+        List<FlowSpec> flows = List.of(createFlow(1).build());
+        putFlows(cluster, flows);
+        Ingress claim = Ingress.newBuilder()
+                .setFlowKey(getRecord(cluster, flows.get(0)).getKey())
+                .setSpec(createFlow(1).setSource(getEndpointId("d", 0)))
+                .build();
+        liar.getScript("d").helloFilter = message -> {
+            ChildMessage.Builder forged = message.toBuilder();
+            forged.getHelloBuilder().getSurveyBuilder().addFlowsBuilder().setRequest(claim);
+            return forged.build();
+        };
+
+        restoreWithTraffic(cluster.getGroup("most"), flows);
+
+        assertThat(getRecord(cluster, flows.get(0)).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
     private Cluster startCluster(String regions) {
         Map<String, String> regionIds =
                 Splitter.on(' ').omitEmptyStrings().withKeyValueSeparator('=').split(regions);
-        Cluster cluster = new Cluster(scheduler, fabric, regionIds, DomainWrapper.NONE, ParentMode.MODEL);
+        Cluster cluster = new Cluster(scheduler, fabric, regionIds, liar, ParentMode.MODEL);
         scheduler.runFor(5 * SECOND_NS);
         return cluster;
     }
@@ -124,6 +214,10 @@ class RestoredParentTest {
 
     private void restoreWithTraffic(Group group, List<FlowSpec> flows) {
         group.restoreBackup(SECOND_NS);
+        runWithTraffic(flows);
+    }
+
+    private void runWithTraffic(List<FlowSpec> flows) {
         for (int count = 0; count < 1_000; count++) {
             flows.stream()
                     .flatMap(flow -> FlowKey.listKeys(flow).stream())

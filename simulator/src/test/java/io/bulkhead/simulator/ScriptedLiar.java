@@ -83,6 +83,8 @@ final class ScriptedLiar implements DomainWrapper {
                     if (message.hasHello()) {
                         script.helloReport = message.getHello().getReport();
                         connection.send(script.helloFilter.apply(message));
+                    } else if (message.hasStaleWelcome()) {
+                        connection.send(message);
                     } else {
                         script.reportCount++;
                         connection.send(message.toBuilder()

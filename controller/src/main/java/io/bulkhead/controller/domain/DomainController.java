@@ -59,7 +59,7 @@ public final class DomainController implements Controller {
         failedAtNs = cleanedAtNs - context.settings.stormDurationNs();
         shortagesCheckedNs = cleanedAtNs;
         gateways = new GatewayService(context, plans.risks);
-        context.generations.restore(store);
+        context.generations.restore(store, environment.getWallTimeMs());
         fences.restore(store);
         context.drains.restore(store);
         context.holds.pinnedLegs.restore(store);
@@ -93,8 +93,8 @@ public final class DomainController implements Controller {
     public boolean step() {
         long nowNs = context.environment.getTimeNs();
 
-        if (adopter.adoptSwitches(nowNs)) {
-            parent.getUplink().closeOpenSession("the domain has adopted the rules of a switch");
+        if (adopter.replaceLoggedState(nowNs)) {
+            parent.getUplink().closeOpenSession("the domain has replaced its logged state of a switch");
         }
         if (applyFailures(nowNs)) {
             parent.sendReport(nowNs, false);

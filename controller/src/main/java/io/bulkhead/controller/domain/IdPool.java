@@ -2,6 +2,7 @@ package io.bulkhead.controller.domain;
 
 import io.bulkhead.openflow.DataPlane;
 import java.util.BitSet;
+import java.util.random.RandomGenerator;
 
 /** The segment labels of one switch. Allocation is next-fit, which delays the reuse of an ID. */
 final class IdPool {
@@ -31,6 +32,11 @@ final class IdPool {
         return id;
     }
 
+    /** Moves away from the IDs that a lost log may have allocated. */
+    void skipLostIds(RandomGenerator random) {
+        nextId = random.nextInt(DataPlane.MIN_LABEL, PREFERRED_LIMIT);
+    }
+
     /** Marks and returns an ID that an earlier leader allocated. */
     int restore(int id) {
         usedCount += used.get(id) ? 0 : 1;
@@ -39,9 +45,10 @@ final class IdPool {
         return id;
     }
 
+    /** An ID that was adopted during its removal is released twice. */
     void release(int id) {
+        usedCount -= used.get(id) ? 1 : 0;
         used.clear(id);
-        usedCount--;
     }
 
     int getUsedCount() {

@@ -158,7 +158,10 @@ final class IngressTable {
         }
         deleteFlow(flow);
         removals.addRemoval(flow);
-        pipeline.addSwitchChange(() -> programEntries(flow, List.of()));
+        pipeline.addSwitchChange(() -> {
+            dataPlane.markChanged(flow.getIngressSwitch());
+            programEntries(flow, List.of());
+        });
     }
 
     private void deleteFlow(IngressFlow flow) {
@@ -303,6 +306,8 @@ final class IngressTable {
 
     private void programChange(FlowChange change) {
         IngressFlow flow = change.flow;
+        // Local routing would act on an old log's request, even if that has no entry.
+        dataPlane.markChanged(flow.getIngressSwitch());
         if (flow.rollbackCount == change.rollbackCount) {
             flow.programmedRevision = change.status.getRevision();
             programEntries(flow, change.paths);

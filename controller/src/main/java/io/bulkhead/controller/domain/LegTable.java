@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -181,6 +182,20 @@ final class LegTable {
     /** Returns false if an adopted segment has taken its label. */
     private boolean ownsLabel(Segment segment) {
         return segment.equals(findSegment(segment.switchNumber, segment.label));
+    }
+
+    /**
+     * Forgets the segments that a switch which is ahead of the log lacks. If it has restarted, other switches may still send
+     * their labels with a later meaning. {@link #relabelLegs} must follow.
+     */
+    void discardAbsentSegments(int switchNumber, Set<Integer> presentLabels) {
+        for (Segment segment : List.copyOf(segmentsByLabel.values())) {
+            if (segment.switchNumber == switchNumber && !presentLabels.contains(segment.label)) {
+                removeSegment(segment);
+                dataPlane.removeSegment(switchNumber, segment.label);
+            }
+        }
+        labelPools[switchNumber].skipLostIds(environment.getRandom());
     }
 
     /**
@@ -383,9 +398,12 @@ final class LegTable {
     }
 
     private void releaseSegment(Segment segment) {
-        if (--segment.referenceCount > 0 || !ownsLabel(segment)) {
-            return;
+        if (--segment.referenceCount == 0 && ownsLabel(segment)) {
+            removeSegment(segment);
         }
+    }
+
+    private void removeSegment(Segment segment) {
         int switchNumber = segment.switchNumber;
         segments.remove(segment.key, segment);
         segmentsByLabel.remove(getLabelKey(switchNumber, segment.label));

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class LegTracer {
     /**
      * @param leg null if the packets are dropped on the way, or if the trace is not final
-     * @param isFinal false if the packets reach a switch whose segments are unknown
+     * @param isFinal false if the packets reach a switch whose segments and fences are unknown
      */
     record Trace(@Nullable Leg leg, List<Integer> labels, boolean isFinal) {}
 
@@ -72,14 +72,14 @@ final class LegTracer {
         Leg output = outputs.get(startSwitch, start.outPort());
         while (output != null && !output.hasExitPort()) {
             links.add(output.getLink(0));
-            if (label == DataPlane.NO_LABEL) {
-                break;
-            }
             int switchNumber = output.getEndSwitch();
             Int2ObjectMap<SegmentRule> segments = readSegments.get(switchNumber);
             if (segments == null && generations.isUnread(switchNumber)) {
                 return new Trace(
                         null, labels, links.intStream().anyMatch(link -> interior.network.isLinkDown(link >> 1)));
+            }
+            if (label == DataPlane.NO_LABEL) {
+                break;
             }
             SegmentRule segment = segments == null ? legs.findSegmentRule(switchNumber, label) : segments.get(label);
             output = segment == null ? null : outputs.get(switchNumber, segment.outPort());

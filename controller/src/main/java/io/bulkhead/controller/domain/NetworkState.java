@@ -141,6 +141,7 @@ final class NetworkState {
     private final long connectTimeoutNs;
     private int connectingCount;
     private int readyCount;
+    private int switchLossCount;
     private long connectDeadlineNs;
     private boolean isChanged = true;
     private boolean hasNewFailure;
@@ -203,6 +204,7 @@ final class NetworkState {
         }
         if (target.session == Session.READY) {
             readyCount--;
+            switchLossCount++;
             target.session = Session.UNAVAILABLE;
             hasNewFailure |= target.isDead();
             isChanged = true;
@@ -438,6 +440,11 @@ final class NetworkState {
 
     String getUnavailableReason(int switchNumber) {
         return get(switches, switchNumber).unavailableReason;
+    }
+
+    /** Returns a number that changes whenever a ready switch becomes unavailable. */
+    int getSwitchLossCount() {
+        return switchLossCount;
     }
 
     int countUnreadySwitches() {

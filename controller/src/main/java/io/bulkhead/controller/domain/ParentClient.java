@@ -47,7 +47,7 @@ final class ParentClient implements Uplink.Child {
 
     void restore(StoreContents store) {
         for (StoredSession stored : StoreTables.readTable(store, DOMAIN_TABLE_SESSION, StoredSession.parser())) {
-            uplink.restoreParentTerm(stored.getParentTerm());
+            uplink.restoreParentState(stored.getParentTerm(), stored.getParentLogPosition());
         }
     }
 
@@ -56,12 +56,17 @@ final class ParentClient implements Uplink.Child {
     }
 
     @Override
-    public void logParentTerm(long parentTerm, Runnable onLogged) {
-        UpdatePipeline pipeline = context.pipeline;
-        StoredSession stored =
-                StoredSession.newBuilder().setParentTerm(parentTerm).build();
-        pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_SESSION, 0, stored));
-        pipeline.onSafeToMove(() -> pipeline.onConfirmed(onLogged));
+    public void writeParentState(long parentTerm, long logPosition) {
+        StoredSession stored = StoredSession.newBuilder()
+                .setParentTerm(parentTerm)
+                .setParentLogPosition(logPosition)
+                .build();
+        context.pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_SESSION, 0, stored));
+    }
+
+    @Override
+    public void runWhenDurable(Runnable action) {
+        context.pipeline.onSafeToMove(() -> context.pipeline.onConfirmed(action));
     }
 
     @Override
@@ -149,9 +154,7 @@ final class ParentClient implements Uplink.Child {
     @Override
     public void describePaths(PathSurvey.Builder survey) {
         hops.surveyHops(survey);
-        flows.getFlows().stream()
-                .filter(flow -> !flow.hasProvisionalKey())
-                .forEach(flow -> survey.addFlows(flow.createSurveyedFlow()));
+        flows.getFlows().forEach(flow -> survey.addFlows(flow.createSurveyedFlow()));
     }
 
     private void sendChanges(ParentSession current, long nowNs, boolean hasMoreCommands) {

@@ -129,11 +129,11 @@ final class PlanActivator {
                     StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, RECORD_KEY, record.build()));
         }
         int[] outstandingCount = {2};
-        int unreadyCount = interior.network.countUnreadySwitches();
+        int lossCount = interior.network.getSwitchLossCount();
         Runnable onDone = () -> {
             if (--outstandingCount[0] == 0) {
                 // A switch that was lost meanwhile has confirmed nothing.
-                if (interior.network.countUnreadySwitches() > unreadyCount) {
+                if (interior.network.getSwitchLossCount() != lossCount) {
                     ready.addAllRejectedLabels(activate.getRouteLabelsList())
                             .addAllRejectedSlots(activate.getSlotsList());
                 }
@@ -145,7 +145,10 @@ final class PlanActivator {
             context.pipeline.expedite();
             context.pipeline.onConfirmed(onDone);
         }
-        context.environment.getLog().append(writes, onDone);
+        context.generations.appendGeneration(writes, generation -> {
+            context.dataPlane.setGeneration(generation);
+            context.dataPlane.flush(onDone);
+        });
         context.dataPlane.flush(onDone);
     }
 

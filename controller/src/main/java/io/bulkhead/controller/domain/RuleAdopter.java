@@ -1,6 +1,7 @@
 package io.bulkhead.controller.domain;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.DataPlane.HopRule;
@@ -12,12 +13,14 @@ import io.bulkhead.openflow.DataPlane.SwitchRules;
 import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +46,9 @@ final class RuleAdopter {
     private final PlanActivator activator;
     private final Supplier<LegTracer> tracer;
     private final Int2ObjectMap<SwitchRules> waitingSwitches = new Int2ObjectLinkedOpenHashMap<>();
+    /** The switches whose logged hops and flows have been discarded. */
+    private final IntSet discardedSwitches = new IntOpenHashSet();
+
     private long nextAttemptNs;
     private long adoptedAtNs;
 
@@ -92,6 +98,9 @@ final class RuleAdopter {
                 context.legs.adoptSegment(segment, output, isAhead);
             }
         }
+        if (isAhead) {
+            context.legs.discardAbsentSegments(switchNumber, Set.copyOf(Lists.transform(segments, SegmentRule::label)));
+        }
         if (context.legs.relabelLegs()) {
             hops.reprogramHops();
             flows.reprogramFlows();
@@ -100,14 +109,32 @@ final class RuleAdopter {
 
     private void adoptFences(int switchNumber, IntSet blockedPorts) {
         tracer.get().getOutputsByPort(switchNumber).forEach((port, output) -> {
-            if (!output.hasExitPort()) {
-                fences.adoptFence(output.getEndSwitch(), blockedPorts.contains((int) port));
+            boolean isBlocked = blockedPorts.contains((int) port);
+            if (!output.hasExitPort() && (isBlocked || !generations.hasRestarted(switchNumber))) {
+                fences.adoptFence(output.getEndSwitch(), isBlocked);
             }
         });
     }
 
-    /** Returns whether it has adopted a switch. */
-    boolean adoptSwitches(long nowNs) {
+    /** Returns whether it has discarded or adopted the state of a switch. */
+    boolean replaceLoggedState(long nowNs) {
+        boolean isChanged = false;
+        for (int switchNumber : generations.listAheadSwitches()) {
+            if (discardedSwitches.add(switchNumber)) {
+                discardSwitch(switchNumber);
+                isChanged = true;
+            }
+        }
+        return adoptSwitches(nowNs) || isChanged;
+    }
+
+    private void discardSwitch(int switchNumber) {
+        hops.discardHopsAt(switchNumber);
+        flows.discardFlowsAt(switchNumber);
+        activator.adoptActivePaths(switchNumber, LongSet.of());
+    }
+
+    private boolean adoptSwitches(long nowNs) {
         if (!generations.isAnyAhead() && nowNs - adoptedAtNs >= context.settings.legDrainNs()) {
             context.legs.releaseAdoptedSegments();
         }
@@ -138,9 +165,7 @@ final class RuleAdopter {
     }
 
     private void adoptSwitch(int switchNumber, SwitchRules rules) {
-        hops.discardHopsAt(switchNumber);
-        flows.discardFlowsAt(switchNumber);
-        activator.adoptActivePaths(switchNumber, LongSet.of());
+        discardSwitch(switchNumber);
         for (HopRule hop : rules.hops()) {
             Leg leg = adoptLeg(switchNumber, hop.start());
             if (leg != null) {

@@ -23,10 +23,15 @@ import org.slf4j.LoggerFactory;
  * The {@code generation_id} of the master role. It increases with each leader and each batch, and is logged before a switch
  * gets it. So it fences earlier leaders, and a switch with a higher one than the log's is <em>ahead</em>: the domain has an
  * empty disk, an old disk or a restored backup.
+ *
+ * <p>A switch that has restarted has no generation, and so cannot confirm that the log is current. It counts as ahead too.
  */
 final class SwitchGenerations {
     /** Version 0.2.0 logged no generation, and used its term, which is below this. */
     private static final long MIN_GENERATION = 1L << 40;
+
+    /** Above the rate of batches, so that a leader with empty disks starts above every backup. */
+    private static final long GENERATIONS_PER_MS = 1_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SwitchGenerations.class);
 
@@ -41,6 +46,7 @@ final class SwitchGenerations {
     private final IntSet unreadSwitches = new IntLinkedOpenHashSet();
 
     private final IntSet aheadSwitches = new IntOpenHashSet();
+    private final IntSet restartedSwitches = new IntOpenHashSet();
     private List<Write> writes = new ArrayList<>();
     private long generation = MIN_GENERATION;
     private boolean needsNewGeneration = true;
@@ -51,7 +57,7 @@ final class SwitchGenerations {
         this.interior = interior;
     }
 
-    void restore(StoreContents store) {
+    void restore(StoreContents store, long wallTimeMs) {
         // A domain that never had a session has put no rule.
         long maxGeneration =
                 store.getTable(DomainTable.DOMAIN_TABLE_SESSION_VALUE).isEmpty() ? 0 : MIN_GENERATION;
@@ -60,6 +66,7 @@ final class SwitchGenerations {
             generation = stored.getGeneration();
             maxGeneration = generation;
         }
+        generation = Math.max(generation, MIN_GENERATION + wallTimeMs * GENERATIONS_PER_MS);
         for (SwitchEntry entry : interior.inventory.getSwitchesList()) {
             int switchNumber = entry.getNumber();
             StoredUnreadSwitch stored = StoredUnreadSwitch.newBuilder()
@@ -72,6 +79,9 @@ final class SwitchGenerations {
                 writes.add(StoreTables.createWrite(DOMAIN_TABLE_UNREAD_SWITCHES, switchNumber, stored));
             }
             unreadSwitches.add(switchNumber);
+            if (stored.getHasRestarted()) {
+                restartedSwitches.add(switchNumber);
+            }
             if (stored.getIsAhead()) {
                 aheadSwitches.add(switchNumber);
             } else {
@@ -92,6 +102,11 @@ final class SwitchGenerations {
             return;
         }
         long maxGeneration = maxGenerations.remove(switchNumber);
+        if (switchGeneration <= 0 && maxGeneration > 0) {
+            restartedSwitches.add(switchNumber);
+            markAhead(switchNumber);
+            return;
+        }
         if (switchGeneration <= maxGeneration) {
             writes.add(StoreTables.createWrite(DOMAIN_TABLE_UNREAD_SWITCHES, switchNumber, null));
             return;
@@ -101,13 +116,18 @@ final class SwitchGenerations {
                 interior.network.getSwitchId(switchNumber),
                 switchGeneration,
                 maxGeneration);
-        // A switch that has restarted shows no generation, and must not get the old rules either.
         maxGenerations.clear();
-        aheadSwitches.addAll(unreadSwitches);
-        StoredUnreadSwitch ahead =
-                StoredUnreadSwitch.newBuilder().setIsAhead(true).build();
-        unreadSwitches.forEach(
-                (int unread) -> writes.add(StoreTables.createWrite(DOMAIN_TABLE_UNREAD_SWITCHES, unread, ahead)));
+        restartedSwitches.clear();
+        unreadSwitches.forEach(this::markAhead);
+    }
+
+    private void markAhead(int switchNumber) {
+        aheadSwitches.add(switchNumber);
+        StoredUnreadSwitch stored = StoredUnreadSwitch.newBuilder()
+                .setIsAhead(true)
+                .setHasRestarted(hasRestarted(switchNumber))
+                .build();
+        writes.add(StoreTables.createWrite(DOMAIN_TABLE_UNREAD_SWITCHES, switchNumber, stored));
     }
 
     void confirmLeadership(Runnable onConfirmed) {
@@ -150,6 +170,14 @@ final class SwitchGenerations {
 
     boolean isAhead(int switchNumber) {
         return aheadSwitches.contains(switchNumber);
+    }
+
+    int[] listAheadSwitches() {
+        return aheadSwitches.toIntArray();
+    }
+
+    boolean hasRestarted(int switchNumber) {
+        return restartedSwitches.contains(switchNumber);
     }
 
     boolean isAnyAhead() {

@@ -11,18 +11,23 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.contingency.Contingencies;
 import io.bulkhead.controller.parent.inspection.PathInspector;
+import io.bulkhead.controller.parent.state.Counters;
+import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.controller.parent.update.ChildSurveys;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.DomainEntry;
+import io.bulkhead.protocol.ChildAlarm;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.StaleWelcome;
 import io.bulkhead.protocol.Welcome;
+import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +42,20 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     /** Bounds what a child that keeps its connection and applies nothing can make the parent remember. */
     private static final long MAX_LAG_NS = 10_000 * Timing.MS;
 
-    /** How long a restored group waits for its last child, before it gives up the paths through that child. */
+    /** How long a group that has lost state waits for the surveys of half its children, before it opens sessions. */
     private static final long SURVEY_TIMEOUT_NS = 10_000 * Timing.MS;
+
+    private static final ChildAlarm STATE_LOST = ChildAlarm.newBuilder()
+            .setKind("parent_state_lost")
+            .setSubject("parent")
+            .setDetail(
+                    "it has seen a later log of the parent, and takes no command until a backup of the parent is restored")
+            .setElementCount(1)
+            .build();
 
     private static final class Peer {
         final Child child;
+        boolean isLeadershipConfirmed;
         boolean isWelcomed;
         long welcomedNs;
         boolean hasSaidHello;
@@ -52,7 +66,10 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     }
 
     private final Environment environment;
+    private final Counters counters;
+    private final ChildRecords records;
     private final BoundaryTopology topology;
+    private final LogBatch batch;
     private final Children children;
     private final AbstractNetwork network;
     private final TrustRegistry trust;
@@ -69,11 +86,12 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private long warmUpEndNs;
     private boolean hasUnwelcomedPeers;
 
-    /** Set from the restore of a backup until the children have described their paths. No session opens meanwhile. */
-    private @Nullable ChildSurveys surveys;
+    /** The children that have answered at the start of a recovery, while no session opens; otherwise null. */
+    private @Nullable BitSet surveyedChildren;
 
     ChildSessions(
             ParentContext context,
+            StoreContents store,
             UpdateEngine engine,
             ReportHandler reports,
             PathInspector inspector,
@@ -82,6 +100,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         this.contingencies = contingencies;
         environment = context.environment();
         topology = context.topology();
+        batch = context.batch();
+        counters = context.counters();
+        records = new ChildRecords(context, store);
         children = context.children();
         network = context.network();
         trust = context.trust();
@@ -92,27 +113,76 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         warmUpEndNs = electedNs + environment.getSettings().failoverGraceNs();
     }
 
-    void startSurvey(ChildSurveys newSurveys) {
-        surveys = newSurveys;
+    /** Requires the flows to be restored. */
+    void recoverIfRestored() {
+        long term = environment.getLog().getTerm();
+        if (counters.isRestored(term)) {
+            markStateLost();
+        }
+        counters.markCurrent(term);
+        if (counters.isRecovering()) {
+            startRecovery();
+        }
     }
 
-    /** Returns the surveys, once, when all have arrived or are overdue. The children then connect again. */
-    @Nullable
-    ChildSurveys finishSurvey(long nowNs) {
-        ChildSurveys finished = surveys;
-        if (finished == null || (!finished.isComplete() && nowNs - electedNs < SURVEY_TIMEOUT_NS)) {
-            return null;
-        }
-        surveys = null;
-        List.copyOf(peers.keySet()).forEach(connection -> connection.close("the survey after a restore has ended"));
+    private void markStateLost() {
+        counters.markStateLost(environment.getWallTimeMs(), environment.getRandom());
+        children.getAll().forEach(child -> records.overrideRejection(child, 0));
+    }
+
+    private void startRecovery() {
+        LOG.warn("The group has lost state, and adopts its children's paths");
+        closeConnections("the parent has lost state");
+        surveyedChildren = new BitSet();
+        warmUpEndNs = environment.getTimeNs() + SURVEY_TIMEOUT_NS;
+        engine.recovery.startRecovery();
+    }
+
+    private void closeConnections(String reason) {
+        children.getAll().forEach(child -> endSession(child, reason));
+        List.copyOf(peers.keySet()).forEach(connection -> connection.close(reason));
         peers.clear();
-        warmUpEndNs = nowNs + environment.getSettings().failoverGraceNs();
-        for (Child child : children.getAll()) {
-            child.setSessionLostNs(nowNs);
-            // An adopted path lacks its latency and its SRLGs.
-            inspector.onChildReleased(child);
+    }
+
+    /** Applies the first surveys together, since most routes need several. The children then connect again. */
+    void advanceRecovery(long nowNs) {
+        if (surveyedChildren == null) {
+            engine.recovery.advanceRecovery(child -> endSession(child, "the parent needs a new survey"), nowNs);
+        } else if (surveyedChildren.cardinality() == children.getAll().size() || nowNs >= warmUpEndNs) {
+            closeConnections("the first surveys have ended");
+            surveyedChildren = null;
+            warmUpEndNs = nowNs + environment.getSettings().failoverGraceNs();
+            for (Child child : children.getAll()) {
+                child.setSessionLostNs(nowNs);
+                inspector.onChildReleased(child);
+            }
+            engine.recovery.applySurveys(nowNs);
         }
-        return finished;
+    }
+
+    /**
+     * A region recovers by itself, since its parent has its requests. The top group has lost requests, and removes their flows
+     * only once an operator has restored a backup.
+     */
+    private void handleStaleWelcome(Connection<ParentMessage> connection, Peer peer, StaleWelcome rejection) {
+        if (!peer.isWelcomed || peer.hasSaidHello) {
+            return;
+        }
+        peer.hasSaidHello = true;
+        Child child = peer.child;
+        boolean showsLoss = !records.isOverridden(child);
+        if (showsLoss && !topology.getInventory().hasOutsideDomain()) {
+            child.setAlarms(List.of(STATE_LOST));
+            counters.skipLostKeys(environment.getWallTimeMs());
+            return;
+        }
+        if (showsLoss && !counters.isRecovering()) {
+            markStateLost();
+            startRecovery();
+        }
+        records.overrideRejection(child, rejection.getHighestParentTerm());
+        peers.remove(connection);
+        connection.close("the parent has raised its term");
     }
 
     @Override
@@ -122,8 +192,13 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             connection.close("domain " + peerName + " is not in the inventory");
             return;
         }
-        peers.put(connection, new Peer(children.getChild(domain.getNumber())));
-        hasUnwelcomedPeers = true;
+        Peer peer = new Peer(children.getChild(domain.getNumber()));
+        peers.put(connection, peer);
+        // A child that has lost its disks has lost the term too, and would obey a deposed leader.
+        batch.runAfterCommit(() -> {
+            peer.isLeadershipConfirmed = true;
+            hasUnwelcomedPeers = true;
+        });
     }
 
     @Override
@@ -159,6 +234,8 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         Session session = peer.child.getSession();
         if (message.hasHello()) {
             handleHello(connection, peer, message.getHello());
+        } else if (message.hasStaleWelcome()) {
+            handleStaleWelcome(connection, peer, message.getStaleWelcome());
         } else if (session != null && session.connection == connection) {
             reports.handleReport(peer.child, session, message.getReport(), environment.getTimeNs());
         }
@@ -179,10 +256,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private void handleHello(Connection<ParentMessage> connection, Peer peer, Hello hello) {
         Child child = peer.child;
         boolean isStale = child.getSession() != null && hello.getChildTerm() < child.getSession().childTerm;
-        if (!peer.isWelcomed
-                || peer.hasSaidHello
-                || isStale
-                || hello.getParentTerm() != environment.getLog().getTerm()) {
+        if (!peer.isWelcomed || peer.hasSaidHello || isStale || hello.getParentTerm() != records.getTerm(child)) {
             peers.remove(connection);
             if (child.getSession() != null && child.getSession().connection == connection) {
                 endSession(child, "it sent a second Hello");
@@ -190,15 +264,32 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             connection.close("unexpected Hello of term " + hello.getChildTerm());
             return;
         }
-        if (surveys != null) {
-            peer.hasSaidHello = true;
-            surveys.addHello(child, hello);
+        peer.hasSaidHello = true;
+        long nowNs = environment.getTimeNs();
+        endSession(child, "term " + hello.getChildTerm() + " replaces it");
+        if (!engine.recovery.isActive()) {
+            openSession(connection, peer, hello, nowNs);
             return;
         }
-        endSession(child, "term " + hello.getChildTerm() + " replaces it");
-        long nowNs = environment.getTimeNs();
+        engine.recovery.addSurvey(child, hello);
+        if (surveyedChildren == null) {
+            engine.recovery.applySurveys(nowNs);
+            // An adopted path lacks its latency and its SRLGs.
+            inspector.onChildReleased(child);
+            openSession(connection, peer, engine.recovery.filterHello(child, hello), nowNs);
+            return;
+        }
+        surveyedChildren.set(child.number);
+        if (2 * surveyedChildren.cardinality() >= children.getAll().size()) {
+            warmUpEndNs =
+                    Math.min(warmUpEndNs, nowNs + environment.getSettings().deadlineNs());
+        }
+    }
+
+    private void openSession(Connection<ParentMessage> connection, Peer peer, Hello hello, long nowNs) {
+        Child child = peer.child;
+        records.onSessionOpened(child);
         Session session = new Session(connection, hello.getChildTerm(), peer.welcomedNs, nowNs);
-        peer.hasSaidHello = true;
         child.setMaxHeapBytes(hello.getMaxHeapBytes());
         child.setSession(session);
         // A child that stays away may delay the others' flows by one deadline at most.
@@ -239,7 +330,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     /** Returns whether a new leader should still wait for its children, rather than plan around them. */
     boolean isWarmingUp(long nowNs) {
-        return surveys != null
+        return surveyedChildren != null
                 || (nowNs < warmUpEndNs && children.getAll().stream().anyMatch(child -> child.getSession() == null));
     }
 
@@ -263,19 +354,16 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         }
         for (Child child : children.getAll()) {
             if (child.getSession() != null) {
-                child.getSession().sendOutbox(nowNs);
+                child.getSession().sendOutbox(records.getLogPosition(child), nowNs);
             }
         }
     }
 
     private void sendWelcome(Connection<ParentMessage> connection, Peer peer, long nowNs) {
-        if (!peer.isWelcomed && peer.child.welcomeLimit.tryAcquire(nowNs)) {
+        if (peer.isLeadershipConfirmed && !peer.isWelcomed && peer.child.welcomeLimit.tryAcquire(nowNs)) {
             peer.isWelcomed = true;
             peer.welcomedNs = nowNs;
-            Welcome welcome = Welcome.newBuilder()
-                    .setRequestsSurvey(surveys != null)
-                    .setParentTerm(environment.getLog().getTerm())
-                    .build();
+            Welcome.Builder welcome = records.createWelcome(peer.child).setRequestsSurvey(engine.recovery.isActive());
             connection.send(ParentMessage.newBuilder().setWelcome(welcome).build());
         }
         hasUnwelcomedPeers |= !peer.isWelcomed;

@@ -27,7 +27,6 @@ import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.controller.parent.update.ChildSurveys;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.controller.region.Region;
 import io.bulkhead.controller.region.RegionContext;
@@ -113,10 +112,11 @@ public final class ParentController implements Controller {
         reports = new ReportHandler(context, engine, monitor, operations, findings, auditor);
         inspector = new PathInspector(context, engine);
         reports.addListener(inspector::handleReport);
+        reports.addListener(engine.recovery::handleReport);
         outsideCosts = new OutsideCostSender(context);
 
         reports.addListener((child, report) -> contingencies.handleReport(child, report, context.getTimeNs()));
-        childSessions = new ChildSessions(context, engine, reports, inspector, contingencies, nowNs);
+        childSessions = new ChildSessions(context, store, engine, reports, inspector, contingencies, nowNs);
         quarantines = new Quarantines(topology, store, batch, counters, children, trust, childSessions, inspector);
         overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger);
 
@@ -158,23 +158,7 @@ public final class ParentController implements Controller {
                         reports)
                 : null;
         restoreFlows(store, nowNs);
-        if (counters.isRestored(environment.getLog().getTerm())) {
-            counters.skipLostKeys(environment.getWallTimeMs());
-            childSessions.startSurvey(new ChildSurveys(context));
-        } else {
-            counters.markCurrent(environment.getLog().getTerm());
-        }
-    }
-
-    private void adoptSurveyedPaths(long nowNs) {
-        ChildSurveys surveys = childSessions.finishSurvey(nowNs);
-        if (surveys != null) {
-            if (region != null) {
-                region.adoptInheritance(surveys, nowNs);
-            }
-            engine.adoptPaths(surveys, nowNs);
-            context.counters().markCurrent(context.environment().getLog().getTerm());
-        }
+        childSessions.recoverIfRestored();
     }
 
     private void restoreFlows(StoreContents store, long nowNs) {
@@ -221,7 +205,7 @@ public final class ParentController implements Controller {
             timeoutsCheckedNs = nowNs;
             checkTimeouts(nowNs);
         }
-        adoptSurveyedPaths(nowNs);
+        childSessions.advanceRecovery(nowNs);
         context.network().applyClaims(nowNs);
         if (region != null) {
             region.applyCommands(nowNs);

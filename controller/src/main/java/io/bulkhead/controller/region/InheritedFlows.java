@@ -1,7 +1,5 @@
 package io.bulkhead.controller.region;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -9,11 +7,12 @@ import io.bulkhead.controller.parent.state.InheritedFlow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
-import io.bulkhead.controller.parent.update.ChildSurveys;
+import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.parent.update.UpdateEngine;
-import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.FlowAssignment;
+import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressPath;
 import io.bulkhead.protocol.IngressStatus;
@@ -22,11 +21,11 @@ import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.SurveyedFlow;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,12 +38,22 @@ final class InheritedFlows implements RouteTable.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(InheritedFlows.class);
     private static final int MAX_PATH_COUNT = 2;
 
+    /** Above every real key. */
+    private static final long MIN_PROVISIONAL_KEY = 1L << 61;
+
+    /** A child's flow that the region's log lacks. Only the parent's word makes it a request. */
+    private record UnknownFlow(Child child, long childKey) {}
+
     private final RegionContext context;
     private final FlowTable flows;
     private final UpdateEngine engine;
     private final InheritedRoutes routes;
     private final RegionPlanner planner;
     private final UpwardReport report;
+
+    /** By provisional key in the latest Hello. */
+    private final Long2ObjectMap<UnknownFlow> unknownFlows = new Long2ObjectOpenHashMap<>();
+
     private List<Flow> changedFlows = new ArrayList<>();
 
     InheritedFlows(RegionContext context, InheritedRoutes routes, RegionPlanner planner, UpwardReport report) {
@@ -89,7 +98,10 @@ final class InheritedFlows implements RouteTable.Listener {
 
     void removeFlow(long flowKey) {
         Flow flow = flows.findByKey(flowKey);
-        if (flow == null) {
+        UnknownFlow unknown = unknownFlows.remove(flowKey);
+        if (unknown != null) {
+            engine.recovery.discardUnknownFlow(unknown.child(), unknown.childKey());
+        } else if (flow == null) {
             report.editAwaited().addRemovedFlows(flowKey);
         } else {
             getInherited(flow).pendingOffer = null;
@@ -97,8 +109,27 @@ final class InheritedFlows implements RouteTable.Listener {
         }
     }
 
+    /** Takes the request and the epoch of one of {@code Hello.adopted_flows}. A status follows. */
+    void assignFlow(FlowAssignment assignment) {
+        Ingress request = assignment.getRequest();
+        if (assignment.getProvisionalKey() != request.getFlowKey()) {
+            removeFlow(assignment.getProvisionalKey());
+        }
+        Flow flow = findOrCreateFlow(request, true);
+        if (flow == null || flow.isDeleteRequested()) {
+            return;
+        }
+        adoptRequest(flow, request);
+        getInherited(flow).reportedStatus = null;
+        getInherited(flow).needsAssignment = false;
+        if (StateRecovery.isUnsurveyed(flow)) {
+            engine.recovery.requestSurvey(context.children().getSource(flow));
+        }
+        engine.invalidateFlow(flow);
+    }
+
     void receiveIngress(Ingress ingress) {
-        Flow flow = findOrCreateFlow(ingress);
+        Flow flow = findOrCreateFlow(ingress, false);
         if (flow == null || flow.isDeleteRequested()) {
             return;
         }
@@ -112,7 +143,7 @@ final class InheritedFlows implements RouteTable.Listener {
         engine.invalidateFlow(flow);
     }
 
-    private @Nullable Flow findOrCreateFlow(Ingress ingress) {
+    private @Nullable Flow findOrCreateFlow(Ingress ingress, boolean isAssigned) {
         Flow flow = flows.findByKey(ingress.getFlowKey());
         if (flow != null) {
             return flow;
@@ -128,7 +159,9 @@ final class InheritedFlows implements RouteTable.Listener {
                 .setReverse(ingress.getReverse())
                 .setDestinationIp(ingress.getDestinationIp())
                 .build();
-        return engine.requests.addInheritedFlow(ingress.getFlowKey(), ingress.getSpec(), record);
+        flow = engine.requests.addInheritedFlow(ingress.getFlowKey(), ingress.getSpec(), record);
+        engine.recovery.onFlowAdded(flow, isAssigned);
+        return flow;
     }
 
     private void adoptRequest(Flow flow, Ingress ingress) {
@@ -170,6 +203,7 @@ final class InheritedFlows implements RouteTable.Listener {
         List<Path> keptPaths = new ArrayList<>(MAX_PATH_COUNT);
         List<PathRecord> records = new ArrayList<>(MAX_PATH_COUNT);
         boolean isValid = offer.getPathsCount() <= MAX_PATH_COUNT
+                && !StateRecovery.isUnsurveyed(flow)
                 && context.children().getSource(flow).getSession() != null;
         for (IngressPath offered : offer.getPathsList()) {
             if (offered.getFirstLegId() == 0) {
@@ -214,6 +248,8 @@ final class InheritedFlows implements RouteTable.Listener {
     private static boolean isSettled(Flow flow) {
         InheritedFlow inherited = getInherited(flow);
         return !flow.isDeleteRequested()
+                && !inherited.needsAssignment
+                && !StateRecovery.isUnsurveyed(flow)
                 && !flow.isAwaitingIngress()
                 && inherited.pendingOffer == null
                 && (!inherited.isDelegated || flow.isCompliant() || flow.getState() == FlowState.REFUSED);
@@ -250,9 +286,15 @@ final class InheritedFlows implements RouteTable.Listener {
     }
 
     /** Adds the status of every flow, for a Hello. */
-    void addStatuses() {
+    void addStatuses(Hello.Builder hello) {
+        unknownFlows.clear();
         for (Child child : context.children().getAll()) {
+            // These go first, because the parent assigns a match once, and an old flow may have the same one.
+            engine.recovery.listUnknownFlows(child).forEach(surveyed -> addUnknownFlow(hello, child, surveyed));
             for (Flow flow : child.ingressFlows) {
+                if (getInherited(flow).needsAssignment && !flow.isDeleteRequested()) {
+                    hello.addAdoptedFlows(createRequest(flow));
+                }
                 boolean isSettled = isSettled(flow);
                 IngressStatus status =
                         createStatus(flow).setUnconfirmed(!isSettled).build();
@@ -262,16 +304,31 @@ final class InheritedFlows implements RouteTable.Listener {
         }
     }
 
+    private void addUnknownFlow(Hello.Builder hello, Child child, SurveyedFlow surveyed) {
+        long key = MIN_PROVISIONAL_KEY + unknownFlows.size();
+        unknownFlows.put(key, new UnknownFlow(child, surveyed.getRequest().getFlowKey()));
+        hello.addAdoptedFlows(surveyed.getRequest().toBuilder().setFlowKey(key).clearPaths());
+        IngressStatus.Builder status =
+                IngressStatus.newBuilder().setFlowKey(key).setUnconfirmed(true);
+        surveyed.getPathsList().forEach(path -> status.addPathsBuilder().setVersion(path.getVersion()));
+        report.addStatus(status.build());
+    }
+
+    private static Ingress.Builder createRequest(Flow flow) {
+        return Ingress.newBuilder()
+                .setFlowKey(flow.key)
+                .setRevision(flow.getRevision())
+                .setSpec(flow.getSpec())
+                .setDestinationIp(flow.destination.getIp())
+                .setReverse(flow.isReverse());
+    }
+
     void surveyFlows(PathSurvey.Builder survey) {
         for (Child child : context.children().getAll()) {
             for (Flow flow : child.ingressFlows) {
-                SurveyedFlow.Builder surveyed = survey.addFlowsBuilder().setPathsRevision(flow.getPathsRevision());
-                surveyed.getRequestBuilder()
-                        .setFlowKey(flow.key)
-                        .setRevision(flow.getRevision())
-                        .setSpec(flow.getSpec())
-                        .setDestinationIp(flow.destination.getIp())
-                        .setReverse(flow.isReverse());
+                SurveyedFlow.Builder surveyed = survey.addFlowsBuilder()
+                        .setPathsRevision(flow.getPathsRevision())
+                        .setRequest(createRequest(flow));
                 for (Path path : flow.getPaths()) {
                     surveyed.addPathsBuilder()
                             .setVersion(path.version)
@@ -279,44 +336,6 @@ final class InheritedFlows implements RouteTable.Listener {
                             .setRouteLabel(path.getRecord().getRoute().getLabel())
                             .setBandwidthKbps(path.bandwidthKbps);
                 }
-            }
-        }
-    }
-
-    /** Takes the requests that the children have. The parent's next synchronization removes any that it does not know. */
-    void adoptRequests(ChildSurveys surveys) {
-        // A lying child could otherwise take the key of another child's flow.
-        Multiset<Long> claimedKeys = HashMultiset.create();
-        context.children()
-                .getAll()
-                .forEach(child -> surveys.listFlows(child)
-                        .forEach(flow -> claimedKeys.add(flow.getRequest().getFlowKey())));
-        for (Child child : context.children().getAll()) {
-            Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
-            for (SurveyedFlow surveyed : surveys.listFlows(child)) {
-                Ingress request = surveyed.getRequest();
-                Flow flow = claimedKeys.count(request.getFlowKey()) == 1
-                        ? findOrCreateFlow(request)
-                        : flows.findByKey(request.getFlowKey());
-                absentFlows.remove(flow);
-                if (flow != null
-                        && flow.source.getDomain() == child.number
-                        && !flow.isDeleteRequested()
-                        && request.getRevision() > flow.getRevision()) {
-                    FlowSpec spec = request.getSpec();
-                    adoptRequest(
-                            flow,
-                            request.toBuilder()
-                                    .setEpoch(0)
-                                    .setDelegated(!spec.getBidirectional()
-                                            && spec.getDiversityGroup().isEmpty())
-                                    .build());
-                }
-            }
-            if (surveys.hasAllFlows(child)) {
-                absentFlows.stream()
-                        .filter(flow -> flow.getPathsRevision() != 0)
-                        .forEach(flow -> removeFlow(flow.key));
             }
         }
     }

@@ -25,12 +25,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A failed route keeps its hops until the parent removes it: they carry the notice upstream if the parent is absent.
  */
 final class InheritedRoutes implements RouteTable.Listener {
-    private record Entry(Route route, List<RegionLeg> legs) {}
+    private record Entry(Route route, List<RegionLeg> legs) {
+        boolean hasLeg(Hop hop) {
+            return legs.stream().anyMatch(leg -> leg.id() == hop.getLegId());
+        }
+    }
 
     private final RegionContext context;
     private final RegionLegs legs;
     private final UpwardReport report;
     private final Int2ObjectMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** As in the latest Hello. A child may have an unknown hop at such a port. */
+    private List<Integer> unreadPorts = List.of();
 
     InheritedRoutes(RegionContext context, StoreContents store, RegionLegs legs, UpwardReport report) {
         this.context = context;
@@ -90,13 +97,22 @@ final class InheritedRoutes implements RouteTable.Listener {
 
     void adoptRoute(InheritedRouteRecord traced, long nowNs) {
         RouteRecord record = traced.getRoute();
-        Route route = findRoute(record.getLabel());
-        if (route == null) {
-            route = addRoute(
-                    record, RegionLeg.splitRoute(context.topology(), record), traced.getRateKbps(), false, nowNs);
-        } else {
-            context.engine().requests.setInheritedRate(route, traced.getRateKbps(), false);
+        List<RegionLeg> tracedLegs = RegionLeg.splitRoute(context.topology(), record);
+        Entry entry = entries.get(record.getLabel());
+        if (entry == null) {
+            logRoute(addRoute(record, tracedLegs, traced.getRateKbps(), false, nowNs));
+            return;
         }
+        Route route = entry.route();
+        if (route.isInUse() && tracedLegs.size() > entry.legs().size() && tracedLegs.containsAll(entry.legs())) {
+            route = context.engine().requests.extendInheritedRoute(route, record, nowNs);
+            entries.put(route.label, new Entry(route, tracedLegs));
+            legs.acquireLegs(tracedLegs);
+            legs.releaseLegs(entry.legs());
+        }
+        context.engine()
+                .requests
+                .setInheritedRate(route, Math.max(route.getRateKbps(), traced.getRateKbps()), route.isOverbooked());
         logRoute(route);
     }
 
@@ -124,7 +140,9 @@ final class InheritedRoutes implements RouteTable.Listener {
         }
         if (first.getRateKbps() == 0) {
             removeRoute(entry, nowNs);
-        } else if (entry.legs().stream().noneMatch(leg -> leg.id() == first.getLegId())) {
+        } else if (hops.stream().anyMatch(hop -> unreadPorts.contains(hop.getEntryPort()) && !entry.hasLeg(hop))) {
+            report.addUnconfirmedRoute(first.getRouteLabel());
+        } else if (!entry.hasLeg(first)) {
             context.failures().failRoute(entry.route(), nowNs);
         } else if (!entry.route().isFailed()) {
             context.engine().requests.setInheritedRate(entry.route(), first.getRateKbps(), first.getIsOverbooked());
@@ -141,6 +159,10 @@ final class InheritedRoutes implements RouteTable.Listener {
         List<RegionLeg> routeLegs = new ArrayList<>(hops.size());
         for (Hop hop : hops) {
             RegionLeg leg = legs.findLeg(hop.getLegId());
+            if (leg == null && unreadPorts.contains(hop.getEntryPort())) {
+                report.addUnconfirmedRoute(label);
+                return null;
+            }
             if (leg == null || !isValid(hop, leg)) {
                 report.addFailedRoute(label);
                 return null;
@@ -201,6 +223,7 @@ final class InheritedRoutes implements RouteTable.Listener {
     }
 
     void addHops(Hello.Builder hello) {
+        unreadPorts = List.copyOf(hello.getUnreadPortsList());
         visitHops((hop, exitPort) -> hello.addHops(hop));
         entries.values().stream()
                 .map(Entry::route)

@@ -98,10 +98,11 @@ public final class Region implements Uplink.Child {
         reportLimit = new TokenBucket(REPORT_BURST_COUNT, REPORT_INTERVAL_NS);
         uplink = new Uplink(context.environment(), this);
         for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
-            uplink.restoreParentTerm(
-                    LogBatch.parseValue(Welcome.parser(), value).getParentTerm());
+            Welcome stored = LogBatch.parseValue(Welcome.parser(), value);
+            uplink.restoreParentState(stored.getParentTerm(), stored.getMaxLogPosition());
         }
         childReports.addListener(this::onChildReport);
+        context.engine().recovery.setProgressListener(this::adoptRoutes);
     }
 
     public PeerHandler<ParentMessage, ChildMessage> getParentHandler() {
@@ -128,6 +129,7 @@ public final class Region implements Uplink.Child {
     }
 
     private void applyCommands(ParentSession session, Commands commands, long nowNs) {
+        commands.getAssignmentsList().forEach(flows::assignFlow);
         losses.applyCommands(commands, nowNs);
         commands.getRemovedFlowsList().forEach(flows::removeFlow);
         commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
@@ -197,13 +199,17 @@ public final class Region implements Uplink.Child {
     }
 
     @Override
-    public void logParentTerm(long parentTerm, Runnable onLogged) {
-        context.batch()
-                .put(
-                        LogBatch.PARENT_TERM_TABLE,
-                        0,
-                        Welcome.newBuilder().setParentTerm(parentTerm).build());
-        context.batch().runAfterCommit(onLogged);
+    public void writeParentState(long parentTerm, long logPosition) {
+        Welcome stored = Welcome.newBuilder()
+                .setParentTerm(parentTerm)
+                .setMaxLogPosition(logPosition)
+                .build();
+        context.batch().put(LogBatch.PARENT_TERM_TABLE, 0, stored);
+    }
+
+    @Override
+    public void runWhenDurable(Runnable action) {
+        context.batch().runAfterCommit(action);
     }
 
     @Override
@@ -217,8 +223,9 @@ public final class Region implements Uplink.Child {
 
     @Override
     public void describeState(Hello.Builder hello, long nowNs) {
+        context.engine().recovery.describeUnread(hello);
         routes.addHops(hello);
-        flows.addStatuses();
+        flows.addStatuses(hello);
         relay.addPorts();
         advertiser.addAll(nowNs);
         operationRelay.addDrainedLegs(true, nowNs);
@@ -232,10 +239,11 @@ public final class Region implements Uplink.Child {
         flows.surveyFlows(survey);
     }
 
-    /** Rebuilds the routes and requests that the parent sent after this region's backup. */
-    public void adoptInheritance(ChildSurveys surveys, long nowNs) {
-        surveys.traceInheritedRoutes().forEach(route -> routes.adoptRoute(route, nowNs));
-        flows.adoptRequests(surveys);
+    /** Rebuilds the parent's routes that this region's log lacks. */
+    private void adoptRoutes(ChildSurveys surveys) {
+        surveys.takeInheritedRoutes()
+                .forEach(route -> routes.adoptRoute(route, context.environment().getTimeNs()));
+        uplink.closeOpenSession("the region has adopted the paths of a child");
     }
 
     public void collectMetrics(ObjDoubleConsumer<String> collector) {

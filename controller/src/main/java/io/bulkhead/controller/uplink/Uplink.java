@@ -9,6 +9,7 @@ import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PathSurvey;
+import io.bulkhead.protocol.StaleWelcome;
 import io.bulkhead.protocol.Welcome;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,12 +19,18 @@ import org.slf4j.LoggerFactory;
 public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     public static final int MAX_BACKLOG = 4096;
 
+    /** The parent's log position is logged this often, and with each Commands that changes a rule. */
+    private static final long POSITION_LOG_INTERVAL_NS = 1_000_000_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
 
     /** What differs between a domain and a region. */
     public interface Child {
-        /** Runs {@code onLogged} once {@code parentTerm} and the changes of earlier sessions are durable. */
-        void logParentTerm(long parentTerm, Runnable onLogged);
+        /** Adds the arguments of {@link Uplink#restoreParentState} to the next batch. */
+        void writeParentState(long parentTerm, long logPosition);
+
+        /** Runs {@code action} once all changes so far are durable. */
+        void runWhenDurable(Runnable action);
 
         /** Adds the hops and the report. */
         void describeState(Hello.Builder hello, long nowNs);
@@ -39,6 +46,9 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     private final Environment environment;
     private final Child child;
     private long highestParentTerm;
+    private long logPosition;
+    private long writtenLogPosition;
+    private long writtenAtNs;
     private @Nullable ParentSession session;
 
     public Uplink(Environment environment, Child child) {
@@ -46,8 +56,15 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         this.child = child;
     }
 
-    public void restoreParentTerm(long parentTerm) {
+    public void restoreParentState(long parentTerm, long parentLogPosition) {
         highestParentTerm = parentTerm;
+        logPosition = parentLogPosition;
+    }
+
+    private void writeParentState() {
+        writtenLogPosition = logPosition;
+        writtenAtNs = environment.getTimeNs();
+        child.writeParentState(highestParentTerm, logPosition);
     }
 
     public @Nullable ParentSession findOpenSession() {
@@ -79,8 +96,16 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
 
     private void startSession(Connection<ChildMessage> connection, Welcome welcome) {
         long parentTerm = welcome.getParentTerm();
-        if (parentTerm < highestParentTerm) {
-            LOGGER.info("Ignoring a Welcome with parent_term {}, below {}", parentTerm, highestParentTerm);
+        if (parentTerm < highestParentTerm || welcome.getMaxLogPosition() < logPosition) {
+            LOGGER.warn(
+                    "Rejecting a Welcome with parent_term {} and max_log_position {}; expected at least {} and {}",
+                    parentTerm,
+                    welcome.getMaxLogPosition(),
+                    highestParentTerm,
+                    logPosition);
+            connection.send(ChildMessage.newBuilder()
+                    .setStaleWelcome(StaleWelcome.newBuilder().setHighestParentTerm(highestParentTerm))
+                    .build());
             return;
         }
         ParentSession previous = session;
@@ -112,8 +137,19 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
             return;
         }
         open.receivedSequence = commands.getSequence();
+        recordLogPosition(commands);
         child.onCommandsReceived(commands);
         open.getQueuedCommands().add(commands);
+    }
+
+    private void recordLogPosition(Commands commands) {
+        logPosition = commands.getLogPosition() == 0 ? logPosition : commands.getLogPosition();
+        boolean changesRules =
+                commands.getHopsCount() + commands.getIngressesCount() + commands.getRemovedFlowsCount() > 0;
+        if (logPosition != writtenLogPosition
+                && (changesRules || environment.getTimeNs() - writtenAtNs >= POSITION_LOG_INTERVAL_NS)) {
+            writeParentState();
+        }
     }
 
     /** Advances a session that waits for the child to know its own state, which it now does. */
@@ -121,7 +157,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         ParentSession current = session;
         if (current != null && current.state == State.WELCOMED) {
             current.state = State.SYNCHRONIZING;
-            child.logParentTerm(current.parentTerm, () -> current.state = State.SYNCHRONIZED);
+            writeParentState();
+            child.runWhenDurable(() -> current.state = State.SYNCHRONIZED);
         }
     }
 

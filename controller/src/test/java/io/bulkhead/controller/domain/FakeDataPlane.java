@@ -109,6 +109,9 @@ final class FakeDataPlane implements DataPlane {
     public void setGeneration(long generation) {}
 
     @Override
+    public void markChanged(int switchNumber) {}
+
+    @Override
     public void resumeSwitch(int switchNumber) {}
 
     @Override

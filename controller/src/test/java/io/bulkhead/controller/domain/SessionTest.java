@@ -93,7 +93,7 @@ class SessionTest {
     }
 
     @Test
-    void ignoresLowerParentTermAfterFailover() {
+    void rejectsLowerParentTermAfterFailover() {
         domain.welcome(5);
         domain.settle();
         domain.failOver();
@@ -101,7 +101,9 @@ class SessionTest {
         domain.welcome(4);
         domain.apply(createLocalIngress(1, 1, 100));
 
-        assertThat(domain.parent.messages).isEmpty();
+        assertThat(domain.parent.messages)
+                .map(message -> message.getStaleWelcome().getHighestParentTerm())
+                .containsExactly(5L);
         assertThat(domain.dataPlane.ingresses).isEmpty();
     }
 

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,6 +45,9 @@ final class DomainDataPlane implements DataPlane {
 
     /** By boundary port: the probes that have passed its meter in this tick. */
     private final Int2IntOpenHashMap sharedProbeCounts = new Int2IntOpenHashMap();
+
+    /** The switches whose confirmation of the generation the next flush awaits. */
+    private final IntSet switchesConfirmingGeneration = new IntOpenHashSet();
 
     private final AuditSchedule audits = new AuditSchedule();
     private final FlushQueue flushes;
@@ -96,11 +100,14 @@ final class DomainDataPlane implements DataPlane {
     @Override
     public void setGeneration(long newGeneration) {
         generation = newGeneration;
-        if (isRunning()) {
-            switchesAwaitingGeneration.forEach(
-                    switchNumber -> switches.get(switchNumber).sendGeneration());
-            switchesAwaitingGeneration.clear();
-        }
+        switchesConfirmingGeneration.addAll(switchesAwaitingGeneration);
+        changedSwitches.addAll(switchesAwaitingGeneration);
+        switchesAwaitingGeneration.clear();
+    }
+
+    @Override
+    public void markChanged(int switchNumber) {
+        switchesAwaitingGeneration.add(switchNumber);
     }
 
     @Override
@@ -239,7 +246,8 @@ final class DomainDataPlane implements DataPlane {
 
     private void commitChanges(Flush flush) {
         changedSwitches.forEach(switchNumber -> {
-            audits.recordChanges(switches.get(switchNumber).commitChanges(flush));
+            audits.recordChanges(
+                    switches.get(switchNumber).commitChanges(flush, switchesConfirmingGeneration.remove(switchNumber)));
             // One switch applies its changes while those of the next are encoded.
             driver.flushOutput();
         });
@@ -286,9 +294,8 @@ final class DomainDataPlane implements DataPlane {
     private DesiredTables editTables(int switchNumber) {
         DesiredTables tables = tablesBySwitch.get(switchNumber);
         checkArgument(tables != null, "switch %s is not in this domain", switchNumber);
-        if (changedSwitches.add(switchNumber)) {
-            switchesAwaitingGeneration.add(switchNumber);
-        }
+        changedSwitches.add(switchNumber);
+        markChanged(switchNumber);
         return tables;
     }
 

@@ -112,12 +112,13 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     /** Commits the staged changes, and counts them. In any phase but WRITING, the coming comparison will find them. */
-    int commitChanges(Flush flush) {
+    int commitChanges(Flush flush, boolean confirmsGeneration) {
         List<byte[]> changes = tables.commit().toMessages();
         // A rule without a meter ID has no message, but its rejection is reported at a barrier reply.
-        if (!changes.isEmpty() || tables.getCapacity().hasRejections()) {
+        if (!changes.isEmpty() || confirmsGeneration || tables.getCapacity().hasRejections()) {
             holdFlush(flush);
             if (phase == Phase.WRITING) {
+                sendGeneration();
                 getSession().sendAll(changes);
                 barriers.sendBarrier(getSession());
             }
@@ -182,7 +183,7 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     /** A switch that is not being written gets the generation with its difference. */
-    void sendGeneration() {
+    private void sendGeneration() {
         if (phase == Phase.WRITING && sentGeneration != term.generation().getAsLong()) {
             getSession().send(createMasterRequest());
         }
@@ -194,6 +195,7 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     void onTick() {
+        sendGeneration();
         if (session == null || phase == Phase.WAITING_FOR_ADOPTION) {
             if (remainingConnectTicks > 0 && --remainingConnectTicks == 0) {
                 reportUnavailable(session == null ? "is not connected" : "has rules that lead to an unread switch");

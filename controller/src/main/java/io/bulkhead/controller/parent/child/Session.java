@@ -35,6 +35,7 @@ public final class Session {
 
     private final ArrayDeque<Query> recentQueries = new ArrayDeque<>();
     private long sentSequence;
+    private long sentLogPosition;
     private long lastSentNs;
 
     public Session(Connection<ParentMessage> connection, long childTerm, long welcomedNs, long nowNs) {
@@ -72,9 +73,13 @@ public final class Session {
         return unappliedSendTimesNs.isEmpty() ? 0 : nowNs - unappliedSendTimesNs.firstLong();
     }
 
-    public void sendOutbox(long nowNs) {
+    public void sendOutbox(long logPosition, long nowNs) {
         if (outbox == null && nowNs - lastSentNs < HEARTBEAT_INTERVAL_NS) {
             return;
+        }
+        if (logPosition != sentLogPosition) {
+            sentLogPosition = logPosition;
+            getOutbox().setLogPosition(logPosition);
         }
         connection.send(ParentMessage.newBuilder().setCommands(getOutbox()).build());
         sentSequence++;

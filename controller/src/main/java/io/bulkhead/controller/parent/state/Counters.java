@@ -7,6 +7,7 @@ import io.bulkhead.protocol.ParentCounters;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.random.RandomGenerator;
 
 /** Issues the parent's identifiers. A value must not leave the parent before the step that issued it is committed. */
 public final class Counters {
@@ -15,6 +16,7 @@ public final class Counters {
 
     private final ParentCounters.Builder values;
     private ParentCounters logged;
+    private long committedPosition;
     private final long versionBits;
     private final int minLabel;
     private final int maxLabel;
@@ -29,6 +31,7 @@ public final class Counters {
                 ? ParentCounters.getDefaultInstance()
                 : LogBatch.parseValue(ParentCounters.parser(), stored);
         values = logged.toBuilder();
+        committedPosition = logged.getLogPosition();
     }
 
     /** A route keeps its label in every tier below. So each tier takes three quarters of the labels that are left. */
@@ -45,9 +48,34 @@ public final class Counters {
         values.setCurrentTerm(term);
     }
 
-    /** Skips the keys and versions that were issued after a backup, also after an earlier restore of it. */
+    /** Skips the keys and versions that the lost state may have issued, and moves away from its labels. */
+    public void markStateLost(long wallTimeMs, RandomGenerator random) {
+        values.setIsRecovering(true)
+                .setKey(values.getKey() + MAX_LOST_COUNT)
+                .setRouteLabel(random.nextInt(minLabel, maxLabel));
+        skipLostKeys(wallTimeMs);
+    }
+
+    /** Its effect does not add up, so a child's unproven claim may cause it. */
     public void skipLostKeys(long wallTimeMs) {
-        values.setKey(Math.max(values.getKey() + MAX_LOST_COUNT, wallTimeMs * MAX_KEYS_PER_MS));
+        values.setKey(Math.max(values.getKey(), wallTimeMs * MAX_KEYS_PER_MS));
+    }
+
+    public boolean isRecovering() {
+        return values.getIsRecovering();
+    }
+
+    public void markRecovered() {
+        values.clearIsRecovering();
+    }
+
+    /** Keeps the position of a group with empty disks above that of every backup. */
+    public void skipLostPositions(long wallTimeMs) {
+        values.setLogPosition(Math.max(values.getLogPosition(), wallTimeMs * MAX_KEYS_PER_MS));
+    }
+
+    public long getCommittedPosition() {
+        return committedPosition;
     }
 
     /** Skips the revisions up to {@code claimedRevision}, which a lying child may have chosen. */
@@ -108,10 +136,11 @@ public final class Counters {
     }
 
     public void writeChanges(LogBatch batch) {
-        ParentCounters current = values.build();
-        if (!current.equals(logged)) {
-            logged = current;
-            batch.put(LogBatch.COUNTER_TABLE, 0, current);
+        if (batch.hasWrites() || !values.build().equals(logged)) {
+            long position = values.getLogPosition() + 1;
+            logged = values.setLogPosition(position).build();
+            batch.put(LogBatch.COUNTER_TABLE, 0, logged);
+            batch.runAfterCommit(() -> committedPosition = position);
         }
     }
 }

@@ -28,6 +28,9 @@ public final class InheritedFlow {
     /** The status that the parent has, if it is known to have one. */
     public @Nullable IngressStatus reportedStatus;
 
+    /** The region has lost state, so the request and {@link #epoch} may be old until a FlowAssignment replaces them. */
+    public boolean needsAssignment;
+
     public boolean needsReview;
 
     private InheritedFlow(int depth, Inheritance record) {

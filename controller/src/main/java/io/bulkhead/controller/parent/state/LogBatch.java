@@ -22,6 +22,7 @@ public final class LogBatch {
     /** A region's highest parent term, under key 0. */
     public static final int PARENT_TERM_TABLE = 13;
 
+    public static final int CHILD_TABLE = 14;
     public static final int PLAN_ENTRY_TABLE = 30;
     public static final int ACTIVATION_TABLE = 31;
 

@@ -238,6 +238,33 @@ public final class PathEditor {
         reservations.setInheritedRate(route, rateKbps, isOverbooked);
     }
 
+    /** Replaces an inherited route by one that has all its hops and further ones. Its paths keep their versions and states. */
+    public Route extendInheritedRoute(Route route, RouteRecord record, long nowNs) {
+        List<Runnable> restorers = new ArrayList<>();
+        for (Path path : List.copyOf(route.paths)) {
+            PathState state = path.getState();
+            List<Path> livePaths = path.direction.livePaths;
+            releasePath(path);
+            restorers.add(() -> {
+                Path copy = addKnownPath(
+                        path.direction,
+                        path.getRecord().toBuilder().setRoute(record).build(),
+                        state,
+                        nowNs);
+                path.direction.livePaths = livePaths.stream()
+                        .map(live -> live == path ? copy : live)
+                        .toList();
+            });
+        }
+        long rateKbps = route.rateKbps;
+        setInheritedRate(route, 0, false);
+        routes.markClean(route);
+        Route extended = addInheritedRoute(record, nowNs);
+        setInheritedRate(extended, rateKbps, false);
+        restorers.forEach(Runnable::run);
+        return extended;
+    }
+
     public Route acquirePlannedRoute(RouteRecord agreed, int queueClass, long nowNs) {
         Route route = routes.findOrAddRoute(agreed, queueClass, nowNs);
         if (route.plannedPathCount++ == 0 && route.isDormant) {

@@ -165,6 +165,11 @@ public final class RouteTable {
         }
     }
 
+    void markClean(Route route) {
+        route.isDirty = false;
+        dirtyRoutes.remove(route);
+    }
+
     List<Route> takeDirtyRoutes() {
         List<Route> taken = dirtyRoutes;
         dirtyRoutes = new ArrayList<>();

@@ -1,18 +1,18 @@
 package io.bulkhead.controller.parent.update;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.model.EndpointEntry;
-import io.bulkhead.model.FlowSpec;
-import io.bulkhead.model.FlowSpecs;
-import io.bulkhead.model.InvalidFieldException;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.InheritedRouteRecord;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.protocol.SurveyedFlow;
@@ -22,14 +22,19 @@ import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the children of a restored group say that they forward. A route is traced from exit port to exit port, so a child's
+ * What the children of a group that has lost state say that they forward. A route is traced from exit port to exit port, so a child's
  * word counts only for routes that reach it.
  */
 public final class ChildSurveys {
@@ -42,6 +47,36 @@ public final class ChildSurveys {
     /** By child, and then by route label and entry port. */
     private final Int2ObjectMap<Table<Integer, Integer, SurveyedHop>> hops = new Int2ObjectOpenHashMap<>();
 
+    /** The routes that {@link #takeInheritedRoutes} has returned. */
+    private final Set<RouteRecord> takenRoutes = new HashSet<>();
+
+    private final BitSet unreadEndpoints = new BitSet();
+
+    /** The directed links whose first port is on a switch that its child has not read. */
+    private final BitSet unreadExits = new BitSet();
+
+    /** The hops that the packets of one label reach, up to an endpoint or the region's boundary. */
+    static final class Trace {
+        final List<RetainedHops.Key> hops = new ArrayList<>();
+        long minRateKbps = Long.MAX_VALUE;
+
+        /** The child at whose unread port the trace ends, if it does. */
+        @Nullable
+        Child unreadChild;
+
+        private final RouteRecord.Builder route;
+        private boolean isComplete;
+
+        private Trace(int label) {
+            route = RouteRecord.newBuilder().setLabel(label);
+        }
+
+        @Nullable
+        RouteRecord findRoute() {
+            return isComplete ? route.build() : null;
+        }
+    }
+
     /** The parts of one route of a region's parent. */
     private static final class Visits {
         final List<RouteRecord> entering = new ArrayList<>();
@@ -53,13 +88,14 @@ public final class ChildSurveys {
         long pathsKbps;
     }
 
-    public ChildSurveys(ParentContext context) {
+    ChildSurveys(ParentContext context) {
         this.context = context;
         topology = context.topology();
     }
 
-    public void addHello(Child child, Hello hello) {
+    void addHello(Child child, Hello hello) {
         hellos.put(child.number, hello);
+        indexUnread(child, hello);
         Table<Integer, Integer, SurveyedHop> table = getHops(child.number);
         table.clear();
         for (SurveyedHop surveyed : hello.getSurvey().getHopsList()) {
@@ -72,6 +108,21 @@ public final class ChildSurveys {
         }
     }
 
+    private void indexUnread(Child child, Hello hello) {
+        Set<Integer> ports = new HashSet<>(hello.getUnreadPortsList());
+        for (int port = 0; port < topology.getLinkCount(); port++) {
+            int exit = topology.findExit(child.number, port);
+            if (exit >= 0) {
+                unreadExits.set(exit, ports.contains(port));
+            }
+        }
+        Set<Integer> endpoints = new HashSet<>(hello.getUnreadEndpointsList());
+        topology.getInventory().getEndpointsList().stream()
+                .filter(endpoint -> endpoint.getDomain() == child.number)
+                .forEach(endpoint ->
+                        unreadEndpoints.set(endpoint.getNumber(), endpoints.contains(endpoint.getNumber())));
+    }
+
     private static boolean isRouteLabel(int label) {
         return label >= DataPlane.MIN_LABEL && label <= DataPlane.MAX_LABEL;
     }
@@ -80,83 +131,150 @@ public final class ChildSurveys {
         return hops.computeIfAbsent(domain, unused -> TreeBasedTable.<Integer, Integer, SurveyedHop>create());
     }
 
-    public boolean isComplete() {
-        return hellos.size() == context.children().getAll().size();
+    List<Hop> listHops(Child child) {
+        return getHops(child.number).values().stream().map(SurveyedHop::getHop).toList();
     }
 
-    /** Returns whether a flow that {@link #listFlows} omits is not in the child's switches. */
-    public boolean hasAllFlows(Child child) {
-        Hello hello = hellos.get(child.number);
-        return hello != null && hello.getAdoptedFlowsCount() == 0 && hello.getUnreadEndpointsCount() == 0;
+    boolean hasSurvey(int domain) {
+        return hellos.containsKey(domain);
+    }
+
+    private Hello getHello(int domain) {
+        return hellos.getOrDefault(domain, Hello.getDefaultInstance());
+    }
+
+    /** A domain lists what its log has for an unread switch, which may be dead. A region lists nothing for an absent child. */
+    boolean isComplete() {
+        return context.children().getAll().stream()
+                .allMatch(child -> hasSurvey(child.number) && (!child.isRegion || countUnread(child) == 0));
+    }
+
+    int countUnread(Child child) {
+        return getHello(child.number).getUnreadPortsCount()
+                + getHello(child.number).getUnreadEndpointsCount();
+    }
+
+    boolean isEndpointUnread(EndpointEntry endpoint) {
+        return !hasSurvey(endpoint.getDomain()) || unreadEndpoints.get(endpoint.getNumber());
+    }
+
+    private boolean isExitUnread(int link) {
+        int domain = topology.getFromDomain(link);
+        return domain != topology.getOutsideDomain() && (!hasSurvey(domain) || unreadExits.get(link));
+    }
+
+    /** Returns the keys of the flows whose ingress switch may have other paths than the survey lists. */
+    Set<Long> findUnconfirmedKeys(int domain) {
+        return getHello(domain).getReport().getIngressesList().stream()
+                .filter(IngressStatus::getUnconfirmed)
+                .map(IngressStatus::getFlowKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the hops that lead to an unread port, and those after a child that may have paths which it has not listed. */
+    Set<RetainedHops.Key> findUndecidedHops() {
+        BitSet uncertainChildren = new BitSet();
+        for (Child child : context.children().getAll()) {
+            uncertainChildren.set(
+                    child.number,
+                    !hasSurvey(child.number)
+                            || countUnread(child) > 0
+                            || !findUnconfirmedKeys(child.number).isEmpty());
+        }
+        Set<RetainedHops.Key> undecided = new HashSet<>();
+        for (Child child : context.children().getAll()) {
+            for (SurveyedHop surveyed : getHops(child.number).values()) {
+                int exit = topology.findExit(child.number, surveyed.getHop().getEntryPort());
+                Trace trace = followHop(new Trace(surveyed.getHop().getRouteLabel()), child.number, surveyed);
+                if (trace.unreadChild != null
+                        || uncertainChildren.get(exit < 0 ? child.number : topology.getToDomain(exit))) {
+                    undecided.addAll(trace.hops);
+                }
+            }
+        }
+        return undecided;
+    }
+
+    /** As {@link StateRecovery#describeUnread}. */
+    void describeUnread(Hello.Builder hello, Set<RetainedHops.Key> retainedHops) {
+        Set<Integer> ports = new TreeSet<>();
+        retainedHops.stream()
+                .filter(key -> topology.findExit(key.domain(), key.entryPort()) >= 0)
+                .forEach(key -> ports.add(key.entryPort()));
+        for (BoundaryLink link : topology.getInventory().getBoundaryLinksList()) {
+            if (isExitUnread(2 * link.getNumber()) || isExitUnread(2 * link.getNumber() + 1)) {
+                ports.add(link.getNumber());
+            }
+        }
+        if (!ports.isEmpty()) {
+            hello.addUnreadPorts(Route.NO_PORT).addAllUnreadPorts(Sets.filter(ports, topology::isOuterLink));
+        }
+        topology.getInventory().getEndpointsList().stream()
+                .filter(this::isEndpointUnread)
+                .forEach(endpoint -> hello.addUnreadEndpoints(endpoint.getNumber()));
     }
 
     /** Returns the well-formed flows that start in {@code child}. */
-    public List<SurveyedFlow> listFlows(Child child) {
-        return hellos.getOrDefault(child.number, Hello.getDefaultInstance()).getSurvey().getFlowsList().stream()
+    List<SurveyedFlow> listFlows(Child child) {
+        return getHello(child.number).getSurvey().getFlowsList().stream()
                 .filter(flow -> isEndpointOf(
                                 topology.findEndpoint(
                                         flow.getRequest().getSpec().getSource()),
                                 child.number)
-                        && isValid(flow.getRequest().getSpec())
                         && flow.getPathsCount() <= MAX_PATH_COUNT
                         && flow.getPathsList().stream().allMatch(path -> path.getBandwidthKbps() > 0))
                 .toList();
-    }
-
-    private static boolean isValid(FlowSpec spec) {
-        try {
-            FlowSpecs.validate(spec);
-            return true;
-        } catch (InvalidFieldException e) {
-            return false;
-        }
     }
 
     private static boolean isEndpointOf(@Nullable EndpointEntry endpoint, int domain) {
         return endpoint != null && endpoint.getDomain() == domain;
     }
 
-    /** Returns the route of a path that starts in {@code source}, up to its endpoint or the region's boundary; or null. */
-    @Nullable
-    RouteRecord traceRoute(Child source, SurveyedPath path) {
-        RouteRecord.Builder route = RouteRecord.newBuilder().setLabel(path.getRouteLabel());
+    Trace traceRoute(Child source, SurveyedPath path) {
+        Trace trace = new Trace(path.getRouteLabel());
         if (!source.isRegion) {
-            return followExit(route, source.number, path.getExitPort());
+            return followExit(trace, source.number, path.getExitPort());
         }
-        SurveyedHop prefix = getHops(source.number).get(route.getLabel(), Route.NO_PORT);
-        return prefix == null
-                ? null
-                : followHop(route.setPrefixId(prefix.getHop().getLegId()), source.number, prefix);
+        SurveyedHop prefix = getHops(source.number).get(path.getRouteLabel(), Route.NO_PORT);
+        if (prefix == null) {
+            return trace;
+        }
+        trace.route.setPrefixId(prefix.getHop().getLegId());
+        return followHop(trace, source.number, prefix);
     }
 
-    private @Nullable RouteRecord followExit(RouteRecord.Builder route, int domain, int exitPort) {
+    private Trace followExit(Trace trace, int domain, int exitPort) {
         int link = topology.findExit(domain, exitPort);
-        if (link < 0 || route.getLinksList().contains(link)) {
-            return null;
+        if (link < 0 || trace.route.getLinksList().contains(link)) {
+            return trace;
         }
         int next = topology.getToDomain(link);
-        if (next == topology.getOutsideDomain()) {
-            return route.addLinks(link).addLegIds(0).build();
+        SurveyedHop hop = getHops(next).get(trace.route.getLabel(), exitPort);
+        if (hop != null) {
+            trace.route.addLinks(link).addLegIds(hop.getHop().getLegId());
+            return followHop(trace, next, hop);
         }
-        SurveyedHop hop = getHops(next).get(route.getLabel(), exitPort);
-        return hop == null
-                ? null
-                : followHop(route.addLinks(link).addLegIds(hop.getHop().getLegId()), next, hop);
+        trace.route.addLinks(link).addLegIds(0);
+        trace.isComplete = next == topology.getOutsideDomain();
+        trace.unreadChild = isExitUnread(link ^ 1) ? context.children().getChild(next) : null;
+        return trace;
     }
 
-    private @Nullable RouteRecord followHop(RouteRecord.Builder route, int domain, SurveyedHop surveyed) {
+    private Trace followHop(Trace trace, int domain, SurveyedHop surveyed) {
         Hop hop = surveyed.getHop();
-        route.setQueueClass(hop.getQueueClass());
+        trace.hops.add(new RetainedHops.Key(domain, hop));
+        trace.minRateKbps = Math.min(trace.minRateKbps, hop.getRateKbps());
+        trace.route.setQueueClass(hop.getQueueClass());
         if (!hop.hasEndpoint()) {
-            return followExit(route, domain, surveyed.getExitPort());
+            return followExit(trace, domain, surveyed.getExitPort());
         }
-        return isEndpointOf(topology.findEndpoint(hop.getEndpoint()), domain)
-                ? route.setEndpoint(hop.getEndpoint()).build()
-                : null;
+        trace.route.setEndpoint(hop.getEndpoint());
+        trace.isComplete = isEndpointOf(topology.findEndpoint(hop.getEndpoint()), domain);
+        return trace;
     }
 
-    /** Returns the routes of a region's parent, each with all its visits that can be traced. */
-    public List<InheritedRouteRecord> traceInheritedRoutes() {
+    /** Returns, once each, the routes of a region's parent, with all their visits that can be traced. */
+    public List<InheritedRouteRecord> takeInheritedRoutes() {
         Map<Integer, Visits> visitsByLabel = new TreeMap<>();
         context.children().getAll().forEach(child -> addVisits(child, visitsByLabel));
         List<InheritedRouteRecord> routes = new ArrayList<>();
@@ -173,13 +291,14 @@ public final class ChildSurveys {
                         .build());
             }
         });
+        routes.removeIf(traced -> !takenRoutes.add(traced.getRoute()));
         return routes;
     }
 
     private void addVisits(Child child, Map<Integer, Visits> visitsByLabel) {
         for (SurveyedFlow flow : listFlows(child)) {
             for (SurveyedPath path : flow.getPathsList()) {
-                RouteRecord prefix = traceRoute(child, path);
+                RouteRecord prefix = traceRoute(child, path).findRoute();
                 if (prefix != null) {
                     Visits visits = visitsByLabel.computeIfAbsent(prefix.getLabel(), unused -> new Visits());
                     visits.prefix = prefix;
@@ -191,10 +310,8 @@ public final class ChildSurveys {
             Hop hop = surveyed.getHop();
             RouteRecord visit = topology.findExit(child.number, hop.getEntryPort()) < 0
                     ? null
-                    : followExit(
-                            RouteRecord.newBuilder().setLabel(hop.getRouteLabel()),
-                            topology.getOutsideDomain(),
-                            hop.getEntryPort());
+                    : followExit(new Trace(hop.getRouteLabel()), topology.getOutsideDomain(), hop.getEntryPort())
+                            .findRoute();
             if (visit != null) {
                 Visits visits = visitsByLabel.computeIfAbsent(visit.getLabel(), unused -> new Visits());
                 visits.entering.add(visit);

@@ -9,8 +9,6 @@ import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.protocol.FlowAssignment;
 import io.bulkhead.protocol.Hello;
-import io.bulkhead.protocol.Ingress;
-import io.bulkhead.protocol.IngressOrBuilder;
 import io.bulkhead.protocol.IngressStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,17 +24,6 @@ import org.jspecify.annotations.Nullable;
  * the flows that the domain adopted from its switches, and keeps whatever is missing on a switch that the domain has not read.
  */
 final class DomainRecovery {
-    /** What an ingress entry shows of its flow. */
-    private record EntryMatch(String source, int destinationIp, int protocol, int port, boolean isReverse) {
-        EntryMatch(IngressOrBuilder request) {
-            this(
-                    request.getSpec().getSource(),
-                    request.getDestinationIp(),
-                    request.getSpec().getProtocolValue(),
-                    request.getSpec().getPort(),
-                    request.getReverse());
-        }
-    }
 
     private final EngineContext context;
     private final Child child;
@@ -66,7 +53,7 @@ final class DomainRecovery {
         ListMultimap<EntryMatch, Flow> candidates = ArrayListMultimap.create();
         child.ingressFlows.stream()
                 .filter(direction -> direction.getEpoch() > 0 && !direction.isRemoved())
-                .forEach(direction -> candidates.put(new EntryMatch(createRequest(direction)), direction));
+                .forEach(direction -> candidates.put(new EntryMatch(direction), direction));
         List<IngressStatus> assigned = new ArrayList<>(statuses.size());
         for (IngressStatus status : statuses) {
             // A deleted flow and its successor can have one match.
@@ -84,14 +71,10 @@ final class DomainRecovery {
                 && direction.findHeldPath(status.getPaths(0).getVersion()) != null;
     }
 
-    private static Ingress.Builder createRequest(Flow direction) {
-        return Committer.createRequest(direction, direction.getSpec(), direction.getRevision());
-    }
-
     private IngressStatus assignFlow(Flow direction, IngressStatus status) {
         FlowAssignment.Builder assignment = FlowAssignment.newBuilder()
                 .setProvisionalKey(status.getFlowKey())
-                .setRequest(createRequest(direction))
+                .setRequest(Committer.createRequest(direction, direction.getSpec(), direction.getRevision()))
                 .setPathsRevision(direction.getPathsRevision())
                 .addBandwidthsKbps(direction.getSpec().getBandwidthKbps());
         for (Path path : direction.copyHeldPaths()) {
@@ -136,7 +119,10 @@ final class DomainRecovery {
 
     void sendUnreadBandwidth() {
         if (!unreadPorts.isEmpty() || !unreadEndpoints.isEmpty()) {
-            session.getOutbox().setUnreadKbps(unreadKbps);
+            // A parent that has lost state needs a new Hello for each switch, whatever it knows to be there.
+            session.getOutbox()
+                    .setUnreadKbps(
+                            Math.max(unreadKbps, context.parent.counters().isRecovering() ? 1 : 0));
         }
     }
 }

@@ -19,6 +19,7 @@ final class EngineContext {
     final PlanningQueue queue;
     final RetryQueue retries;
     final RerouteTimeline timeline;
+    final RetainedHops retainedHops;
     final HopSender hops;
 
     EngineContext(ParentContext parent) {
@@ -33,6 +34,7 @@ final class EngineContext {
         queue = new PlanningQueue(settings);
         retries = new RetryQueue(parent, schedule, log);
         timeline = new RerouteTimeline(parent.environment());
-        hops = new HopSender(children, parent.routes());
+        retainedHops = new RetainedHops(parent);
+        hops = new HopSender(children, parent.routes(), retainedHops);
     }
 }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.protocol.FlowHealth;
@@ -45,6 +46,10 @@ final class FlowTask implements Flow.Attachment {
 
     /** Of a direction: its domain may have lost its state, and has not read its switch. Only the next Hello counts. */
     boolean isIngressUnread;
+
+    /** Of a direction, during a {@link StateRecovery}: the child without whose survey its paths are unknown. */
+    @Nullable
+    Child unsurveyedChild;
 
     /** A direction rejected its commit. The backoff starts when both have answered, since an answer cancels it. */
     boolean needsBackoff;

@@ -85,7 +85,11 @@ final class HealthTracker {
                 || (context.children.findSession(source) == null
                         && direction.owner.getCause() == ChangeCause.PATH_FAILURE
                         && !direction.owner.isCompliant());
-        health = selectWorse(health, isUnknown && direction.getEpoch() > 0 ? SOURCE_UNREACHABLE : task.sourceHealth);
+        health = selectWorse(
+                health,
+                (isUnknown && direction.getEpoch() > 0) || task.unsurveyedChild != null
+                        ? SOURCE_UNREACHABLE
+                        : task.sourceHealth);
         List<Path> paths = direction.getPaths();
         for (int index = 0; index < paths.size(); index++) {
             Impairment impairment = paths.get(index).findImpairment();

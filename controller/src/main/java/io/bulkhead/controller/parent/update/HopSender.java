@@ -28,9 +28,11 @@ final class HopSender {
 
     private final Children children;
     private final RouteTable routes;
+    private final RetainedHops retainedHops;
     private final DelayQueue<Removal> removals = new DelayQueue<>(LINGER_NS);
 
-    HopSender(Children children, RouteTable routes) {
+    HopSender(Children children, RouteTable routes, RetainedHops retainedHops) {
+        this.retainedHops = retainedHops;
         this.children = children;
         this.routes = routes;
     }
@@ -39,20 +41,33 @@ final class HopSender {
     void sendHops(List<Route> changedRoutes, long nowNs) {
         removals.drainDue(nowNs, this::sendRemoval);
         for (Route route : changedRoutes) {
+            if (route.isRemoved() && isAdoptedAgain(route)) {
+                continue;
+            }
             boolean lingers = route.isRemoved()
                     && route.isVerified()
                     && !route.isFailed()
                     && !route.isInherited
                     && !route.isDormant();
             for (int index = route.getFirstHopIndex(); index < route.links.length; index++) {
-                Session session = children.findSession(route.domains[index + 1]);
-                if (session != null && lingers) {
-                    addLingeringHop(route.domains[index + 1], session, route.buildHop(index), nowNs);
-                } else if (session != null) {
-                    session.getOutbox().addHops(route.buildHop(index));
+                int domain = route.domains[index + 1];
+                Session session = children.findSession(domain);
+                if (session == null) {
+                    continue;
+                }
+                Hop hop = route.buildHop(index);
+                if (lingers && !retainedHops.isRetained(domain, hop)) {
+                    addLingeringHop(domain, session, hop, nowNs);
+                } else {
+                    session.getOutbox().addHops(retainedHops.addExcess(domain, hop));
                 }
             }
         }
+    }
+
+    private boolean isAdoptedAgain(Route removed) {
+        Route successor = routes.findRoute(removed.label);
+        return successor != null && !removed.isInherited && successor.hasSameLegs(removed.record);
     }
 
     /** Removes a hop that a child has and this leader does not know. An earlier leader may have been draining it. */

@@ -1,65 +1,116 @@
 package io.bulkhead.controller.parent.update;
 
-import com.google.common.primitives.Ints;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the paths of a restored backup with those that the children forward. A path that was placed for a later request
- * stays until its flow has one for the backup's request.
+ * Replaces the paths of an old log with those that the children forward. A path that was placed for a later request stays
+ * until its flow has one for the log's request.
  */
 final class PathAdopter {
+    /**
+     * The surveyed flows of one child that were not adopted.
+     *
+     * @param deferredFlows those that a later survey may allow to adopt
+     * @param maxRevision the highest revision among all its flows
+     */
+    record Remainder(List<SurveyedFlow> deferredFlows, List<SurveyedFlow> unknownFlows, long maxRevision) {}
+
     private final EngineContext context;
     private final ChildSurveys surveys;
+
+    /** By route label: the bandwidth of the paths that have been added. */
+    private final Int2LongOpenHashMap addedKbps = new Int2LongOpenHashMap();
 
     PathAdopter(EngineContext context, ChildSurveys surveys) {
         this.context = context;
         this.surveys = surveys;
     }
 
-    void adoptPaths(long nowNs) {
-        Map<Flow, SurveyedFlow> surveyedFlows = new LinkedHashMap<>();
+    Remainder adoptFlows(Child child, long nowNs) {
+        List<SurveyedFlow> deferredFlows = new ArrayList<>();
+        List<SurveyedFlow> unknownFlows = new ArrayList<>();
+        Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
+        Map<EntryMatch, Flow> flowsByMatch = new HashMap<>();
+        absentFlows.stream()
+                .filter(direction -> StateRecovery.isUnsurveyed(direction)
+                        && !needsAssignment(direction)
+                        && !direction.isDeleteRequested())
+                .forEach(direction -> flowsByMatch.put(new EntryMatch(direction), direction));
+        Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
         long maxRevision = 0;
-        for (Child child : context.children.getAll()) {
-            for (SurveyedFlow surveyed : surveys.listFlows(child)) {
-                maxRevision = Math.max(maxRevision, surveyed.getRequest().getRevision());
-                Flow direction =
-                        context.parent.flows().findByKey(surveyed.getRequest().getFlowKey());
-                if (direction != null
-                        && direction.source.getDomain() == child.number
-                        && !direction.isDeleteRequested()) {
-                    surveyedFlows.put(direction, surveyed);
-                }
+        for (SurveyedFlow surveyed : surveys.listFlows(child)) {
+            Ingress request = surveyed.getRequest();
+            maxRevision = Math.max(maxRevision, request.getRevision());
+            Flow keyed = EntryMatch.findFlow(context.parent.flows(), request);
+            Flow direction = keyed != null ? keyed : flowsByMatch.get(new EntryMatch(request));
+            if (direction == null || !absentFlows.remove(direction)) {
+                unknownFlows.add(surveyed);
+            } else if (StateRecovery.isUnsurveyed(direction)
+                    && (unconfirmedKeys.contains(request.getFlowKey()) || !tryAdoptFlow(direction, surveyed, nowNs))) {
+                deferredFlows.add(surveyed);
             }
         }
-        context.parent.counters().skipLostRevisions(maxRevision);
-        surveyedFlows.forEach(this::releaseObsoletePaths);
-        surveyedFlows.forEach((direction, surveyed) -> adoptFlow(direction, surveyed, nowNs));
-    }
-
-    private void releaseObsoletePaths(Flow direction, SurveyedFlow surveyed) {
-        for (Path path : direction.copyHeldPaths()) {
-            if (surveyed.getPathsList().stream().noneMatch(listed -> listed.getVersion() == path.version)) {
-                context.paths.releasePath(path);
-                context.log.publishFlow(direction.owner);
+        for (Flow direction : absentFlows) {
+            // A region's old log may have a flow that was deleted since, which it must not route again.
+            if (StateRecovery.isUnsurveyed(direction)
+                    && !needsAssignment(direction)
+                    && !(direction.getEpoch() > 0 && surveys.isEndpointUnread(direction.source))) {
+                resumeFlow(direction);
             }
         }
+        return new Remainder(deferredFlows, unknownFlows, maxRevision);
     }
 
-    private void adoptFlow(Flow direction, SurveyedFlow surveyed, long nowNs) {
+    static boolean needsAssignment(Flow direction) {
+        return direction.getInherited() != null && direction.getInherited().needsAssignment;
+    }
+
+    private void resumeFlow(Flow direction) {
+        FlowTask.of(direction).unsurveyedChild = null;
+        context.schedule.invalidateFlow(direction.owner);
+    }
+
+    /** Returns false if a path leads to an unread port, or if the request is later than the one that a region has. */
+    private boolean tryAdoptFlow(Flow direction, SurveyedFlow surveyed, long nowNs) {
+        if (direction.isDeleteRequested()) {
+            resumeFlow(direction);
+            return true;
+        }
+        if (needsAssignment(direction) && surveyed.getRequest().getRevision() != direction.getRevision()) {
+            return false;
+        }
+        Child source = context.children.getSource(direction);
+        for (SurveyedPath listed : surveyed.getPathsList()) {
+            Child unread = surveys.traceRoute(source, listed).unreadChild;
+            if (unread != null && direction.findHeldPath(listed.getVersion()) == null) {
+                FlowTask.of(direction).unsurveyedChild = unread;
+                return false;
+            }
+        }
+        adoptPaths(direction, surveyed, nowNs);
+        resumeFlow(direction);
+        return true;
+    }
+
+    private void adoptPaths(Flow direction, SurveyedFlow surveyed, long nowNs) {
         List<Path> paths = new ArrayList<>();
         for (SurveyedPath listed : surveyed.getPathsList()) {
             Path path = direction.findHeldPath(listed.getVersion());
@@ -67,16 +118,23 @@ final class PathAdopter {
             if (path == null && !Path.isChildVersion(direction, listed.getVersion())) {
                 path = addPath(direction, listed, nowNs);
             }
-            if (path != null && !paths.contains(path)) {
+            if (path != null && Retirer.isSelectable(path, true) && !path.isRouteFailed() && !paths.contains(path)) {
                 paths.add(path);
             }
         }
         if (!paths.equals(direction.getPaths()) || surveyed.getPathsRevision() != direction.getPathsRevision()) {
             context.log.publishFlow(direction.owner);
         }
+        for (Path path : direction.copyHeldPaths()) {
+            if (!paths.contains(path) && Retirer.isSelectable(path, true)) {
+                context.paths.drainPath(path);
+                context.log.markDirty(direction.owner);
+            }
+        }
         context.paths.setLivePaths(direction, paths, surveyed.getPathsRevision());
         // The child may have a later request, so a delegated flow needs its own again.
         context.paths.withdrawCommit(direction);
+        context.paths.raiseEpoch(direction, 1);
     }
 
     private @Nullable Path addPath(Flow direction, SurveyedPath listed, long nowNs) {
@@ -94,19 +152,27 @@ final class PathAdopter {
     }
 
     private @Nullable RouteRecord findRoute(Flow direction, SurveyedPath listed) {
-        Route known = context.parent.routes().findRoute(listed.getRouteLabel());
-        if (context.parent.counters().isLabelOfAncestor(listed.getRouteLabel())) {
-            return known != null && known.getSourceDomain() == direction.source.getDomain() ? known.record : null;
-        }
-        RouteRecord traced = surveys.traceRoute(context.children.getSource(direction), listed);
-        if (traced == null || (known != null && !known.hasSameLegs(traced))) {
+        int label = listed.getRouteLabel();
+        Route known = context.parent.routes().findRoute(label);
+        if (known == null ? context.parent.routes().findDormantRoute(label) != null : !known.isInUse()) {
             return null;
         }
-        boolean isValid = traced.getEndpoint() == direction.destination.getNumber()
-                && !traced.getLegIdsList().contains(0L)
-                && context.parent
-                        .ledger()
-                        .canAdmit(direction, Ints.toArray(traced.getLinksList()), listed.getBandwidthKbps());
-        return isValid ? traced : null;
+        if (context.parent.counters().isLabelOfAncestor(label)) {
+            return known != null && known.getSourceDomain() == direction.source.getDomain() ? known.record : null;
+        }
+        ChildSurveys.Trace trace = surveys.traceRoute(context.children.getSource(direction), listed);
+        RouteRecord traced = trace.findRoute();
+        if (traced == null
+                || (known != null && !known.hasSameLegs(traced))
+                || traced.getEndpoint() != direction.destination.getNumber()
+                || traced.getLegIdsList().contains(0L)) {
+            return null;
+        }
+        // The hops' rates were admitted, so they bound what a lying source can claim. One that a meter gave is
+        // approximate.
+        long earlierKbps = addedKbps.addTo(label, listed.getBandwidthKbps());
+        return earlierKbps + listed.getBandwidthKbps() - DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS <= trace.minRateKbps
+                ? traced
+                : null;
     }
 }

@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
 import com.google.common.collect.Lists;
+import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Compares a flow with its request, and starts whatever comes next for it. */
 final class Reconciler {
@@ -86,6 +88,10 @@ final class Reconciler {
                 // It may have been superseded while it waited only for its own predecessor.
                 retirer.completeDelete(flow);
             }
+            return false;
+        }
+        if (findUnsurveyedChild(flow) != null) {
+            waits.add(new Wait(flow, task.generation, flow.getEpoch()), nowNs);
             return false;
         }
         if (!flow.isAligned() && flow.findAwaitedDirection() == null && task.retry == null) {
@@ -180,6 +186,11 @@ final class Reconciler {
         return isDue;
     }
 
+    private static @Nullable Child findUnsurveyedChild(Flow flow) {
+        Child child = FlowTask.of(flow).unsurveyedChild;
+        return child != null || flow.getReverse() == null ? child : FlowTask.of(flow.getReverse()).unsurveyedChild;
+    }
+
     private static boolean isAwaitingSource(Flow flow) {
         boolean isRefusedByDomain = flow.getOfferedRevision() == flow.getRevision() && flow.isRefusedByDomain();
         return flow.findAwaitedDirection() != null
@@ -204,7 +215,10 @@ final class Reconciler {
             return;
         }
         boolean isUnchanged = FlowTask.of(flow).generation == wait.generation() && flow.getEpoch() == wait.epoch();
-        if (isUnchanged && !flow.isCompliant() && isAwaitingSource(flow)) {
+        Child unsurveyed = findUnsurveyedChild(flow);
+        if (isUnchanged && !flow.isCompliant() && unsurveyed != null) {
+            refusals.publishUnavailable(flow, unsurveyed, "has not described its paths since a loss of state");
+        } else if (isUnchanged && !flow.isCompliant() && isAwaitingSource(flow)) {
             Flow awaited = flow.findAwaitedDirection();
             refusals.publishUnavailable(
                     flow, context.children.getSource(awaited == null ? flow : awaited), "has not answered");

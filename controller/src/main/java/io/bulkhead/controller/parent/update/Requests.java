@@ -107,6 +107,11 @@ public final class Requests {
         return route;
     }
 
+    /** Adds the visits of {@code record} that a region had lost to one of its parent's routes. */
+    public Route extendInheritedRoute(Route route, RouteRecord record, long nowNs) {
+        return context.paths.extendInheritedRoute(route, record, nowNs);
+    }
+
     /** A rate of 0 removes the route, which must have no paths. */
     public void setInheritedRate(Route route, long rateKbps, boolean isOverbooked) {
         context.paths.setInheritedRate(route, rateKbps, isOverbooked);

@@ -53,7 +53,10 @@ final class Retirer {
     }
 
     void onStatus(Flow direction, IngressStatus status, long nowNs) {
-        if (direction.isDeleteRequested() || status.getUnconfirmed() || FlowTask.of(direction).isIngressUnread) {
+        if (direction.isDeleteRequested()
+                || status.getUnconfirmed()
+                || FlowTask.of(direction).isIngressUnread
+                || StateRecovery.isUnsurveyed(direction)) {
             return;
         }
         Flow flow = direction.owner;
@@ -169,7 +172,7 @@ final class Retirer {
         return listedPaths;
     }
 
-    private static boolean isSelectable(Path path, boolean isAnswer) {
+    static boolean isSelectable(Path path, boolean isAnswer) {
         return switch (path.getState()) {
             case LIVE, BROKEN -> true;
             case OFFERED -> isAnswer;

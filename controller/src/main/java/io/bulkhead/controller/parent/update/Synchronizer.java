@@ -16,6 +16,7 @@ import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.routing.BoundaryTopology;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,12 +35,38 @@ final class Synchronizer {
     private final FailureHandler failures;
     private final PathValidator validator;
 
+    /**
+     * The reductions of hops that wait for the end of a region's warm-up, or null. A hop precedes its commit, so only the
+     * route's source may be able to show that the log has lost that commit.
+     */
+    private @Nullable List<Runnable> deferredReductions;
+
     Synchronizer(EngineContext context, Retirer retirer, FailureHandler failures, PathValidator validator) {
         this.validator = validator;
         this.context = context;
         this.retirer = retirer;
         this.failures = failures;
         routes = context.parent.routes();
+        deferredReductions = context.parent.topology().getInventory().hasOutsideDomain() ? new ArrayList<>() : null;
+    }
+
+    void endWarmUp() {
+        if (deferredReductions != null) {
+            deferredReductions.forEach(Runnable::run);
+            deferredReductions = null;
+        }
+    }
+
+    private void reduceHop(int domain, Session session, Runnable reduction) {
+        if (deferredReductions == null) {
+            reduction.run();
+            return;
+        }
+        deferredReductions.add(() -> {
+            if (context.children.findSession(domain) == session) {
+                reduction.run();
+            }
+        });
     }
 
     void synchronize(Child child, Session session, Hello hello, long nowNs) {
@@ -81,12 +108,20 @@ final class Synchronizer {
                 }
             }
         }
-        actualHops.values().forEach(hop -> context.hops.removeUnknownHop(child.number, session, hop, nowNs));
+        for (Hop hop : actualHops.values()) {
+            if (!context.retainedHops.isRetained(child.number, hop)) {
+                reduceHop(
+                        child.number,
+                        session,
+                        () -> context.hops.removeUnknownHop(child.number, session, hop, context.parent.getTimeNs()));
+            }
+        }
         return hopCount;
     }
 
     private void synchronizeHop(
             Route route, int index, Map<Long, Hop> actualHops, Session session, DomainRecovery recovery, long nowNs) {
+        int domain = route.domains[index + 1];
         Hop expected = route.buildHop(index);
         Hop actual = actualHops.remove(getHopKey(expected));
         boolean isMissing = actual == null || actual.getLegId() != expected.getLegId();
@@ -97,8 +132,11 @@ final class Synchronizer {
         } else if (isMissing) {
             // A leg cannot be recreated from its ID, and an earlier leader may have shut the route.
             failures.failRoute(route, nowNs);
+        } else if (deferredReductions != null
+                && Objects.requireNonNull(actual).getRateKbps() > expected.getRateKbps()) {
+            reduceHop(domain, session, () -> context.paths.markChanged(route));
         } else if (!Objects.equals(expected, actual)) {
-            session.getOutbox().addHops(expected);
+            session.getOutbox().addHops(context.retainedHops.addExcess(domain, expected));
         }
     }
 
@@ -122,7 +160,9 @@ final class Synchronizer {
                 .filter(Flow::isDeleteRequested)
                 .forEach(flow -> context.schedule.scheduleFlow(flow.owner));
         for (Flow direction : child.ingressFlows) {
-            if (!recovery.markIfUnread(direction, statuses.get(direction.key)) && !direction.isDeleteRequested()) {
+            if (!recovery.markIfUnread(direction, statuses.get(direction.key))
+                    && !direction.isDeleteRequested()
+                    && !StateRecovery.isUnsurveyed(direction)) {
                 synchronizeFlow(direction, statuses.get(direction.key), session, nowNs);
             }
         }

@@ -34,6 +34,7 @@ public final class UpdateEngine {
     public final Mover mover;
     public final PlannedCommits plannedCommits;
     public final PathValidator validator;
+    public final StateRecovery recovery;
 
     private final EngineContext context;
     private final ActiveUpdates updates;
@@ -64,6 +65,7 @@ public final class UpdateEngine {
         health = new HealthTracker(context);
         reconciler = new Reconciler(context, updates, committer, retirer, refusals, health);
         synchronizer = new Synchronizer(context, retirer, failures, validator);
+        recovery = new StateRecovery(context);
         damper = new FlowDamper(retirer, failures);
 
         mover = new Mover(context, updates, committer);
@@ -88,11 +90,6 @@ public final class UpdateEngine {
                 context.schedule.scheduleFlow(flow);
             }
         }
-    }
-
-    /** Requires that no child has a session. */
-    public void adoptPaths(ChildSurveys surveys, long nowNs) {
-        new PathAdopter(context, surveys).adoptPaths(nowNs);
     }
 
     public void onSessionOpened(Child child, Session session, Hello hello, long nowNs) {
@@ -184,6 +181,9 @@ public final class UpdateEngine {
 
     /** Takes every flow as far as it can go, and returns whether more updates could start. */
     public boolean advanceFlows(boolean mayStartUpdates, long nowNs) {
+        if (mayStartUpdates) {
+            synchronizer.endWarmUp();
+        }
         context.paths.releaseDuePaths(nowNs);
         installer.commitVerifiedUpdates();
         context.retries.scheduleDue(context.queue.hasRetries(), nowNs);

@@ -1,0 +1,29 @@
+package io.bulkhead.controller.parent.update;
+
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.FlowTable;
+import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.IngressOrBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** What an ingress entry shows of its flow. */
+record EntryMatch(String source, int destinationIp, int protocol, int port, boolean isReverse) {
+    EntryMatch(IngressOrBuilder request) {
+        this(
+                request.getSpec().getSource(),
+                request.getDestinationIp(),
+                request.getSpec().getProtocolValue(),
+                request.getSpec().getPort(),
+                request.getReverse());
+    }
+
+    EntryMatch(Flow direction) {
+        this(Committer.createRequest(direction, direction.getSpec(), direction.getRevision()));
+    }
+
+    /** Returns the direction that has both the key and the match of {@code request}. */
+    static @Nullable Flow findFlow(FlowTable flows, Ingress request) {
+        Flow direction = flows.findByKey(request.getFlowKey());
+        return direction != null && new EntryMatch(direction).equals(new EntryMatch(request)) ? direction : null;
+    }
+}

@@ -1,0 +1,255 @@
+package io.bulkhead.controller.parent.update;
+
+import com.google.common.collect.Iterables;
+import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Hop;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.SurveyedFlow;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds the paths of a group that has lost state from its children's surveys. It waits for no child: a flow that cannot
+ * be adopted yet is not updated, and the hops that it may use are {@linkplain RetainedHops retained}.
+ *
+ * <p>A flow is adopted only while its source has no session, from the survey in its latest Hello. So whatever may allow an
+ * adoption ends the source's session.
+ */
+public final class StateRecovery {
+    /** Bounds the time that another child can make a source spend on Hellos. */
+    private static final long MIN_SURVEY_INTERVAL_NS = 500 * Timing.MS;
+
+    /** What is unresolved in one child. */
+    private static final class Source {
+        /** The surveyed flows that are not adopted, by the child's key. */
+        final Map<Long, SurveyedFlow> pendingFlows = new LinkedHashMap<>();
+
+        /** The keys among them that only a region's parent can know. */
+        final Set<Long> unknownKeys = new LinkedHashSet<>();
+
+        /** The least number of unread ports and endpoints in its Hellos. */
+        int minUnreadCount = Integer.MAX_VALUE;
+
+        boolean needsSurvey;
+    }
+
+    private final EngineContext context;
+    private final Map<Child, Source> sources = new LinkedHashMap<>();
+    private final Set<Child> newlySurveyed = new LinkedHashSet<>();
+    private Consumer<ChildSurveys> progressListener = unused -> {};
+    private @Nullable ChildSurveys surveys;
+    private long nextSurveyNs = Long.MIN_VALUE;
+
+    StateRecovery(EngineContext context) {
+        this.context = context;
+    }
+
+    /** {@code listener} runs before the adoption of paths, whenever a survey covers something that no earlier one did. */
+    public void setProgressListener(Consumer<ChildSurveys> listener) {
+        progressListener = listener;
+    }
+
+    /** Requires that no child has a session. */
+    public void startRecovery() {
+        surveys = new ChildSurveys(context.parent);
+        for (Child child : context.children.getAll()) {
+            sources.put(child, new Source());
+            for (Flow direction : child.ingressFlows) {
+                FlowTask.of(direction).unsurveyedChild = child;
+                if (direction.getInherited() != null) {
+                    direction.getInherited().needsAssignment = true;
+                }
+                context.schedule.invalidateFlow(direction.owner);
+            }
+        }
+    }
+
+    public boolean isActive() {
+        return surveys != null;
+    }
+
+    public void addSurvey(Child child, Hello hello) {
+        Objects.requireNonNull(surveys).addHello(child, hello);
+        newlySurveyed.add(child);
+    }
+
+    /** Adopts what the surveys since the last call allow. Their children must have no session. */
+    public void applySurveys(long nowNs) {
+        ChildSurveys current = Objects.requireNonNull(surveys);
+        Map<RetainedHops.Key, Hop> hops = context.retainedHops.releaseHops();
+        Set<Child> progressed = new LinkedHashSet<>();
+        for (Child child : newlySurveyed) {
+            hops.keySet().removeIf(key -> key.domain() == child.number);
+            current.listHops(child).forEach(hop -> hops.put(new RetainedHops.Key(child.number, hop), hop));
+            if (current.countUnread(child) < getSource(child).minUnreadCount) {
+                getSource(child).minUnreadCount = current.countUnread(child);
+                progressed.add(child);
+            }
+        }
+        if (!progressed.isEmpty()) {
+            progressListener.accept(current);
+            sources.values()
+                    .forEach(source -> source.needsSurvey |= source.pendingFlows.size() > source.unknownKeys.size());
+        }
+        PathAdopter adopter = new PathAdopter(context, current);
+        newlySurveyed.forEach(child -> adoptFlows(adopter, child, progressed.contains(child), nowNs));
+        newlySurveyed.clear();
+        retainHops(current, hops, nowNs);
+    }
+
+    /** @param acceptsUnknownFlows false for a repeated survey, with which a liar could make a region repeat its own Hello */
+    private void adoptFlows(PathAdopter adopter, Child child, boolean acceptsUnknownFlows, long nowNs) {
+        Source source = getSource(child);
+        PathAdopter.Remainder remainder = adopter.adoptFlows(child, nowNs);
+        Set<Long> earlierKeys = new HashSet<>(source.unknownKeys);
+        source.needsSurvey = false;
+        source.pendingFlows.clear();
+        source.unknownKeys.clear();
+        remainder
+                .deferredFlows()
+                .forEach(flow -> source.pendingFlows.put(flow.getRequest().getFlowKey(), flow));
+        for (SurveyedFlow flow : remainder.unknownFlows()) {
+            long key = flow.getRequest().getFlowKey();
+            if (context.parent.topology().getInventory().hasOutsideDomain()
+                    && (acceptsUnknownFlows || earlierKeys.contains(key))) {
+                source.pendingFlows.put(key, flow);
+                source.unknownKeys.add(key);
+            }
+        }
+        if (acceptsUnknownFlows) {
+            context.parent.counters().skipLostRevisions(remainder.maxRevision());
+        }
+    }
+
+    private void retainHops(ChildSurveys current, Map<RetainedHops.Key, Hop> hops, long nowNs) {
+        Set<RetainedHops.Key> undecided = current.findUndecidedHops();
+        sources.forEach((child, source) -> source.pendingFlows
+                .values()
+                .forEach(flow ->
+                        flow.getPathsList().forEach(path -> undecided.addAll(current.traceRoute(child, path).hops))));
+        hops.forEach((key, hop) -> {
+            if (undecided.contains(key) && context.retainedHops.retainHop(key, hop)) {
+                return;
+            }
+            Session session = context.children.findSession(key.domain());
+            Route route = context.retainedHops.findRoute(key);
+            if (session != null && route != null) {
+                context.paths.markChanged(route);
+            } else if (session != null) {
+                context.hops.removeUnknownHop(key.domain(), session, hop, nowNs);
+            }
+        });
+    }
+
+    /**
+     * Returns a surveyed Hello as the synchronization must see it: without the statuses of pending flows, and with each flow
+     * whose key is not this group's among the adopted ones.
+     */
+    public Hello filterHello(Child child, Hello hello) {
+        Map<Long, SurveyedFlow> pendingFlows = getSource(child).pendingFlows;
+        Hello.Builder filtered = hello.toBuilder();
+        filtered.getReportBuilder()
+                .clearIngresses()
+                .addAllIngresses(Iterables.filter(
+                        hello.getReport().getIngressesList(),
+                        status -> !pendingFlows.containsKey(status.getFlowKey())));
+        for (SurveyedFlow flow : hello.getSurvey().getFlowsList()) {
+            if (EntryMatch.findFlow(context.parent.flows(), flow.getRequest()) == null) {
+                filtered.addAdoptedFlows(flow.getRequest());
+            }
+        }
+        return filtered.build();
+    }
+
+    public void handleReport(Child child, Report report) {
+        Source source = sources.get(child);
+        if (source != null) {
+            source.needsSurvey |= Stream.concat(
+                            report.getIngressesList().stream().map(IngressStatus::getFlowKey),
+                            report.getRemovedFlowsList().stream())
+                    .anyMatch(source.pendingFlows::containsKey);
+        }
+    }
+
+    public void requestSurvey(Child child) {
+        if (isActive()) {
+            getSource(child).needsSurvey = true;
+        }
+    }
+
+    /** Passes on each child that must send a new Hello, or ends the recovery if nothing is unresolved. */
+    public void advanceRecovery(Consumer<Child> sessionCloser, long nowNs) {
+        if (surveys == null || nowNs < nextSurveyNs) {
+            return;
+        }
+        nextSurveyNs = nowNs + MIN_SURVEY_INTERVAL_NS;
+        List<Child> children = context.children.getAll();
+        children.stream().filter(child -> getSource(child).needsSurvey).forEach(sessionCloser);
+        if (surveys.isComplete()
+                && context.retainedHops.getKeys().isEmpty()
+                && children.stream().allMatch(this::isResolved)) {
+            surveys = null;
+            sources.clear();
+            context.parent.counters().markRecovered();
+        }
+    }
+
+    private boolean isResolved(Child child) {
+        return child.getSession() != null
+                && getSource(child).pendingFlows.isEmpty()
+                && child.ingressFlows.stream()
+                        .noneMatch(direction -> isUnsurveyed(direction) || PathAdopter.needsAssignment(direction));
+    }
+
+    /** Returns whether the ingress of {@code direction} may have paths that this group does not know. */
+    public static boolean isUnsurveyed(Flow direction) {
+        return FlowTask.of(direction).unsurveyedChild != null;
+    }
+
+    /** Keeps a flow that a region has just added from any update, if its source may have it already. */
+    public void onFlowAdded(Flow flow, boolean isAssigned) {
+        Child child = context.children.getSource(flow);
+        if (surveys != null && (isAssigned || !surveys.hasSurvey(child.number))) {
+            FlowTask.of(flow).unsurveyedChild = child;
+        }
+    }
+
+    public List<SurveyedFlow> listUnknownFlows(Child child) {
+        Source source = sources.get(child);
+        return source == null
+                ? List.of()
+                : source.unknownKeys.stream().map(source.pendingFlows::get).toList();
+    }
+
+    /** Has the next synchronization of {@code child} remove one of {@link #listUnknownFlows}. */
+    public void discardUnknownFlow(Child child, long flowKey) {
+        if (isActive() && getSource(child).unknownKeys.remove(flowKey)) {
+            requestSurvey(child);
+        }
+    }
+
+    /** Adds to a region's Hello the ports and endpoints at which it may have hops and flows that it does not list. */
+    public void describeUnread(Hello.Builder hello) {
+        if (surveys != null) {
+            surveys.describeUnread(hello, context.retainedHops.getKeys());
+        }
+    }
+
+    private Source getSource(Child child) {
+        return Objects.requireNonNull(sources.get(child));
+    }
+}
