@@ -96,6 +96,11 @@ public class ForwardingDataPlane implements DataPlane {
     }
 
     @Override
+    public void sendDormantProbe(int boundaryPort, int routeLabel, long nonce) {
+        delegate.sendDormantProbe(boundaryPort, routeLabel, nonce);
+    }
+
+    @Override
     public void requestHopCounters(long round, @Nullable IntSet routeLabels) {
         delegate.requestHopCounters(round, routeLabels);
     }

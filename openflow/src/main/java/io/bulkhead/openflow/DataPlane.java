@@ -25,7 +25,7 @@ public interface DataPlane {
 
     int MAX_LABEL = (1 << 20) - 1;
 
-    /** The rate of a hop that passes only probes, and has no meter or counter of its own. */
+    /** The rate of a hop that passes only the probes of {@link #sendDormantProbe}, and has no meter or counter of its own. */
     long DORMANT_RATE = 0;
 
     /** Stands for no round of counters. */
@@ -133,6 +133,9 @@ public interface DataPlane {
 
     /** Sends a probe out of a boundary port. It follows the route, and goes to the last domain's controller. */
     void sendProbe(int boundaryPort, int routeLabel, long nonce);
+
+    /** As {@link #sendProbe}, but hops of {@link #DORMANT_RATE} pass the probe too. */
+    void sendDormantProbe(int boundaryPort, int routeLabel, long nonce);
 
     /**
      * Reads the hop and exit counters of {@code routeLabels}, or of all routes if that is null. Each switch's answer goes

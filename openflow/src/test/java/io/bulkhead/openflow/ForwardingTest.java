@@ -189,6 +189,20 @@ class ForwardingTest {
     }
 
     @Test
+    void dormantHopPassesOnlyDormantProbes() {
+        putLegToLastSwitch();
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, DataPlane.DORMANT_RATE, TO_DESTINATION);
+        flush();
+
+        dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, 1);
+        assertThat(loopBoundaryOutput()).isEmpty();
+        dataPlane.sendDormantProbe(LAST_BOUNDARY, ROUTE, 2);
+        assertThat(loopBoundaryOutput()).isEmpty();
+
+        assertThat(replica.probes).containsExactly(2L);
+    }
+
+    @Test
     void probeGoesToControllerAtDestinationSwitch() {
         putLegToLastSwitch();
         dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, RATE_KBPS, TO_DESTINATION);

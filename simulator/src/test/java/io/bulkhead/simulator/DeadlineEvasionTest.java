@@ -56,6 +56,56 @@ class DeadlineEvasionTest {
         assertThat(fixture.deliversPacket(flow)).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FALSE_ACK", "PORT_FLAP"})
+    void flowThatCanAvoidEitherEndOfALinkHasOneDeadlineForBoth(Behavior behavior) {
+        ChainFixture fixture = new ChainFixture("100 a h x e", "500 a x", "900 h e");
+        fixture.cluster.setLie("x", Optional.of(Lie.of(behavior)));
+
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 0);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(flow)))
+                .isLessThan(PlanContainmentTest.MAX_REROUTE_MS);
+    }
+
+    @Test
+    void routeThatFailsAtItsCommitCountsTowardTheDeadline() {
+        ChainFixture fixture = new ChainFixture("100 a x e", "500 a c e");
+        ScriptedLiar.Script liar = fixture.liar.getScript("x");
+
+        liar.reportFilter = report -> {
+            if (report.getRepliesCount() > 0) {
+                fixture.scheduler.schedule(
+                        700 * Scheduler.MILLISECOND_NS,
+                        () -> liar.sendReport(Report.newBuilder().addAllReplies(report.getRepliesList())));
+            }
+            return report.toBuilder().clearReplies().build();
+        };
+        fixture.liar.getScript("a").commandFilter = commands -> {
+            commands.getIngressesList()
+                    .forEach(ingress -> liar.sendReport(Report.newBuilder()
+                            .addFailedRoutes(ingress.getPaths(0).getRouteLabel())));
+            return commands;
+        };
+
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 0);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c")))
+                .isLessThan(PlanContainmentTest.MAX_REROUTE_MS);
+    }
+
+    @Test
+    void domainThatFlapsLinksToTwoNeighboursBecomesALastResortForAllFlows() {
+        ChainFixture fixture = new ChainFixture("100 a x e", "100 b x", "500 a c e", "500 b c");
+        fixture.cluster.setLie("x", Optional.of(Lie.of(Behavior.PORT_FLAP)));
+        fixture.putFlow(fixture.createFlow("a", "e"), 0);
+        fixture.putFlow(fixture.createFlow("b", "e"), 1_500);
+
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 400);
+
+        assertThat(fixture.isForwarding(flow)).isTrue();
+    }
+
     @Test
     void diverseFlowThatNeedsTheLiarGetsOnePathAfterOneDeadline() {
         NetworkBuilder builder = new NetworkBuilder();

@@ -3,8 +3,12 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.adversary.Behavior;
+import io.bulkhead.adversary.Lie;
 import io.bulkhead.controller.Settings;
+import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Hop;
@@ -14,23 +18,26 @@ import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Domain x lies about contingency plans. */
 class PlanContainmentTest {
     /** One deadline with its allowance for congestion, and the time of a reroute without a liar. */
-    private static final long MAX_REROUTE_MS = 1_300;
+    static final long MAX_REROUTE_MS = 1_300;
 
     /** Flows from a to e and f cross b. Without the duct, the first goes through c, and the second through x or c. */
     private static final String[] DETOURS = {
@@ -112,6 +119,38 @@ class PlanContainmentTest {
         assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c")))
                 .isLessThan(MAX_REROUTE_MS);
         assertThat(fixture.getParentMetric("bulkhead_plan_commits_total")).isOne();
+    }
+
+    @Test
+    void idleStandbyLeavesDomainThatKeepsItsHopsDormant() {
+        ChainFixture fixture =
+                createFixture(8, "100 a d f", "200/1000000/duct a b", "200 b f", "400 a x f", "600 a c f");
+        FlowSpec flow = fixture.putFlow(
+                fixture.createFlow("a", "f")
+                        .setSource(NetworkBuilder.getEndpointId("a", 1))
+                        .setDestination(NetworkBuilder.getEndpointId("f", 0))
+                        .addDiversity(Diversity.LINK),
+                5_000);
+        fixture.cluster.setLie("x", Optional.of(Lie.of(Behavior.FALSE_ACK)));
+
+        fixture.cutLink("a-b");
+        fixture.runForMs(MAX_REROUTE_MS);
+
+        assertThat(fixture.getParentMetric("bulkhead_plan_commits_total")).isOne();
+        assertThat(fixture.fabric.walkTables(FlowKey.of(flow), true)).matches(fixture.fabric::isWorking);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"STALL", "FALSE_ACK", "PORT_FLAP"})
+    void plannedFlowThatNeedsTheLiarIsRefusedAfterOneDeadline(Behavior behavior) {
+        ChainFixture fixture = createFixture(3, DETOURS);
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "f").addExcludeDomains("c"), 5_000);
+        fixture.cluster.setLie("x", Optional.of(Lie.of(behavior)));
+
+        fixture.cutLink("a-b");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getState() == FlowState.REFUSED))
+                .isLessThan(MAX_REROUTE_MS);
     }
 
     @ParameterizedTest

@@ -37,7 +37,11 @@ final class Measurements {
         if (context.interior.graph.findPortSwitch(probe.getExitPort()) >= 0
                 && label >= DataPlane.MIN_LABEL
                 && label <= DataPlane.MAX_LABEL) {
-            context.dataPlane.sendProbe(probe.getExitPort(), label, probe.getNonce());
+            if (probe.getIsDormant()) {
+                context.dataPlane.sendDormantProbe(probe.getExitPort(), label, probe.getNonce());
+            } else {
+                context.dataPlane.sendProbe(probe.getExitPort(), label, probe.getNonce());
+            }
         }
     }
 

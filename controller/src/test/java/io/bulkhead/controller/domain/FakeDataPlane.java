@@ -135,6 +135,11 @@ final class FakeDataPlane implements DataPlane {
     }
 
     @Override
+    public void sendDormantProbe(int boundaryPort, int routeLabel, long nonce) {
+        sendProbe(boundaryPort, routeLabel, nonce);
+    }
+
+    @Override
     public boolean sendLinkToken(int switchNumber, int switchPort, long nonce) {
         return false;
     }

@@ -28,6 +28,9 @@ public final class Frames {
 
     static final int MPLS_ETHER_TYPE = 0x8847;
 
+    /** The source address of the only probes that a dormant hop passes. */
+    static final MacAddress DORMANT_PROBE_MAC = MacAddress.of("06:42:48:00:00:02");
+
     static final int DATA_TRAFFIC_CLASS = 0;
     static final int PROBE_TRAFFIC_CLASS = 1;
     static final int INITIAL_TTL = 255;
@@ -81,6 +84,12 @@ public final class Frames {
         return startFrame(MPLS_ETHER_TYPE, NONCE_OFFSET + Long.BYTES)
                 .putInt(routeLabel << 12 | PROBE_TRAFFIC_CLASS << 9 | BOTTOM_OF_STACK | INITIAL_TTL)
                 .putLong(nonce)
+                .array();
+    }
+
+    public static byte[] encodeDormantProbe(int routeLabel, long nonce) {
+        return ByteBuffer.wrap(encodeProbe(routeLabel, nonce))
+                .put(SOURCE_ADDRESS_OFFSET, DORMANT_PROBE_MAC.getBytes())
                 .array();
     }
 

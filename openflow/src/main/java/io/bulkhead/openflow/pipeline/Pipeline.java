@@ -142,7 +142,9 @@ final class Pipeline {
 
     byte[] compileHop(int boundaryPort, int routeLabel, int queueClass, LegStart start) {
         return finishHop(
-                matchHop(DEFAULT_PRIORITY, boundaryPort, routeLabel)
+                matchEntryPort(DEFAULT_PRIORITY, boundaryPort)
+                        .match(Field.ETH_TYPE, MPLS)
+                        .match(Field.MPLS_LABEL, routeLabel)
                         .match(Field.MPLS_BOS, 1)
                         .applyMeter(MeterIds.NO_METER),
                 boundaryPort,
@@ -151,10 +153,16 @@ final class Pipeline {
                 start);
     }
 
-    /** Passes only probes, in the lowest queue, and through one meter for all of the port's dormant hops. */
+    /**
+     * Passes only the probes of plans, in the lowest queue, and through one meter for all of the port's dormant hops. Any other
+     * probe must fail here, as data does.
+     */
     byte[] compileDormantHop(int boundaryPort, int routeLabel, LegStart start) {
         int portIndex = Iterables.indexOf(layout.getBoundaryPorts(), port -> port.getNumber() == boundaryPort);
-        EntryWriter entry = matchHop(DORMANT_PRIORITY, boundaryPort, routeLabel)
+        EntryWriter entry = matchEntryPort(DORMANT_PRIORITY, boundaryPort)
+                .match(Field.ETH_SRC, Frames.DORMANT_PROBE_MAC.getLong())
+                .match(Field.ETH_TYPE, MPLS)
+                .match(Field.MPLS_LABEL, routeLabel)
                 .match(Field.MPLS_TC, Frames.PROBE_TRAFFIC_CLASS)
                 .match(Field.MPLS_BOS, 1)
                 .applyMeter(Meters.getDormantMeterId(
@@ -162,11 +170,9 @@ final class Pipeline {
         return finishHop(entry, boundaryPort, routeLabel, QueueClasses.OVERBOOKED, start);
     }
 
-    private EntryWriter matchHop(int priority, int boundaryPort, int routeLabel) {
+    private EntryWriter matchEntryPort(int priority, int boundaryPort) {
         return new EntryWriter(HOP_TABLE, priority, 0)
-                .match(Field.IN_PORT, layout.getBoundaryPort(boundaryPort).getSwitchPort())
-                .match(Field.ETH_TYPE, MPLS)
-                .match(Field.MPLS_LABEL, routeLabel);
+                .match(Field.IN_PORT, layout.getBoundaryPort(boundaryPort).getSwitchPort());
     }
 
     private byte[] finishHop(EntryWriter entry, int boundaryPort, int routeLabel, int queueClass, LegStart start) {

@@ -184,8 +184,17 @@ final class DomainDataPlane implements DataPlane {
 
     @Override
     public void sendProbe(int boundaryPort, int routeLabel, long nonce) {
+        sendProbeFrame(boundaryPort, routeLabel, Frames.encodeProbe(routeLabel, nonce));
+    }
+
+    @Override
+    public void sendDormantProbe(int boundaryPort, int routeLabel, long nonce) {
+        sendProbeFrame(boundaryPort, routeLabel, Frames.encodeDormantProbe(routeLabel, nonce));
+    }
+
+    private void sendProbeFrame(int boundaryPort, int routeLabel, byte[] frame) {
         BoundaryPort port = getBoundaryPort(boundaryPort);
-        if (sendFrame(port, Frames.encodeProbe(routeLabel, nonce))) {
+        if (sendFrame(port, frame)) {
             switches.get(port.getSwitchNumber()).recordProbe(boundaryPort, routeLabel);
         }
     }

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One domain or region below this parent, across its sessions. */
 public final class Child {
-    private static final long IMPLICATION_DECAY_NS = 5_000 * Timing.MS;
 
     public final int number;
     public final String id;
@@ -51,8 +50,7 @@ public final class Child {
     private long maxHeapBytes;
     private long activationDelayNs;
     private long activationDelayedNs;
-    private double implicationScore;
-    private long implicatedNs;
+
     private List<ChildAlarm> alarms = List.of();
 
     /** What a region says of the domains in it, unchecked. */
@@ -66,7 +64,7 @@ public final class Child {
         id = entry.getId();
         isRegion = entry.getMemberDomainsCount() > 0;
         sessionLostNs = nowNs;
-        implicatedNs = nowNs;
+
         lastFlowStatusNs = nowNs;
         foreignStatusLimit = new TokenBucket(500, 1_000 * Timing.MS);
         planLimit = new TokenBucket(8, 60_000 * Timing.MS);
@@ -83,17 +81,6 @@ public final class Child {
     /** Returns whether the child is absent, but not yet for longer than an election takes. */
     public boolean isFailingOver(long nowNs) {
         return session == null && nowNs - sessionLostNs < failoverGraceNs;
-    }
-
-    /** Counts a failure of a route that this child or another may have caused. */
-    public void recordImplication(long nowNs) {
-        implicationScore = getImplicationScore(nowNs) + 1;
-        implicatedNs = nowNs;
-    }
-
-    /** Returns a decaying count of those failures. A liar cannot raise another's by more than its own. */
-    public double getImplicationScore(long nowNs) {
-        return implicationScore * StrictMath.exp((double) (implicatedNs - nowNs) / IMPLICATION_DECAY_NS);
     }
 
     public @Nullable Session getSession() {

@@ -245,7 +245,7 @@ final class Activation {
                 slot >= 0 && count < SETTLED_PER_STEP;
                 count++, slot = committedSlots.nextSetBit(slot + 1)) {
             Entry entry = entries.getEntry(slot);
-            engine.plannedCommits.verifyDormantRoutes(entry.newRoutes, nowNs);
+
             engine.plannedCommits.recordCommit(
                     entry.flow, entry.revision, entry.brokenPaths, entry.getKeptPaths(), entry.newPaths, nowNs);
             committedSlots.clear(slot);

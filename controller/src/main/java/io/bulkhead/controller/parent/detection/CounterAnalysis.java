@@ -57,7 +57,7 @@ final class CounterAnalysis {
     record ChildCounters(int domain, RouteCounters counters, long ageNs) {}
 
     /** {@code silentObserverIndex} is that of the first observer that no packet has reached, or -1 if that is unknown. */
-    record Progress(Route route, boolean isReached, int silentObserverIndex) {}
+    record Progress(Route route, boolean isReached, int silentObserverIndex, long unreachedRound) {}
 
     /** The busiest route that crosses a domain by some port, or between some two neighbours. */
     record Witness(Route route, float packetsPerSecond) {}
@@ -110,7 +110,12 @@ final class CounterAnalysis {
         if (!screen.isReached) {
             screen.isReached = screen.hasLastObserverCounted();
             batch.progress.add(new Progress(
-                    screen.route, screen.isReached, screen.isReached ? -1 : screen.findFirstSilentObserver()));
+                    screen.route,
+                    screen.isReached,
+                    screen.isReached ? -1 : screen.findFirstSilentObserver(),
+                    observerIndex == screen.route.links.length
+                            ? child.counters().getAsOfRound()
+                            : 0));
         }
     }
 

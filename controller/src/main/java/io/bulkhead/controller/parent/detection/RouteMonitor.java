@@ -201,8 +201,9 @@ public final class RouteMonitor implements RouteTable.Listener {
             startSweep(nowNs);
         }
         blackholes.forEachSentinel(route -> rounds.requestCounters(route, false));
-        // Their counters show where the probes stop, or that only a full meter after the last counter drops them.
-        unverifiedRoutes.removeIf(route -> route.isVerified() || routes.findRoute(route.label) == null);
+        // Their counters show where the probes stop.
+        unverifiedRoutes.removeIf(route ->
+                (route.isVerified() && route.getProbeWaitNs(nowNs) == 0) || routes.findRoute(route.label) == null);
         for (Route route : unverifiedRoutes) {
             if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && !route.isReached()) {
                 rounds.requestCounters(route, false);
@@ -239,6 +240,9 @@ public final class RouteMonitor implements RouteTable.Listener {
         long nowNs = environment.getTimeNs();
         for (CounterAnalysis.Progress progress : closed.progress) {
             progress.route().setReached(progress.isReached());
+            if (progress.unreachedRound() != 0) {
+                progress.route().setUnreachedNs(rounds.getStartNs(progress.unreachedRound()));
+            }
             progress.route().setSilentObserverIndex(progress.silentObserverIndex());
         }
         closed.silentRoutes.forEach(route -> checks.checkRoute(route, true, nowNs));

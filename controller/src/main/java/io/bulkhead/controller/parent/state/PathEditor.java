@@ -65,6 +65,10 @@ public final class PathEditor {
         Route route = null;
         if (agreed.hasRoute()) {
             route = routes.findOrAddRoute(agreed.getRoute(), queueClass, nowNs);
+            if (route.isDormant) {
+                // The probes of a plan do not show that the domains will pass data.
+                route.clearVerification();
+            }
             record.setRoute(route.record);
             routes.markDirty(route);
         }

@@ -109,8 +109,14 @@ public final class Route {
 
     private int probeCount;
 
+    /** Since when flows have waited for a probe to arrive; the maximum while none waits. */
+    private long awaitedSinceNs = Long.MAX_VALUE;
+
     /** Its last domain has counted a packet. */
     private boolean isReached;
+
+    /** Unless {@link #isReached}: the latest time at which the last domain's counter was 0. */
+    private long unreachedNs = Long.MIN_VALUE;
 
     /** Packets were missing in the last round of counters. */
     private boolean hasLoss;
@@ -239,6 +245,7 @@ public final class Route {
                 .setRouteLabel(label)
                 .setExitPort(links.length == 0 ? NO_PORT : getPort(0))
                 .setNonce(nonce)
+                .setIsDormant(isDormant)
                 .build();
     }
 
@@ -263,6 +270,23 @@ public final class Route {
         verifiedNs = nowNs;
     }
 
+    void clearVerification() {
+        isVerified = false;
+        verifiedNs = Long.MIN_VALUE;
+    }
+
+    public void beginProbeWait(long nowNs) {
+        awaitedSinceNs = Math.min(awaitedSinceNs, nowNs);
+    }
+
+    public void endProbeWait() {
+        awaitedSinceNs = Long.MAX_VALUE;
+    }
+
+    public long getProbeWaitNs(long nowNs) {
+        return nowNs - Math.min(awaitedSinceNs, nowNs);
+    }
+
     public long getProbedNs() {
         return probedNs;
     }
@@ -273,6 +297,14 @@ public final class Route {
 
     public void setReached(boolean isReached) {
         this.isReached = isReached;
+    }
+
+    public long getUnreachedNs() {
+        return unreachedNs;
+    }
+
+    public void setUnreachedNs(long unreachedNs) {
+        this.unreachedNs = unreachedNs;
     }
 
     public boolean hasLoss() {

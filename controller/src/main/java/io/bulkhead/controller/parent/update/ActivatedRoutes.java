@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Probes the dormant routes that a plan has taken into use. Their last probe is as old as the plan, and a domain may have
- * been compromised since. Flows are on them already, so a route that fails is impaired and not shut.
+ * been compromised since. Flows are on them already, so a route is shut only if its last domain's counter
+ * shows that it has never delivered a packet.
  */
 final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
     private static final FlowHealth UNVERIFIED = FlowHealth.newBuilder()
@@ -46,9 +47,14 @@ final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
             onProbeArrived(route, waiters);
             return;
         }
-        if (route.getImpairment() == null
-                && isResponsive(route.getSourceDomain(), nowNs)
-                && isResponsive(route.domains[route.links.length], nowNs)) {
+        boolean hasLiveEnds =
+                isResponsive(route.getSourceDomain(), nowNs) && isResponsive(route.domains[route.links.length], nowNs);
+        // A count from the second half of the wait is later than several probes.
+        if (hasLiveEnds && route.getUnreachedNs() > nowNs - route.getProbeWaitNs(nowNs) / 2) {
+            failures.failUnverifiedRoute(route, nowNs);
+            return;
+        }
+        if (hasLiveEnds && route.getImpairment() == null) {
             failures.impairRoute(route, new Impairment(UNVERIFIED, 0, route.links.length));
         }
         verifier.verifyRoute(route, route, nowNs);

@@ -48,7 +48,7 @@ final class ActiveUpdates {
     Update beginUpdate(Flow flow, long nowNs) {
         context.timeline.recordPhase(flow, RerouteTimeline.Phase.STARTED, nowNs);
         FlowDamper.chargeFlow(flow, nowNs);
-        Update update = new Update(context.parent, flow, nowNs);
+        Update update = new Update(context, flow, nowNs);
         FlowTask.of(flow).update = update;
         updates.add(update);
         activeCount++;
@@ -60,6 +60,7 @@ final class ActiveUpdates {
 
     /** Ends an update whose paths now belong to its flow. */
     void commitUpdate(Update update) {
+        FlowTask.of(update.flow).lastCommitDelayNs = context.parent.getTimeNs() - update.startNs;
         endUpdate(update, Update.Phase.COMMITTED);
     }
 
@@ -86,13 +87,26 @@ final class ActiveUpdates {
 
     /** Restarts an update that the word or the absence of {@code domain} has ended, and charges it the lost time. */
     void interruptUpdate(Update update, int domain, long nowNs) {
-        FailureHistory.recordInterruption(update.flow, domain, computePenalty(nowNs - update.startNs), nowNs);
+        FailureHistory.recordInterruption(
+                update.flow, domain, computeFailurePenalty(domain, nowNs - update.startNs, nowNs), nowNs);
         restartUpdate(update, nowNs);
     }
 
     /** Returns the part of a wait that congestion does not explain, in the unit of {@link FailureHistory}. */
     int computePenalty(long waitNs) {
-        long congestionNs = context.parent.deadlines().getCongestionNs();
+        return computePenalty(waitNs, context.parent.deadlines().getCongestionNs());
+    }
+
+    /** As {@link #computePenalty}, but congestion does not excuse a domain at which routes lose their probes. */
+    int computeFailurePenalty(int domain, long lostNs, long nowNs) {
+        return computePenalty(
+                lostNs,
+                context.implications.isImplicated(domain, nowNs)
+                        ? 0
+                        : context.parent.deadlines().getCongestionNs());
+    }
+
+    int computePenalty(long waitNs, long congestionNs) {
         long penalty = FailureHistory.DEADLINE_PENALTY
                 * (waitNs - congestionNs / 2)
                 / (context.settings.deadlineNs() + congestionNs / 2);

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 
 /**
  * What the searches of one update leave out. The first avoids every last resort, and the last none. Those between avoid
@@ -22,20 +23,20 @@ final class Avoidance {
     private final BitSet lastResorts;
     private final int[] singles;
 
-    /** The first of {@link #singles} with about the highest penalty. A domain that caused every failure is one of them. */
+    /** The first of {@link #singles} with about the highest penalty and implication score. A domain that caused every failure is one of them. */
     private final int culpritCount;
 
     /** It excludes a domain or link on evidence that will expire. */
     final boolean isTemporary;
 
-    private final boolean isCulpritOverdue;
+    final boolean isCulpritOverdue;
 
     /** A search that admitted every last resort would probably wait for one of them. */
     final boolean hasLateLastResort;
 
     private int level;
 
-    Avoidance(ParentContext parent, Flow flow, long nowNs) {
+    Avoidance(ParentContext parent, Implications implications, Flow flow, long nowNs) {
         BitSet excluded = parent.network().addDrainedDomains(parent.trust().getExcludedDomains());
         excludedDomains = (BitSet) excluded.clone();
         lastResorts = (BitSet) parent.trust().getLastResorts().clone();
@@ -62,13 +63,13 @@ final class Avoidance {
                 : lastResorts.stream()
                         .boxed()
                         .sorted(Comparator.<Integer>comparingInt(domain -> -FailureHistory.getPenalty(flow, domain))
-                                .thenComparingDouble(domain ->
-                                        -parent.children().getChild(domain).getImplicationScore(nowNs)))
+                                .thenComparingDouble(domain -> -implications.getScore(domain, nowNs)))
                         .mapToInt(Integer::intValue)
                         .toArray();
-        culpritCount = countCulprits(flow, ranked);
+        culpritCount = countCulprits(flow, ranked, domain -> implications.hasLead(ranked[0], domain, nowNs));
         isCulpritOverdue = culpritCount > 0
-                && FailureHistory.isOverdue(flow, parent.children().getChild(ranked[0]), nowNs);
+                && FailureHistory.isOverdue(
+                        flow, parent.children().getChild(ranked[0]), implications.isFaulty(ranked[0], nowNs), nowNs);
         isTemporary = hasExclusions || isCulpritOverdue;
         hasLateLastResort = culpritCount > 0
                 || (ranked.length > 0
@@ -77,9 +78,10 @@ final class Avoidance {
         singles = IntArrays.trim(ranked, isCulpritOverdue ? culpritCount : Math.max(MAX_SINGLE_COUNT, culpritCount));
     }
 
-    private static int countCulprits(Flow flow, int[] ranked) {
+    private static int countCulprits(Flow flow, int[] ranked, IntPredicate isExcused) {
         int count = 0;
         while (count < ranked.length
+                && !isExcused.test(ranked[count])
                 && FailureHistory.getPenalty(flow, ranked[count])
                         >= Math.max(
                                 FailureHistory.LAST_RESORT_PENALTY,

@@ -18,6 +18,7 @@ final class EngineContext {
     final FlowSchedule schedule;
     final PlanningQueue queue;
     final RetryQueue retries;
+    final Implications implications;
     final RerouteTimeline timeline;
     final RetainedHops retainedHops;
     final HopSender hops;
@@ -32,6 +33,7 @@ final class EngineContext {
         requests = new RequestEditor(parent.topology(), parent.flows(), parent.counters(), log);
         schedule = new FlowSchedule(log);
         queue = new PlanningQueue(settings);
+        implications = new Implications(parent);
         retries = new RetryQueue(parent, schedule, log);
         timeline = new RerouteTimeline(parent.environment());
         retainedHops = new RetainedHops(parent);

@@ -11,9 +11,7 @@ import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.ChangeCause;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes broken routes and paths out of service, has impaired ones replaced, and finds the flows that they affect. */
@@ -28,9 +26,6 @@ public final class FailureHandler {
 
     /** Publishing every damaged flow of a storm at once would double its writes and events. */
     private static final int MAX_SLOW_REPAIRS_PER_CHECK = 256;
-
-    /** Above the rounding errors and the remains of old failures in two implication scores. */
-    private static final double MIN_SCORE_LEAD = 0.5;
 
     private static final int MAX_PENDING_DELAY_MULTIPLE = 5;
 
@@ -70,48 +65,57 @@ public final class FailureHandler {
         failRoute(route, nowNs);
     }
 
+    /** Each domain that may be the cause is charged the time that the route's flows have lost. */
     private void chargeDomains(Route route, int fromIndex, int toIndex, long nowNs) {
-        if (route.isInUse() && !route.isVerified()) {
+        if (!route.isInUse()) {
+            return;
+        }
+        if (route.getProbeWaitNs(nowNs)
+                > context.settings.deadlineNs() / 3 + context.parent.deadlines().getMedianLagNs()) {
             implicateDomains(route, fromIndex, toIndex, nowNs);
         }
-        for (Path path : route.isInUse() ? route.paths : List.<Path>of()) {
-            if (nowNs - path.createdNs < YOUNG_PATH_NS || path.getState() == PathState.PREPARING) {
-                FlowTask task = FlowTask.of(path.flow);
-                task.failedUpdateCount++;
-                int penalty = path.getState() == PathState.PREPARING && task.update != null
-                        ? updates.computePenalty(nowNs - task.update.startNs)
-                        : 0;
+        for (Path path : route.paths) {
+            FlowTask task = FlowTask.of(path.flow);
+            boolean isNew = nowNs - path.createdNs < YOUNG_PATH_NS || path.getState() == PathState.PREPARING;
+            // The failure of an old path ends the flow's update too, and only the first failure does.
+            if (task.update == null ? isNew : task.update.generation == task.generation) {
+                task.failedUpdateCount += isNew ? 1 : 0;
+                long lostNs = computeLostTimeNs(path, route, nowNs);
                 for (int index = fromIndex; index <= toIndex; index++) {
-                    FailureHistory.recordInterruption(path.flow, route.domains[index], penalty, nowNs);
+                    int domain = route.domains[index];
+                    FailureHistory.recordInterruption(
+                            path.flow, domain, updates.computeFailurePenalty(domain, lostNs, nowNs), nowNs);
                 }
             }
         }
     }
 
+    /** A flow waits from the start of its update or activation until a probe has crossed the new route. */
+    private static long computeLostTimeNs(Path path, Route route, long nowNs) {
+        FlowTask task = FlowTask.of(path.flow);
+        long probeWaitNs = Math.min(nowNs - path.createdNs, route.getProbeWaitNs(nowNs));
+        return task.update == null
+                ? task.lastCommitDelayNs + probeWaitNs
+                : Math.max(probeWaitNs, nowNs - task.update.startNs);
+    }
+
     /** An endpoint's domain cannot be avoided, and would otherwise hold its flows' capacity in one update after another. */
     private void implicateDomains(Route route, int fromIndex, int toIndex, long nowNs) {
+        context.implications.recordLoss(route, fromIndex, toIndex, nowNs);
         int[] domains = Arrays.copyOfRange(route.domains, fromIndex, toIndex + 1);
-        Arrays.stream(domains)
-                .forEach(domain -> context.children.getChild(domain).recordImplication(nowNs));
         for (Path path : route.paths) {
-            Update update = FlowTask.of(path.flow).update;
-            if (path.getState() == PathState.PREPARING
-                    && update != null
-                    && updates.computePenalty(nowNs - update.roundStartNs) >= FailureHistory.LAST_RESORT_PENALTY
-                    && getMaxScore(domains, path.flow::hasEndpointIn, nowNs)
-                            > MIN_SCORE_LEAD
-                                    + getMaxScore(domains, domain -> !path.flow.hasEndpointIn(domain), nowNs)) {
-                FlowTask.of(path.flow).pausedUntilNs = nowNs + context.settings.deadlineNs();
+            if (path.getState() == PathState.PREPARING && hasLeadingEndpoint(path.flow, domains, nowNs)) {
+                FlowTask.of(path.flow).pausedUntilNs = nowNs + FailureHistory.OVERDUE_LIFETIME_NS;
             }
         }
     }
 
-    private double getMaxScore(int[] domains, IntPredicate filter, long nowNs) {
+    private boolean hasLeadingEndpoint(Flow flow, int[] domains, long nowNs) {
         return Arrays.stream(domains)
-                .filter(filter)
-                .mapToDouble(domain -> context.children.getChild(domain).getImplicationScore(nowNs))
-                .max()
-                .orElse(0);
+                .filter(flow::hasEndpointIn)
+                .anyMatch(end -> Arrays.stream(domains)
+                        .allMatch(
+                                other -> flow.hasEndpointIn(other) || context.implications.hasLead(end, other, nowNs)));
     }
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */

@@ -21,7 +21,7 @@ final class FailureHistory {
     private static final long LINK_LIFETIME_NS = 3_000 * Timing.MS;
 
     /** A flow's next wait for an overdue domain would hold capacity that the other flows of the failure can use. */
-    private static final long OVERDUE_LIFETIME_NS = 1_000 * Timing.MS;
+    static final long OVERDUE_LIFETIME_NS = 2_000 * Timing.MS;
 
     // Penalties are in thousandths of a deadline.
     static final int DEADLINE_PENALTY = 1_000;
@@ -42,12 +42,12 @@ final class FailureHistory {
         return (isRegion ? 2 : 1) * DEADLINE_PENALTY;
     }
 
-    /** Returns whether {@code child} has just used up its time for the flow. */
-    static boolean isOverdue(Flow flow, Child child, long nowNs) {
+    /** Returns whether {@code child} has just used up its time for the flow. One that {@code isFaulty} has half a deadline less. */
+    static boolean isOverdue(Flow flow, Child child, boolean isFaulty, long nowNs) {
         FailureHistory history = FlowTask.of(flow).history;
         Penalty penalty = history == null ? null : history.penalties.get(child.number);
         return penalty != null
-                && penalty.value() >= getAllowedPenalty(child.isRegion)
+                && penalty.value() >= getAllowedPenalty(child.isRegion) - (isFaulty ? DEADLINE_PENALTY / 2 : 0)
                 && nowNs - penalty.atNs() < OVERDUE_LIFETIME_NS;
     }
 

@@ -30,6 +30,9 @@ final class FlowTask implements Flow.Attachment {
     long compliantSinceNs = Long.MIN_VALUE;
     long lastUpdateNs = Long.MIN_VALUE;
 
+    /** The duration of the update that led to the latest commit; 0 for a planned commit. */
+    long lastCommitDelayNs;
+
     /** A request has cancelled an update since the flow was last compliant. */
     boolean hasLostUpdateToRequest;
 

@@ -77,9 +77,16 @@ public final class PlannedCommits {
         markBroken(flow, brokenPaths, sentNs);
         List<Path> created = new ArrayList<>(newPaths.size());
         for (PathRecord record : newPaths) {
+            Route dormantRoute =
+                    context.parent.routes().findDormantRoute(record.getRoute().getLabel());
             created.add(paths.addKnownPath(flow, record, PathState.PREPARING, sentNs));
+            // Only a transit domain can be avoided.
+            if (dormantRoute != null && dormantRoute.links.length > 1) {
+                activatedRoutes.verifier.verifyRoute(dormantRoute, dormantRoute, sentNs);
+            }
         }
         FlowTask.of(flow).keptPaths = keptPaths;
+        FlowTask.of(flow).lastCommitDelayNs = 0;
         paths.beginCommit(flow, revision, created);
         context.log.markDirty(flow.owner);
     }
@@ -88,15 +95,6 @@ public final class PlannedCommits {
     public void restoreCommit(Flow flow, long revision, List<PathRecord> newPaths, long nowNs) {
         paths.endCommit(flow);
         recordCommit(flow, revision, List.of(), null, newPaths, nowNs);
-    }
-
-    /** Must precede the {@link #recordCommit} that takes {@code routes} into use. Only a transit domain can be avoided. */
-    public void verifyDormantRoutes(List<Route> routes, long nowNs) {
-        for (Route route : routes) {
-            if (route.isDormant() && route.links.length > 1) {
-                activatedRoutes.verifier.verifyRoute(route, route, nowNs);
-            }
-        }
     }
 
     /** An activation has given the capacity of {@code brokenPaths} to other flows, so it cannot wait for their ingress to give them up. */

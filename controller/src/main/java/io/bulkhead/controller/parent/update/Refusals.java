@@ -17,6 +17,9 @@ import io.bulkhead.routing.Step;
 final class Refusals {
     private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
     private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
+    /** The other flows that wait for an overdue domain are about to release their capacity. */
+    private static final long OVERDUE_POLL_NS = 150 * Timing.MS;
+
     private static final Refusal PINNED_REFUSAL = Refusal.newBuilder()
             .setReason(RefusalReason.PINNED)
             .setDetail(
@@ -108,6 +111,9 @@ final class Refusals {
                 && !FlowRules.findCommonPaths(flow, reverse).isEmpty();
         if (isFinal && !canAlign && !update.avoidance.isTemporary) {
             retries.awaitChange(flow, refused.shortage(), update.seenVersion, update.retry, nowNs);
+        } else if (update.avoidance.isCulpritOverdue && refused.capacityLimited()) {
+            FlowTask.of(flow).failedUpdateCount++;
+            retries.postpone(flow, nowNs + OVERDUE_POLL_NS);
         } else {
             retries.backOff(flow, nowNs);
         }
@@ -168,9 +174,11 @@ final class Refusals {
             int domain = findLateDomain(update, congestionNs, nowNs);
             if (nowNs - update.roundStartNs - congestionNs > context.settings.deadlineNs()) {
                 context.parent.trust().markSlow(domain, nowNs);
-                blameDomain(update, domain, "does not answer in time", nowNs);
-            } else {
-                updates.interruptUpdate(update, domain, nowNs);
+            }
+            blameDomain(update, domain, "does not answer in time", nowNs);
+            if (!update.flow.hasEndpointIn(domain)) {
+                // Without a backoff, since the next attempt avoids the domain.
+                context.schedule.invalidateFlow(update.flow);
             }
         }
         for (Update update : updates.findUpdates(candidate -> hasUsedUpDeadline(candidate, nowNs))) {
@@ -193,7 +201,8 @@ final class Refusals {
         }
         int remainingPenalty = FailureHistory.getAllowedPenalty(children.getChild(domain).isRegion)
                 - FailureHistory.getPenalty(update.flow, domain);
-        return remainingPenalty > 0 && updates.computePenalty(nowNs - update.startNs) >= remainingPenalty;
+        return remainingPenalty > 0
+                && updates.computeFailurePenalty(domain, nowNs - update.startNs, nowNs) >= remainingPenalty;
     }
 
     /** A transit domain has one deadline for all its rounds, so answering just before each timeout gains it nothing. */
@@ -222,11 +231,19 @@ final class Refusals {
                                 && hasTotalLimit(update, domain)));
     }
 
-    /** Includes the wait for the domain in the activation of a plan, which the flow's first update had to follow. */
+    /**
+     * Includes the wait for the domain in the activation of a plan, which the flow's first update had to follow, and the flow's
+     * earlier attempts. Their failures may have been a neighbour's, so they leave the domain a quarter of its deadline.
+     */
     private int sumPenalties(Update update, int domain) {
         long delayNs =
                 children.getChild(domain).getActivationDelayNs(update.startNs - context.settings.deadlineNs() / 2);
-        return update.getPenalty(domain) + updates.computePenalty(delayNs);
+        int earlierPenalty = update.flow.getState() == FlowState.REFUSED || children.getChild(domain).isRegion
+                ? 0
+                : Math.min(
+                        FailureHistory.getPenalty(update.flow, domain),
+                        FailureHistory.DEADLINE_PENALTY - FailureHistory.LAST_RESORT_PENALTY);
+        return earlierPenalty + update.getPenalty(domain) + updates.computePenalty(delayNs, 0);
     }
 
     /** A refused flow gains nothing by giving up a domain that it needs, and a long negotiation would never finish. */

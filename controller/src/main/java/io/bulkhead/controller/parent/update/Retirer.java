@@ -87,7 +87,7 @@ final class Retirer {
                     && !livePaths.equals(keptPaths);
             if (isRejected || isSelectionIgnored) {
                 context.log.markDirty(flow);
-                FlowTask.of(flow).needsBackoff = true;
+                FlowTask.of(flow).needsBackoff |= isSelectionIgnored;
             }
         }
         if (direction.isDelegated() && !direction.isAwaitingIngress()) {
@@ -127,6 +127,8 @@ final class Retirer {
             boolean isListed = listedPaths.contains(path);
             if (state == PathState.OFFERED && isAnswer && (!isListed || path.isRouteFailed())) {
                 isRejected = true;
+                // The failure of a route is charged to the domains that may have caused it.
+                FlowTask.of(path.flow).needsBackoff |= !path.isRouteFailed();
                 paths.drainPath(path);
             } else if (state == PathState.LIVE && !isListed && (isReplaced || isAnswer)) {
                 paths.drainPath(path);

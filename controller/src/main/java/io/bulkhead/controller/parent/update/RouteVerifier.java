@@ -27,6 +27,7 @@ public final class RouteVerifier<T> {
         final Route route;
         final long nonce;
         final long startNs;
+        final boolean wasDormant;
         final List<T> waiters = new ArrayList<>(2);
         long nextProbeNs;
         int probeCount;
@@ -35,6 +36,7 @@ public final class RouteVerifier<T> {
             this.route = route;
             this.nonce = nonce;
             this.startNs = startNs;
+            wasDormant = route.isDormant();
         }
     }
 
@@ -55,6 +57,9 @@ public final class RouteVerifier<T> {
             verificationsByLabel.put(route.label, verification);
             sendProbe(verification, nowNs);
         }
+        if (!route.isDormant()) {
+            route.beginProbeWait(nowNs);
+        }
         verification.waiters.add(waiter);
     }
 
@@ -73,28 +78,47 @@ public final class RouteVerifier<T> {
                 && verification.nonce == nonce
                 && verification.route.domains[verification.route.links.length] == domain) {
             verificationsByLabel.remove(verification.route.label);
-            listener.onProbeArrived(verification.route, verification.waiters);
+            Route route = verification.route;
+            if (verification.wasDormant && !route.isDormant()) {
+                // The probe may have crossed hops that are still dormant.
+                verification.waiters.forEach(waiter -> verifyRoute(route, waiter, parent.getTimeNs()));
+            } else {
+                route.endProbeWait();
+                listener.onProbeArrived(route, verification.waiters);
+            }
         }
     }
 
     /** Repeats lost probes, and ends the verifications that are overdue or that nobody awaits. */
     public void repeatProbes(long nowNs) {
-        long timeoutNs = parent.getSettings().deadlineNs() + parent.deadlines().getCongestionNs();
+
         for (Verification<T> verification : List.copyOf(verificationsByLabel.values())) {
-            if (nowNs < verification.nextProbeNs) {
+            boolean isOverdue = nowNs - verification.startNs > computeTimeoutNs(verification.route);
+            if (nowNs < verification.nextProbeNs && !isOverdue) {
                 continue;
             }
             Route route = verification.route;
             verification.waiters.removeIf(waiter -> !listener.isWaiting(waiter));
             if (verification.waiters.isEmpty() || route.isFailed()) {
                 verificationsByLabel.remove(route.label);
-            } else if (nowNs - verification.startNs > timeoutNs) {
+                route.endProbeWait();
+            } else if (isOverdue) {
                 verificationsByLabel.remove(route.label);
                 listener.onTimeout(route, verification.waiters, nowNs);
+                if (!verificationsByLabel.containsKey(route.label)) {
+                    route.endProbeWait();
+                }
             } else if (nowNs >= verification.nextProbeNs + parent.deadlines().getMedianLagNs()) {
                 sendProbe(verification, nowNs);
             }
         }
+    }
+
+    /** A lost probe can implicate two transit domains, which share one deadline. The second attempt has the last quarter. */
+    private long computeTimeoutNs(Route route) {
+        long deadlineNs = parent.getSettings().deadlineNs();
+        long timeoutNs = deadlineNs * 3 / 4 + parent.deadlines().getCongestionNs();
+        return route.links.length > 2 ? timeoutNs : Math.max(timeoutNs, deadlineNs);
     }
 
     public boolean hasRoutes() {

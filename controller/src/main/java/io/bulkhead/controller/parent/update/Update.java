@@ -85,11 +85,12 @@ final class Update extends Attempt {
     /** By domain: what its finished rounds have cost, in the unit of {@link FailureHistory}. */
     private final Int2IntMap penalties = new Int2IntArrayMap();
 
-    Update(ParentContext parent, Flow flow, long nowNs) {
+    Update(EngineContext context, Flow flow, long nowNs) {
         super(
                 flow.key,
                 flow.getReverse() == null ? 0 : flow.getReverse().key,
                 flow.getSpec().getBandwidthKbps());
+        ParentContext parent = context.parent;
         FlowTask task = FlowTask.of(flow);
         this.flow = flow;
         generation = task.generation;
@@ -106,7 +107,7 @@ final class Update extends Attempt {
                         || parent.changes().getTopologyVersion() > retry.seenVersion
                 ? Shortage.NONE
                 : retry.shortage;
-        avoidance = new Avoidance(parent, flow, nowNs);
+        avoidance = new Avoidance(parent, context.implications, flow, nowNs);
         isRetry = PlanningQueue.isRetry(flow);
         // Most retries fail, and their holds would keep the last capacity from the few flows that can use it.
         setTrial(flow.getCause() == ChangeCause.RETRY
