@@ -34,6 +34,16 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- The JVMs that run one module's test classes, and the threads of each for classes with @Execution(CONCURRENT). -->
+    <forkCount>1</forkCount>
+    <test.threadCount>1</test.threadCount>
+    <junit.parameters>
+      junit.jupiter.execution.parallel.enabled=true
+      junit.jupiter.execution.parallel.config.executor-service=worker_thread_pool
+      junit.jupiter.execution.parallel.config.strategy=fixed
+      junit.jupiter.execution.parallel.config.fixed.parallelism=${test.threadCount}
+      junit.jupiter.execution.parallel.config.fixed.max-pool-size=${test.threadCount}
+    </junit.parameters>
   </properties>
 
   <dependencyManagement>
@@ -150,6 +160,11 @@
           <groupId>org.apache.maven.plugins</groupId>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
+          <configuration>
+            <properties>
+              <configurationParameters>${junit.parameters}</configurationParameters>
+            </properties>
+          </configuration>
         </plugin>
         <plugin>
           <groupId>org.apache.maven.plugins</groupId>
@@ -195,6 +210,11 @@
         <groupId>org.apache.maven.plugins</groupId>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.3</version>
+        <configuration>
+          <properties>
+            <configurationParameters>${junit.parameters}</configurationParameters>
+          </properties>
+        </configuration>
         <executions>
           <execution>
             <goals>

@@ -33,8 +33,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Real processes with small heaps. */
+@Execution(ExecutionMode.CONCURRENT)
 final class AdmissionIT {
     private static final Path EXAMPLE = Path.of("../examples/three-domains/network.json");
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.ClientConfig;
 import io.bulkhead.client.FlowQuery;
+import io.bulkhead.lab.cluster.LabDirectory;
 import io.bulkhead.lab.evidence.EvidenceFiles;
 import io.bulkhead.lab.evidence.RequestRecord;
 import io.bulkhead.lab.generate.GeneratedWorkload;
@@ -39,10 +40,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the lab's commands on clusters of real processes. */
+@Execution(ExecutionMode.CONCURRENT)
 final class LabIT {
     private static final int FLOW_COUNT = 60;
 
@@ -182,11 +186,15 @@ final class LabIT {
         applyFault("pause", "--controller", domain, "--replica", "all");
         runCommand("lab", "down", "--directory", lab);
 
-        runCommand("lab", "up", workload, "--directory", lab);
-        try (BulkheadClient client = createClient()) {
-            assertThat(client.listFlows(FlowQuery.ALL))
-                    .hasSize(FLOW_COUNT)
-                    .anyMatch(flow -> flow.spec().equals(changed));
+        // Concurrent tests must not take the ports of the stopped lab.
+        try (PortAllocator ports = new PortAllocator()) {
+            ports.reservePorts(new LabDirectory(lab).readLayout().listPorts());
+            runCommand("lab", "up", workload, "--directory", lab);
+            try (BulkheadClient client = createClient()) {
+                assertThat(client.listFlows(FlowQuery.ALL))
+                        .hasSize(FLOW_COUNT)
+                        .anyMatch(flow -> flow.spec().equals(changed));
+            }
         }
     }
 

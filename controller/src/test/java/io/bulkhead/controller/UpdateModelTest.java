@@ -8,10 +8,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the models of an update and of a plan's activation with Spin. */
+@Execution(ExecutionMode.CONCURRENT)
 class UpdateModelTest {
     private static final Path MODEL_DIRECTORY =
             Path.of("src/test/resources/models").toAbsolutePath();

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -30,10 +31,18 @@ public final class PortAllocator implements AutoCloseable {
 
     private final List<ServerSocket> blockLocks = new ArrayList<>();
 
-    /** A random start makes it unlikely that a new lab takes the ports of a stopped one. */
-    private final int startOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT / BLOCK_SIZE) * BLOCK_SIZE;
-
+    private final int startOffset;
     private int visitedCount;
+
+    /** A random start makes it unlikely that a new lab takes the ports of a stopped one. */
+    public PortAllocator() {
+        this(ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT));
+    }
+
+    /** Starts at the block of {@code startPort}. */
+    PortAllocator(int startPort) {
+        startOffset = startPort - startPort % BLOCK_SIZE - FIRST_PORT;
+    }
 
     /** Returns a port that is free for both TCP and UDP. */
     public int allocatePort() {
@@ -52,6 +61,15 @@ public final class PortAllocator implements AutoCloseable {
             throw new IOException("no free loopback port from " + FIRST_PORT + " to " + (END_PORT - 1));
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    /** Locks the blocks of {@code ports}, which an earlier allocator returned. Skips blocks that are already locked. */
+    public void reservePorts(Collection<Integer> ports) throws IOException {
+        for (int port : ports) {
+            if (port >= FIRST_PORT && port < END_PORT) {
+                tryLockBlock(port - port % BLOCK_SIZE);
+            }
         }
     }
 

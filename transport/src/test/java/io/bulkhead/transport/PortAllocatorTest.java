@@ -9,6 +9,20 @@ import org.junit.jupiter.api.Test;
 
 class PortAllocatorTest {
     @Test
+    void reservedPortIsNotAllocatedAgain() throws IOException {
+        int port;
+        try (PortAllocator stopped = new PortAllocator()) {
+            port = stopped.allocatePort();
+        }
+        try (PortAllocator resumed = new PortAllocator();
+                PortAllocator other = new PortAllocator(port)) {
+            resumed.reservePorts(List.of(port));
+
+            assertThat(other.allocatePort()).isNotEqualTo(port);
+        }
+    }
+
+    @Test
     void concurrentAllocatorsNeverShareAPort() throws IOException {
         try (PortAllocator first = new PortAllocator();
                 PortAllocator second = new PortAllocator()) {

@@ -2,6 +2,7 @@ package io.bulkhead.lab.cluster;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.collect.Streams;
 import io.bulkhead.lab.workload.Action.Peers;
 import io.bulkhead.transport.Address;
 import java.util.List;
@@ -56,6 +57,16 @@ public record Layout(
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("host=\"" + name + "\"; expected one of "
                         + machines.stream().map(Address::host).toList()));
+    }
+
+    /** Returns the command, monitoring and proxy ports. On one machine, the lab's other ports lie between them. */
+    public List<Integer> listPorts() {
+        return Streams.concat(
+                        machines.stream(),
+                        replicas.stream().map(Replica::monitoringAddress),
+                        proxyRoutes.stream().map(ProxyRoute::listenAddress))
+                .map(Address::port)
+                .toList();
     }
 
     public List<String> listGroups() {

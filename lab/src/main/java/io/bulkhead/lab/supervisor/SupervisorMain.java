@@ -76,6 +76,8 @@ public final class SupervisorMain {
                 progress.report("creating the deployment");
                 directory.createLocal(
                         workload.network(), ports, getIsolatableGroups(workload.network()), Slowdown.NONE);
+            } else {
+                ports.reservePorts(directory.readLayout().listPorts());
             }
             try (Cluster cluster = new Cluster(
                     directory, directory.getLogDirectory(), Set.copyOf(Hierarchy.listGroups(workload.network())))) {

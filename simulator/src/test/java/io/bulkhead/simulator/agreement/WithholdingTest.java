@@ -12,10 +12,13 @@ import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A leader that has batches committed on time, but withholds their contents. */
+@Execution(ExecutionMode.CONCURRENT)
 class WithholdingTest {
     private static final int LEADER = 1;
 

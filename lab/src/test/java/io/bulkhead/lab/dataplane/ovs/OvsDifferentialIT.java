@@ -35,12 +35,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFType;
 
 /** Runs the driver against one Open vSwitch bridge, and compares that bridge with the software switch. */
+@Execution(ExecutionMode.CONCURRENT)
 class OvsDifferentialIT {
     private static final long MIN_CAPTURE_NS = 1_000_000_000;
     private static final int FRAME_COUNT = 1500;
