@@ -25,7 +25,8 @@ public final class PortAllocator implements AutoCloseable {
     /** Linux's ephemeral range starts at 32,768 by default, and at this port on some cloud images. */
     private static final int END_PORT = 16_384;
 
-    private static final int BLOCK_SIZE = 64;
+    /** A caller may use the rest of a block as a range. A deployment of three domains needs 67 consecutive ports. */
+    private static final int BLOCK_SIZE = 128;
 
     private static final int PORT_COUNT = END_PORT - FIRST_PORT;
 
