@@ -19,10 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
@@ -33,13 +34,13 @@ import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 
 /** Drives the console in headless Chromium. Skipped unless chromium and chromedriver are on the PATH. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Execution(ExecutionMode.CONCURRENT)
 class ConsoleIT extends GatewayTestBase {
     private static final String MARKUP = "<img src=x onerror=alert(1)>";
 
     private ChromeDriver browser;
 
-    @BeforeAll
+    @BeforeEach
     void startBrowser() {
         Optional<File> chromium = findExecutable("chromium");
         Optional<File> driver = findExecutable("chromedriver");
@@ -59,7 +60,7 @@ class ConsoleIT extends GatewayTestBase {
                 options);
     }
 
-    @AfterAll
+    @AfterEach
     void stopBrowser() {
         if (browser != null) {
             browser.quit();
