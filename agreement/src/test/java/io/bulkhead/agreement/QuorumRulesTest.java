@@ -12,6 +12,7 @@ import io.bulkhead.agreement.wire.Statement;
 import io.bulkhead.agreement.wire.Statement.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +132,18 @@ class QuorumRulesTest {
         peers.editStatus(1).setTip(sign(tip, 1, 3, 2));
         IntStream.range(0, 20).forEach(unused -> peers.exchangeStatuses());
         assertThat(peers.sent).anyMatch(ReplicaMessage::hasEntryRequest);
+    }
+
+    @Test
+    void statusNamesARecoveringPeerAndOneThatReceivesNothing() {
+        enterGeneration();
+        peers.editStatus(2).clearOrdering();
+        peers.editStatus(3).getTimingBuilder().setHeldNs(TimeUnit.SECONDS.toNanos(10));
+
+        IntStream.range(0, 30).forEach(unused -> peers.exchangeStatuses());
+
+        assertThat(peers.getAgreementStatus().peerFaults())
+                .isEqualTo(Map.of(2, PeerFault.RECOVERING, 3, PeerFault.UNREACHABLE));
     }
 
     @Test

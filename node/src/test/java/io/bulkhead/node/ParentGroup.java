@@ -87,7 +87,7 @@ final class ParentGroup implements AutoCloseable, ConnectionListener<AdminReply,
         return replies.poll(1, TimeUnit.SECONDS) != null;
     }
 
-    private ProcessDirectory getDirectory(int index) {
+    ProcessDirectory getDirectory(int index) {
         return deployment.getProcess("controller-parent-" + (index + 1));
     }
 

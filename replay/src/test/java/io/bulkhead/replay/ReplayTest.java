@@ -141,6 +141,22 @@ final class ReplayTest {
     }
 
     @Test
+    void isOverloadedWhileMoreThan64MibWaitForTheController() {
+        List<Runnable> backlog = new ArrayList<>();
+        fixture.controller = backlog::add;
+        ByteString leaderData = ByteString.copyFrom(new byte[33 << 20]);
+
+        fixture.executeBatch(leaderData);
+        assertThat(fixture.replay.isOverloaded()).isFalse();
+        fixture.executeBatch(leaderData);
+        assertThat(fixture.replay.isOverloaded()).isTrue();
+
+        backlog.forEach(Runnable::run);
+        assertThat(fixture.replay.isOverloaded()).isFalse();
+        assertThat(fixture.events).noneMatch(event -> event.startsWith("stopped"));
+    }
+
+    @Test
     void overloadedReplicaDoesNotSuspectALeaderThatIsAsSlow() {
         fixture.onRequest = this::searchAndReply;
         List<Runnable> backlog = new ArrayList<>();

@@ -192,6 +192,15 @@ class RestartTest {
 
             group.waitUntil("the group is ready", 3_000, group.replicas::isReady);
             assertThat(group.getProcess(0).getStatus().generation()).isGreaterThan(generation);
+
+            // Each restart of the whole group starts another generation, which the next restore must exceed.
+            for (int restartCount = 0; restartCount < 3; restartCount++) {
+                group.replicas
+                        .getProcesses()
+                        .forEach(process -> process.getHost().kill());
+                List.of(0, 1, 2, 3).forEach(index -> group.replicas.restartReplica(index, DiskFault.KEPT));
+                group.waitUntil("the group is ready", 3_000, group.replicas::isReady);
+            }
         }
         group.retryInputs(1_000);
     }
