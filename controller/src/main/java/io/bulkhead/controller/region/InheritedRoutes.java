@@ -144,11 +144,11 @@ final class InheritedRoutes implements RouteTable.Listener {
             report.addUnconfirmedRoute(first.getRouteLabel());
         } else if (!entry.hasLeg(first)) {
             context.failures().failRoute(entry.route(), nowNs);
-        } else if (!entry.route().isFailed()) {
+        } else {
             context.engine().requests.setInheritedRate(entry.route(), first.getRateKbps(), first.getIsOverbooked());
-            return entry.route();
-        }
-        return null;
+            return entry.route().isFailed() ? null : entry.route();
+}
+return null;
     }
 
     private @Nullable Route createRoute(List<Hop> hops, long nowNs) {
@@ -225,6 +225,16 @@ final class InheritedRoutes implements RouteTable.Listener {
     void addHops(Hello.Builder hello) {
         unreadPorts = List.copyOf(hello.getUnreadPortsList());
         visitHops((hop, exitPort) -> hello.addHops(hop));
+reportFailedRoutes();
+}
+
+/** Answers the parent's query. The failures that may have ended are reported only once a child repeats them. */
+void repeatFailures(long nowNs) {
+context.engine().failureReports.recheckInheritedRoutes(nowNs);
+reportFailedRoutes();
+}
+
+private void reportFailedRoutes() {
         entries.values().stream()
                 .map(Entry::route)
                 .filter(Route::isFailed)

@@ -132,7 +132,10 @@ public final class Region implements Uplink.Child {
         commands.getAssignmentsList().forEach(flows::assignFlow);
         losses.applyCommands(commands, nowNs);
         commands.getRemovedFlowsList().forEach(flows::removeFlow);
-        commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
+        if (commands.getRepeatsFailures()) {
+routes.repeatFailures(nowNs);
+}
+commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
         acknowledgements.add(session, commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);
         commands.getIngressesList().forEach(flows::receiveIngress);
         commands.getReleasedHoldsList().forEach(planner::releaseHold);

@@ -49,7 +49,12 @@ public final class FlowRecords {
                 .setEpoch(direction.epoch)
                 .setPathsRevision(direction.pathsRevision)
                 .setOfferedRevision(direction.offeredRevision);
-        direction.livePaths.forEach(path -> record.addPaths(path.getRecord()));
+        for (Path path : direction.livePaths) {
+record.addPaths(path.getRecord());
+if (path.getValidity() != Validity.VALID) {
+record.addInvalidVersions(path.version);
+}
+}
         for (Path path : direction.heldPaths) {
             if (path.getState() == PathState.OFFERED) {
                 record.addOfferedPaths(path.getRecord());

@@ -83,7 +83,7 @@ public final class Route {
     /** The children have not been sent the present rate. */
     boolean isDirty;
 
-    /** Final: a route that works again is a new route. */
+    /** Final, unless the route is inherited: a route that works again is a new route. */
     boolean isFailed;
 
     /** It has left the {@link RouteTable}, for good. */

@@ -1,5 +1,14 @@
 package io.bulkhead.controller.parent.update;
 
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.bulkhead.replication.TokenBucket;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import java.util.LinkedHashSet;
+import io.bulkhead.controller.parent.state.PathEditor;
+import java.util.Set;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
@@ -7,16 +16,9 @@ import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
-import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.protocol.FlowHealth;
-import io.bulkhead.replication.TokenBucket;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Acts on a child's word that a route or a link has failed. Only a current report shuts a path that traffic may use. After
@@ -31,39 +33,36 @@ public final class FailureReports {
             0,
             0);
 
-    /** One request to repeat the failures, and the routes in doubt. */
-    private static final class Query {
-        final Child child;
-        final Session session;
-        final long sequence;
-        final List<Route> routes = new ArrayList<>();
 
-        Query(Child child, Session session, long sequence) {
-            this.child = child;
-            this.session = session;
-            this.sequence = sequence;
-        }
-    }
 
-    private final RouteTable routes;
+    private static final long NO_SEQUENCE = -1;
+
+private final RouteTable routes;
     private final FailureHandler failures;
-    private final PathValidator validator;
+    private final PathEditor paths;
+private final ParentContext parent;
     private final DelayQueue<Route> unansweredRoutes;
-    private final Map<Route, Query> queriesByRoute = new LinkedHashMap<>();
+    
+/** The routes in doubt, the children that have yet to answer, and the sequence of the latest query to each. */
+private final Table<Route, Child, Long> querySequences = HashBasedTable.create();
+
+/** The inherited routes that a report has failed, and whose source may not have heard of that. */
+private final Set<Route> repairableRoutes = new LinkedHashSet<>();
+
     /** The links that each child has reported down beyond its allowance. */
-    private final Map<Child, IntLinkedOpenHashSet> deferredLinks = new LinkedHashMap<>();
+private final Map<Child, IntLinkedOpenHashSet> deferredLinks = new LinkedHashMap<>();
 
-    private @Nullable Query lastQuery;
-
-    FailureReports(ParentContext parent, FailureHandler failures, PathValidator validator) {
-        this.validator = validator;
+FailureReports(EngineContext context, FailureHandler failures) {
+parent = context.parent;
+paths = context.paths;
         this.failures = failures;
         routes = parent.routes();
         unansweredRoutes = new DelayQueue<>(parent.getSettings().deadlineNs() / 4);
         routes.addListener(new RouteTable.Listener() {
             @Override
             public void onRouteRemoved(Route route) {
-                queriesByRoute.remove(route);
+                querySequences.row(route).clear();
+repairableRoutes.remove(route);
             }
         });
     }
@@ -118,58 +117,61 @@ public final class FailureReports {
     }
 
     private void applyReport(Child child, Route route, int fromIndex, int toIndex, boolean isCertain, long nowNs) {
-        if (isCertain || !route.isVerified()) {
-            failures.failReportedRoute(route, fromIndex, toIndex, nowNs);
-        } else if (child.isRegion) {
-            // A region does not know whether the failure lasts, so the flows get a new route, even over the same legs.
-            failures.impairRoute(route, LATE_REPORT);
-            routes.closeRoute(route);
-            List.copyOf(route.paths).forEach(path -> validator.invalidatePath(path, Validity.NONCOMPLIANT));
-        } else if (route.isInUse()) {
-            Query query = getQuery(child);
-            Query previous = queriesByRoute.put(route, query);
-            if (previous != query) {
-                query.routes.add(route);
-            }
-            if (previous == null) {
-                unansweredRoutes.add(route, nowNs);
-            }
-        }
-    }
+        if (!route.isInUse()) {
+return;
+}
+if (!isCertain && route.isVerified()) {
+queryChild(child, route, nowNs);
+return;
+}
+if (route.getSourceDomain() == parent.topology().getOutsideDomain()) {
+repairableRoutes.add(route);
+}
+failures.failReportedRoute(route, fromIndex, toIndex, nowNs);
+}
 
-    /** Asks a new session about the routes for which the last one gave no answer. */
-    void repeatQueries(Child child) {
-        for (Map.Entry<Route, Query> entry : queriesByRoute.entrySet()) {
-            if (entry.getValue().child.equals(child)) {
-                entry.setValue(getQuery(child));
-                entry.getValue().routes.add(entry.getKey());
-            }
-        }
-    }
+/** In a region: takes the repairable routes into use again, until a child repeats their failure. */
+public void recheckInheritedRoutes(long nowNs) {
+for (Route route : repairableRoutes) {
+paths.repairInheritedRoute(route);
+for (int domain : route.domains) {
+if (domain != parent.topology().getOutsideDomain()) {
+queryChild(parent.children().getChild(domain), route, nowNs);
+}
+}
+}
+repairableRoutes.clear();
+}
 
-    private Query getQuery(Child child) {
-        Session session = Objects.requireNonNull(child.getSession());
-        long sequence = session.getOutbox().setRepeatsFailures(true).getSequence();
-        if (lastQuery == null || lastQuery.session != session || lastQuery.sequence != sequence) {
-            Query query = new Query(child, session, sequence);
-            session.runWhenApplied(() -> clearIntactRoutes(query));
-            lastQuery = query;
-        }
-        return lastQuery;
-    }
+/** Asks a new session about the routes for which the last one gave no answer. */
+void repeatQueries(Child child) {
+for (Route route : List.copyOf(querySequences.column(child).keySet())) {
+querySequences.put(route, child, NO_SEQUENCE);
+queryChild(child, route, parent.getTimeNs());
+}
+}
 
-    /** The answer precedes the acknowledgement, so a route that it has not named works. */
-    private void clearIntactRoutes(Query query) {
-        for (Route route : query.routes) {
-            if (queriesByRoute.remove(route, query) && LATE_REPORT.equals(route.getImpairment())) {
-                failures.clearImpairment(route);
-            }
-        }
-    }
+private void queryChild(Child child, Route route, long nowNs) {
+if (!querySequences.containsRow(route)) {
+unansweredRoutes.add(route, nowNs);
+}
+Session session = child.getSession();
+long sequence = session == null ? NO_SEQUENCE : session.getOutbox().setRepeatsFailures(true).getSequence();
+if (!Objects.equals(querySequences.put(route, child, sequence), sequence) && session != null) {
+session.runWhenApplied(() -> onQueryAnswered(child, route, sequence));
+}
+}
 
-    void impairUnansweredRoutes(long nowNs) {
+/** The answer precedes the acknowledgement, so a route that it has not named works. */
+private void onQueryAnswered(Child child, Route route, long sequence) {
+if (querySequences.row(route).remove(child, sequence) && !querySequences.containsRow(route) && LATE_REPORT.equals(route.getImpairment())) {
+failures.clearImpairment(route);
+}
+}
+
+void impairUnansweredRoutes(long nowNs) {
         unansweredRoutes.drainDue(nowNs, route -> {
-            if (queriesByRoute.containsKey(route) && route.getImpairment() == null) {
+            if (querySequences.containsRow(route) && route.getImpairment() == null) {
                 failures.impairRoute(route, LATE_REPORT);
             }
         });

@@ -56,7 +56,7 @@ public final class UpdateEngine {
         requests = new Requests(context, committer);
         failures = new FailureHandler(context, updates, lossListener);
         validator = new PathValidator(context);
-        failureReports = new FailureReports(parent, failures, validator);
+        failureReports = new FailureReports(context, failures);
         plannedCommits = new PlannedCommits(context, failures);
         refusals = new Refusals(context, updates);
         installer = new Installer(context, updates, committer, failures, refusals);
