@@ -57,8 +57,9 @@ final class FlowTask implements Flow.Attachment {
     /** A direction rejected its commit. The backoff starts when both have answered, since an answer cancels it. */
     boolean needsBackoff;
 
-    /** Of a direction: its ingress has a path without a route, which the parent gave up on a false report. */
-    boolean hasUnknownPath;
+    // Of a direction, for UnknownPaths.
+UnknownPaths.Kind unknownPathKind = UnknownPaths.Kind.NONE;
+boolean isWithdrawalPaused;
 
     /** The latest attempt to align the directions was a commit, and not an update. */
     boolean isAligning;

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.DelayQueue;
@@ -27,7 +28,8 @@ final class Reconciler {
     private final Retirer retirer;
     private final Refusals refusals;
     private final HealthTracker health;
-    private final DelayQueue<Wait> waits;
+    private final UnknownPaths unknownPaths;
+private final DelayQueue<Wait> waits;
 
     /** Deletes that their ingress has not confirmed in time. */
     private final Set<Flow> overdueDeletes = new ObjectLinkedOpenHashSet<>();
@@ -45,11 +47,13 @@ final class Reconciler {
         this.retirer = retirer;
         this.refusals = refusals;
         this.health = health;
+unknownPaths = new UnknownPaths(context, committer);
         waits = new DelayQueue<>(context.settings.endpointTimeoutNs());
     }
 
     void reconcileFlows(long nowNs) {
-        context.schedule.drainFlows(flow -> reconcileFlow(flow, nowNs));
+        unknownPaths.endPauses(nowNs);
+context.schedule.drainFlows(flow -> reconcileFlow(flow, nowNs));
         waits.drainDue(nowNs, this::expireWait);
     }
 
@@ -97,9 +101,7 @@ final class Reconciler {
         if (!flow.isAligned() && flow.findAwaitedDirection() == null && task.retry == null) {
             alignDirections(flow, task);
         }
-        if (flow.getState() == FlowState.REFUSED && flow.findAwaitedDirection() == null) {
-            flow.getDirections().forEach(this::withdrawUnknownPaths);
-        }
+        unknownPaths.withdrawIfDue(flow, nowNs);
         if (flow.isCompliant()) {
             task.compliantSinceNs = nowNs;
             task.hasLostUpdateToRequest = false;
@@ -121,15 +123,7 @@ final class Reconciler {
         return true;
     }
 
-    /** No update is going to replace them, and they hold capacity that the flow's record does not show. */
-    private void withdrawUnknownPaths(Flow direction) {
-        FlowTask task = FlowTask.of(direction);
-        if (task.hasUnknownPath) {
-            task.hasUnknownPath = false;
-            committer.commitPaths(
-                    direction, direction.getSpec(), direction.getPathsRevision(), direction.getPaths(), List.of());
-        }
-    }
+
 
     private void queueFlow(Flow flow, FlowTask task, long nowNs) {
         if (FlowDamper.isDamped(flow, nowNs) || nowNs < task.pausedUntilNs) {
@@ -173,15 +167,20 @@ final class Reconciler {
 
     /** Returns whether it has withdrawn a path, which it does only once the flow has failed to move. */
     private boolean withdrawOverbookedPaths(Flow flow, FlowTask task) {
-        List<Path> keptPaths = FlowRules.omitPaths(flow, path -> path.getValidity() == Validity.OVERBOOKED);
-        boolean isDue = keptPaths.size() < flow.getPaths().size()
+        Predicate<Path> isOverbooked = path -> path.getValidity() == Validity.OVERBOOKED;
+boolean isDue = FlowRules.hasLivePath(flow, isOverbooked)
                 && flow.findAwaitedDirection() == null
                 && (task.lacksReplacement || (flow.getSpec().getPinned() && task.retry == null));
         if (isDue) {
             task.lacksReplacement = false;
             // An ingress that disobeys must not make the parent spin.
             task.needsBackoff = true;
-            committer.selectPaths(flow, keptPaths);
+            for (Flow direction : flow.getDirections()) {
+List<Path> keptPaths = FlowRules.omitPaths(direction, isOverbooked);
+if (keptPaths.size() < direction.getPaths().size()) {
+committer.keepPaths(direction, keptPaths);
+}
+}
         }
         return isDue;
     }

@@ -16,7 +16,7 @@ import java.util.List;
 
 /** Step 5 of an update: brings a flow's paths in line with what its ingress has, and retires those that it will never select. */
 final class Retirer {
-    private static final int MAX_PATH_COUNT = 2;
+    static final int MAX_PATH_COUNT = 2;
 
     private final EngineContext context;
     private final PathEditor paths;
@@ -90,18 +90,16 @@ final class Retirer {
                 FlowTask.of(flow).needsBackoff |= isSelectionIgnored;
             }
         }
-        if (direction.isDelegated() && !direction.isAwaitingIngress()) {
+        UnknownPaths.Kind unknownKind = UnknownPaths.classifyStatus(status, direction.isDelegated() ? livePaths : listedPaths, context.parent.routes());
+FlowTask.of(direction).unknownPathKind = unknownKind;
+if (direction.isDelegated() && !direction.isAwaitingIngress()) {
             // A domain that keeps a version which the parent has given up sees no need to route the flow.
-            boolean isRefused = status.hasRefusal() || hasUnknownInteriorPath(status, livePaths);
+            boolean isRefused = status.hasRefusal() || unknownKind == UnknownPaths.Kind.INTERIOR;
             isChanged |= isRefused != direction.isRefusedByDomain();
             paths.setRefusedByDomain(direction, isRefused);
         }
 
-        if (!direction.isDelegated()) {
-            // An answer does not count, so an ingress cannot make the parent repeat a withdrawal at will.
-            FlowTask.of(direction).hasUnknownPath =
-                    (!isAnswer || keptPaths == null) && hasUnknownInteriorPath(status, listedPaths);
-        }
+        
         // One status can show both the loss of a delegated flow's paths and their partial repair.
         boolean isPartlyRepaired = direction.isRefusedByDomain() && flow.getState() == FlowState.INSTALLED;
         if ((!isReplaced || isPartlyRepaired) && livePaths.size() < previousPaths.size()) {
@@ -150,7 +148,7 @@ final class Retirer {
         for (int index = 0; index < Math.min(MAX_PATH_COUNT, status.getPathsCount()); index++) {
             LivePath live = status.getPaths(index);
             Path path = direction.findHeldPath(live.getVersion());
-            if (path == null && direction.isLocal() && Path.isChildVersion(direction, live.getVersion())) {
+            if (path == null && direction.isLocal() && live.getRouteLabel() == DataPlane.NO_LABEL && Path.isChildVersion(direction, live.getVersion())) {
                 PathRecord record = PathRecord.newBuilder()
                         .setVersion(live.getVersion())
                         .setBandwidthKbps(direction.getSpec().getBandwidthKbps())
@@ -204,10 +202,5 @@ final class Retirer {
         return hasState(livePaths, PathState.OFFERED) ? direction.getOfferedRevision() : direction.getPathsRevision();
     }
 
-    private static boolean hasUnknownInteriorPath(IngressStatus status, List<Path> livePaths) {
-        return livePaths.size() < status.getPathsCount()
-                && status.getPathsList().stream()
-                        .anyMatch(live -> live.getRouteLabel() == DataPlane.NO_LABEL
-                                && Path.findVersion(livePaths, live.getVersion()) == null);
-    }
+
 }

@@ -181,17 +181,16 @@ final class Synchronizer {
             retirer.onStatus(direction, status, nowNs);
         }
         for (LivePath live : Iterables.limit(status.getPathsList(), 2)) {
-            synchronizePath(direction, live, status.getUnconfirmed(), session);
+            synchronizePath(direction, live, session);
         }
         context.schedule.invalidateFlow(direction.owner);
     }
 
-    private void synchronizePath(Flow direction, LivePath live, boolean isUnconfirmed, Session session) {
+    private void synchronizePath(Flow direction, LivePath live, Session session) {
         Path path = direction.findHeldPath(live.getVersion());
         if (path == null || path.isRouteFailed() || !Retirer.hasSameRoute(path, live)) {
-            // The ingress has missed the failure of a route. An unconfirmed status may be older than what the ingress
-            // has, so it says nothing against a live route.
-            Route route = isUnconfirmed ? routes.findRoute(live.getRouteLabel()) : null;
+            // The ingress has missed the failure of a route. One that other flows use is left to UnknownPaths.
+Route route = routes.findRoute(live.getRouteLabel());
             if (live.getRouteLabel() != DataPlane.NO_LABEL && (route == null || !route.isInUse())) {
                 session.getOutbox().addFailedRoutes(live.getRouteLabel());
             }
