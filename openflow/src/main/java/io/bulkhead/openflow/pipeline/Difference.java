@@ -1,5 +1,6 @@
 package io.bulkhead.openflow.pipeline;
 
+import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.openflow.wire.FlowMods;
@@ -53,11 +54,8 @@ public final class Difference {
         ChangeSet changes = new ChangeSet();
         changes.meterWrites.addAll(meterWrites);
         changes.entryWrites.addAll(missingEntries);
-        for (byte[] entry : unmatchedEntries.values()) {
-            if (deletesSegments || !Pipeline.isSegment(entry)) {
-                changes.entryDeletions.add(FlowMods.createDeletion(entry));
-            }
-        }
+        // Standbys go first, so that a flow does not move to one that is about to be deleted.
+unmatchedEntries.values().stream().filter(entry -> deletesSegments || !Pipeline.isSegment(entry)).sorted(Comparator.comparing(Pipeline::isActiveIngress)).forEach(entry -> changes.entryDeletions.add(FlowMods.createDeletion(entry)));
         for (long meterId : unmatchedMeters.keySet()) {
             changes.meterDeletions.add(MeterMods.createDeletion(meterId));
         }

@@ -172,7 +172,7 @@ final class ManagedSwitch implements SessionHandler {
 
     void onSegmentsInstalled() {
         if (phase == Phase.WAITING_FOR_SEGMENTS) {
-            writeDifference(requireNonNull(comparedRead));
+            reportVersionsAndWrite(requireNonNull(comparedRead));
         }
     }
 
@@ -337,9 +337,10 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private void finishRead(TableRead actual) {
+// The listener hears how each read ends, even for the same reason as before.
+unavailableReason = "";
         if (term.listener().onTablesRead(switchNumber, () -> tables.decodeRules(actual.entries, actual.meters))) {
-            term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(actual.entries));
-            writeDifference(actual);
+            reportVersionsAndWrite(actual);
         } else {
             phase = Phase.WAITING_FOR_ADOPTION;
             comparedRead = actual;
@@ -365,7 +366,13 @@ final class ManagedSwitch implements SessionHandler {
         }
     }
 
-    private void writeDifference(TableRead actual) {
+    /** The controller can keep a version in use whose replacement has failed since the read. */
+private void reportVersionsAndWrite(TableRead actual) {
+term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(actual.entries));
+writeDifference(actual);
+}
+
+private void writeDifference(TableRead actual) {
         tables.adoptMeterIds(actual.entries);
         Difference difference = tables.compareWith(actual.entries, actual.meters);
         if (difference.startsLegs() && !term.takeover().canStartLegs()) {
