@@ -133,7 +133,7 @@ final class FlowMonitor {
         if (!walk.isComplete() && !isExcused(walk)) {
             throw createViolation(WHOLE_PATH, walk + " has an ingress entry, and no failure explains its end");
         }
-        if (walk.loadedWireCount() < walk.wires().size() && !isExcused(walk)) {
+        if (walk.isThrottled() && !isExcused(walk)) {
             throw createViolation(WHOLE_PATH, walk + " is metered as an unused hop, and no failure explains that");
         }
         if (version.isRemoved && !isExcused(walk)) {
@@ -164,7 +164,7 @@ final class FlowMonitor {
         if (active != null
                 && isShut
                 && !isUnprotected(active)
-                && !getVersion(active).mayBeShutBy(node.getDomain())) {
+                && !mayShutPath(node, active)) {
             throw createViolation(
                     FAIL_STATIC, node + " shut the working active " + active + " with no current failure");
         }
@@ -180,7 +180,13 @@ final class FlowMonitor {
         }
     }
 
-    /** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */
+    /** The removal of a failed route waits for the ingress to answer every commit that names it. */
+private boolean mayShutPath(SwitchNode node, Walk walk) {
+PathVersion version = getVersion(walk);
+return version.mayBeShutBy(node.getDomain()) || version.mayBeShutBy(ingress.getDomain());
+}
+
+/** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */
     private boolean isExcused(Walk walk) {
         return getVersion(walk).hasFailed() || isUnprotected(walk);
     }

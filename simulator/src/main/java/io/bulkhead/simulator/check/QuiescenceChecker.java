@@ -1,5 +1,7 @@
 package io.bulkhead.simulator.check;
 
+import io.bulkhead.protocol.PathRecord;
+import java.util.stream.Stream;
 import static io.bulkhead.simulator.check.Violation.Invariant.COMPLETENESS;
 import static io.bulkhead.simulator.check.Violation.Invariant.COMPLIANCE;
 import static io.bulkhead.simulator.check.Violation.Invariant.DURABILITY;
@@ -263,14 +265,19 @@ public final class QuiescenceChecker {
             for (Walk walk : monitor.equals(excluded) ? List.<Walk>of() : monitor.getWalks()) {
                 long boundKbps =
                         usesLowerBound ? monitor.getBandwidthKbps(walk) : monitor.history.getMaxBandwidthKbps();
-                long bandwidthKbps = spec != null && isInstalled ? spec.getBandwidthKbps() : boundKbps;
+                long bandwidthKbps = spec != null && isInstalled ? spec.getBandwidthKbps() : Math.max(boundKbps, findPublishedKbps(monitor, walk));
                 walk.wires().forEach(wire -> residualsKbps[wire.index()] -= bandwidthKbps);
             }
         }
         return residualsKbps;
     }
 
-    /** Returns the capacity that a path of {@code spec} can use on each wire, under its flow rules. */
+    /** Returns 0 if the flow's record lacks the path. */
+private int findPublishedKbps(FlowMonitor monitor, Walk walk) {
+return Stream.ofNullable(operator.findRecord(monitor.history.flowId)).flatMap(record -> record.getPathsList().stream()).filter(path -> path.getVersion() == walk.version()).mapToInt(PathRecord::getBandwidthKbps).sum();
+}
+
+/** Returns the capacity that a path of {@code spec} can use on each wire, under its flow rules. */
     long[] computeUsableResiduals(FlowSpec spec) {
         List<FlowMonitor> directions = checker.listMonitors(spec);
         long[] residualsKbps = computeResiduals(directions.get(0), false);

@@ -42,7 +42,7 @@ final class TableWalker implements Pipeline.Context {
             if (wire == null) {
                 boolean isDelivered = destination.equals(node.endpoints.get(walker.outputPort))
                         && output.getEthType() == Frame.ETH_TYPE_IPV4;
-                return new Walk(walker.version, ingress, wires, isDelivered, walker.loadedWireCount);
+                return new Walk(walker.version, ingress, wires, isDelivered, walker.loadedWireCount, walker.isThrottled);
             }
             boolean isLoop = wires.contains(wire);
             wires.add(wire);
@@ -50,7 +50,7 @@ final class TableWalker implements Pipeline.Context {
             node = wire.to();
             output = isLoop ? null : walker.forwardFrame(node, wire.toPort(), output);
         }
-        return new Walk(walker.version, ingress, wires, false, walker.loadedWireCount);
+        return new Walk(walker.version, ingress, wires, false, walker.loadedWireCount, walker.isThrottled);
     }
 
     private @Nullable Frame forwardFrame(SwitchNode node, int inPort, Frame frame) {
