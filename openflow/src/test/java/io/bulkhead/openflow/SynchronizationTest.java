@@ -1,6 +1,5 @@
 package io.bulkhead.openflow;
 
-import io.bulkhead.protocol.Connection;
 import static io.bulkhead.model.QueueClasses.STANDARD;
 import static io.bulkhead.openflow.DataPlane.NO_LABEL;
 import static io.bulkhead.openflow.TestDomain.DESTINATION;
@@ -12,8 +11,10 @@ import static io.bulkhead.openflow.TestDomain.MATCH;
 import static io.bulkhead.openflow.TestDomain.getPortTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.openflow.DataPlane.IngressEntry;
 import io.bulkhead.openflow.DataPlane.LegStart;
+import io.bulkhead.protocol.Connection;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
 import io.bulkhead.softswitch.core.SwitchLimits;
 import io.bulkhead.softswitch.pipeline.Messages;
@@ -21,15 +22,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import com.google.common.collect.Iterables;
-import org.projectfloodlight.openflow.protocol.OFMeterMod;
-import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
-import org.projectfloodlight.openflow.protocol.OFFlowDeleteStrict;
 import org.junit.jupiter.api.Test;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
+import org.projectfloodlight.openflow.protocol.OFFlowDeleteStrict;
 import org.projectfloodlight.openflow.protocol.OFFlowStatsReply;
 import org.projectfloodlight.openflow.protocol.OFMessage;
+import org.projectfloodlight.openflow.protocol.OFMeterMod;
+import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
 import org.projectfloodlight.openflow.protocol.OFType;
 
 /** Checks fencing, resynchronization and the reaction to faulty switches. */
@@ -82,24 +82,34 @@ class SynchronizationTest {
     }
 
     @Test
-void takeoverDeletesObsoleteFlowWithoutChangingItsMeterOrItsPath() {
-DataPlane dataPlane = replica.startTerm(1);
-dataPlane.putIngress(MATCH, STANDARD, RATE_KBPS, new IngressEntry(1, createLegStart(1)), new IngressEntry(2, createLegStart(2)));
-flush(dataPlane, "paths");
+    void takeoverDeletesObsoleteFlowWithoutChangingItsMeterOrItsPath() {
+        DataPlane dataPlane = replica.startTerm(1);
+        dataPlane.putIngress(
+                MATCH,
+                STANDARD,
+                RATE_KBPS,
+                new IngressEntry(1, createLegStart(1)),
+                new IngressEntry(2, createLegStart(2)));
+        flush(dataPlane, "paths");
 
-TestReplica successor = new TestReplica(domain);
-DataPlane nextDataPlane = successor.driver.openDataPlane();
-nextDataPlane.putHop(FIRST_BOUNDARY, 100, STANDARD, 1, createLegStart(1));
-nextDataPlane.start(2, successor);
-domain.runEvents();
+        TestReplica successor = new TestReplica(domain);
+        DataPlane nextDataPlane = successor.driver.openDataPlane();
+        nextDataPlane.putHop(FIRST_BOUNDARY, 100, STANDARD, 1, createLegStart(1));
+        nextDataPlane.start(2, successor);
+        domain.runEvents();
 
-List<OFMessage> changes = successor.takeChanges();
-assertThat(Iterables.filter(changes, OFMeterMod.class)).map(OFMeterMod::getCommand).containsExactly(OFMeterModCommand.ADD, OFMeterModCommand.DELETE);
-assertThat(Iterables.filter(changes, OFFlowDeleteStrict.class)).map(OFFlowDeleteStrict::getPriority).hasSize(2).isSorted();
-}
+        List<OFMessage> changes = successor.takeChanges();
+        assertThat(Iterables.filter(changes, OFMeterMod.class))
+                .map(OFMeterMod::getCommand)
+                .containsExactly(OFMeterModCommand.ADD, OFMeterModCommand.DELETE);
+        assertThat(Iterables.filter(changes, OFFlowDeleteStrict.class))
+                .map(OFFlowDeleteStrict::getPriority)
+                .hasSize(2)
+                .isSorted();
+    }
 
-@Test
-void oldSegmentsStayWhileIngressSwitchIsUnreachable() {
+    @Test
+    void oldSegmentsStayWhileIngressSwitchIsUnreachable() {
         startWithPathVia(replica, 1, 1);
         TestReplica successor = new TestReplica(domain);
         successor.disconnect(FIRST);

@@ -1,9 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.simulator.cluster.Group;
-import io.bulkhead.model.network.Network;
-import io.bulkhead.simulator.network.FlowKey;
-import io.bulkhead.protocol.Ingress;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -15,10 +11,14 @@ import io.bulkhead.model.Diversity;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.simulator.ScriptedLiar.Script;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.network.FlowKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -108,22 +108,23 @@ class LiarRecoveryTest {
     }
 
     @Test
-void flowAboveItsBoundStaysRefusedAfterFailover() {
-ContainmentFixture fixture = createFixture(Liar.DOMAIN, 5_000, 100_000);
-FlowSpec flow = createFlow(1, "a", "e").toBuilder().setMaxLatencyUs(2_000).build();
-startLie(fixture, "b", Behavior.FALSE_COSTS);
-fixture.putFlow(flow, 200);
-releaseLiar(fixture, "b");
+    void flowAboveItsBoundStaysRefusedAfterFailover() {
+        ContainmentFixture fixture = createFixture(Liar.DOMAIN, 5_000, 100_000);
+        FlowSpec flow =
+                createFlow(1, "a", "e").toBuilder().setMaxLatencyUs(2_000).build();
+        startLie(fixture, "b", Behavior.FALSE_COSTS);
+        fixture.putFlow(flow, 200);
+        releaseLiar(fixture, "b");
 
-fixture.simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 0, false);
-fixture.runForMs(5_000);
+        fixture.simulation.cluster().getGroup(Network.PARENT_GROUP).injectFault(Group.Fault.KILL, 0, false);
+        fixture.runForMs(5_000);
 
-assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
-}
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.REFUSED);
+    }
 
-@ParameterizedTest
-@EnumSource
-void movesNewestFlowsOffOverbookedLink(Liar liar) {
+    @ParameterizedTest
+    @EnumSource
+    void movesNewestFlowsOffOverbookedLink(Liar liar) {
         ContainmentFixture fixture = createFixture(liar, 200, 2_500);
         List<FlowSpec> flows = overbookLink(fixture, liar, 10_000);
 
@@ -148,29 +149,33 @@ void movesNewestFlowsOffOverbookedLink(Liar liar) {
     }
 
     @Test
-void withdrawsOverbookedPathThatOnlyTheReverseDirectionHas() {
-ContainmentFixture fixture = createFixture(Liar.DOMAIN, 200, 2_500);
-FlowSpec older = createFlow(1, "a", "e").toBuilder().setBandwidthKbps(2_000).build();
-fixture.putFlow(older, 200);
-FlowSpec newer = createFlow(2, "e", "a").toBuilder().setBidirectional(true).addExcludeDomains("c").build();
-fixture.compromiseDomain("e").commandFilter = commands -> {
-var changed = commands.toBuilder();
-changed.getIngressesBuilderList().forEach(Ingress.Builder::clearPaths);
-return changed.build();
-};
-startLie(fixture, "b", Behavior.FALSE_COSTS);
-fixture.putFlow(newer, 500);
-FlowKey reverse = FlowKey.listKeys(newer).get(1);
-assertThat(fixture.simulation.fabric().walkTables(reverse, false)).isNotNull();
+    void withdrawsOverbookedPathThatOnlyTheReverseDirectionHas() {
+        ContainmentFixture fixture = createFixture(Liar.DOMAIN, 200, 2_500);
+        FlowSpec older =
+                createFlow(1, "a", "e").toBuilder().setBandwidthKbps(2_000).build();
+        fixture.putFlow(older, 200);
+        FlowSpec newer = createFlow(2, "e", "a").toBuilder()
+                .setBidirectional(true)
+                .addExcludeDomains("c")
+                .build();
+        fixture.compromiseDomain("e").commandFilter = commands -> {
+            var changed = commands.toBuilder();
+            changed.getIngressesBuilderList().forEach(Ingress.Builder::clearPaths);
+            return changed.build();
+        };
+        startLie(fixture, "b", Behavior.FALSE_COSTS);
+        fixture.putFlow(newer, 500);
+        FlowKey reverse = FlowKey.listKeys(newer).get(1);
+        assertThat(fixture.simulation.fabric().walkTables(reverse, false)).isNotNull();
 
-releaseLiar(fixture, "b");
-fixture.runForMs(3_000);
+        releaseLiar(fixture, "b");
+        fixture.runForMs(3_000);
 
-assertThat(fixture.simulation.fabric().walkTables(reverse, false)).isNull();
-assertThat(fixture.isRoutedThrough(older, "b")).isTrue();
-}
+        assertThat(fixture.simulation.fabric().walkTables(reverse, false)).isNull();
+        assertThat(fixture.isRoutedThrough(older, "b")).isTrue();
+    }
 
-private static List<FlowSpec> overbookLink(ContainmentFixture fixture, Liar liar, int maxLatencyUs) {
+    private static List<FlowSpec> overbookLink(ContainmentFixture fixture, Liar liar, int maxLatencyUs) {
         List<FlowSpec> flows = IntStream.rangeClosed(1, 4)
                 .mapToObj(port -> createFlow(port, "a", "e").toBuilder()
                         .setMaxLatencyUs(maxLatencyUs)

@@ -41,6 +41,9 @@ final class HopTable {
         /** Its rate is 0 once it has been removed. */
         Hop hop;
 
+        /** What it reserved at its removal. */
+        long removedKbps;
+
         boolean isDirty;
         boolean isProgrammed;
         boolean isLogged;
@@ -354,6 +357,12 @@ final class HopTable {
         int entrySwitch = installed.getLeg().getStartSwitch();
         if (!interior.network.isSwitchSettled(entrySwitch, false)) {
             reports.addUnconfirmedRoute(installed.route.label);
+            // A hop that has not lingered was shut without the word of its sources, which may still send.
+            if (installed.removedKbps > 1) {
+                interior.addStalePath(installed.getLeg(), installed.removedKbps);
+                interior.network.runWhenSettled(
+                        entrySwitch, false, () -> interior.removeStalePath(installed.getLeg(), installed.removedKbps));
+            }
         }
         interior.network.runWhenSettled(entrySwitch, false, () -> legs.release(installed.installedLeg));
     }
@@ -403,6 +412,7 @@ final class HopTable {
         overbookedHops.remove(installed);
         installed.route.entryPorts.remove(hop.getEntryPort());
         routes.release(installed.route);
+        installed.removedKbps = installed.getReservedKbps();
         setHop(installed, hop.toBuilder().setRateKbps(0).build());
     }
 

@@ -58,7 +58,9 @@ final class LegInspector {
     private long[] subtractLocalPaths() {
         long[] remainingKbps = new long[2 * graph.getLinkCount()];
         Arrays.setAll(remainingKbps, graph::getCapacityKbps);
+        // The parent still counts the paths that a flow is leaving.
         flows.getFlows().stream()
+                .filter(flow -> flow.retiringPaths.isEmpty())
                 .flatMap(flow -> flow.paths.stream())
                 .filter(FlowPath::isPlacedLocally)
                 .forEach(path -> Arrays.stream(path.getLeg().getLinks())

@@ -52,6 +52,9 @@ final class NetworkState {
         /** Each of its neighbours that is ready drops its packets. */
         boolean isFenced;
 
+        /** Its tables have been read, so it is about to confirm what a fence cannot: its boundary ports. */
+        boolean isSynchronizing;
+
         /** The latest error with which it rejected a change, until it is ready again. */
         @Nullable
         String rejection;
@@ -80,6 +83,7 @@ final class NetworkState {
                 return true;
             }
             return isFenced
+                    && !isSynchronizing
                     && interiorLinks.stream()
                             .flatMap(link -> link.ends.stream())
                             .allMatch(end -> end.owner.session == Session.READY || end.owner.isContained(visited));
@@ -93,11 +97,21 @@ final class NetworkState {
         final Damper damper = new Damper();
         int stalePathCount;
         int outageCount;
+
+        @Nullable
+        LinkEnd lastReporter;
+
         boolean isMiscabled;
         boolean isAwaitingToken;
 
         Link(String id) {
             this.id = id;
+        }
+
+        boolean isDown() {
+            return isMiscabled
+                    || ends.get(0).provesFailure()
+                    || ends.get(ends.size() - 1).provesFailure();
         }
 
         boolean isUsable() {
@@ -121,9 +135,18 @@ final class NetworkState {
         boolean isUp;
         boolean isDown;
 
+        /** Its switch has been unavailable since its latest report. */
+        boolean isStale;
+
         LinkEnd(Switch owner, Link link) {
             this.owner = owner;
             this.link = link;
+        }
+
+        /** An unavailable switch cannot report a repair, so a later report from the other end counts, unless that end drops its packets. */
+        boolean provesFailure() {
+            LinkEnd latest = link.lastReporter;
+            return isDown && !(isStale && !owner.isFenced && latest != null && latest.isUp);
         }
     }
 
@@ -182,6 +205,10 @@ final class NetworkState {
         return Objects.requireNonNull(elements.get(number));
     }
 
+    void setSwitchSynchronizing(int switchNumber) {
+        get(switches, switchNumber).isSynchronizing = true;
+    }
+
     void setSwitchReady(int switchNumber, long nowNs) {
         Switch target = get(switches, switchNumber);
         if (target.session == Session.CONNECTING) {
@@ -191,6 +218,7 @@ final class NetworkState {
         readyCount += target.session == Session.READY ? 0 : 1;
         target.session = Session.READY;
         target.rejection = null;
+        target.isSynchronizing = false;
         isChanged = true;
     }
 
@@ -198,16 +226,17 @@ final class NetworkState {
         Switch target = get(switches, switchNumber);
         LOGGER.warn("Switch {} {}", target.id, reason);
         target.unavailableReason = reason;
+        target.ends.values().forEach(end -> end.isStale = true);
+        target.isSynchronizing = false;
+        isChanged = true;
         if (reason.startsWith(DataPlane.Listener.REJECTED_CHANGE)) {
             target.rejection = reason;
-            isChanged = true;
         }
         if (target.session == Session.READY) {
             readyCount--;
             switchLossCount++;
             target.session = Session.UNAVAILABLE;
             hasNewFailure |= target.isDead();
-            isChanged = true;
         }
     }
 
@@ -228,7 +257,13 @@ final class NetworkState {
             }
         }
         LinkEnd changed = owner.ends.get(switchPort);
-        if (changed == null || (isUp ? changed.isUp : changed.isDown)) {
+        if (changed == null) {
+            return;
+        }
+        changed.isStale = false;
+        changed.link.lastReporter = changed;
+        if (isUp ? changed.isUp : changed.isDown) {
+            reviewDamper(changed.link, nowNs);
             return;
         }
         if ((changed.isUp || changed.isDown) && unloggedReports.size() < MAX_UNLOGGED_REPORT_COUNT) {
@@ -255,10 +290,16 @@ final class NetworkState {
         link.isAwaitingToken = isAwaiting;
     }
 
+    private void reviewDamper(Link link, long nowNs) {
+        if (link.isDown() != link.damper.isReportedDown()) {
+            updateDamper(link, nowNs);
+        }
+    }
+
     private void updateDamper(Link link, long nowNs) {
         LinkEnd first = link.ends.get(0);
         LinkEnd last = link.ends.get(link.ends.size() - 1);
-        boolean isDown = first.isDown || last.isDown || link.isMiscabled;
+        boolean isDown = link.isDown();
         hasNewFailure |= isDown && !link.damper.isReportedDown();
         hasNewRepair |= !isDown && link.damper.isReportedDown();
         link.damper.setReport(isDown, first.isUp && last.isUp, nowNs);
@@ -303,6 +344,9 @@ final class NetworkState {
             return false;
         }
         for (Switch candidate : switches.values()) {
+            if (candidate.session != Session.READY) {
+                candidate.interiorLinks.forEach(link -> reviewDamper(link, nowNs));
+            }
             if (candidate.isSettled(false)) {
                 runActions(candidate.settledActions);
             }

@@ -41,6 +41,7 @@ final class SwitchListener implements DataPlane.Listener {
 
     @Override
     public boolean onTablesRead(int switchNumber, Supplier<DataPlane.SwitchRules> rules) {
+        context.interior.network.setSwitchSynchronizing(switchNumber);
         return adopter.recordRules(switchNumber, rules);
     }
 

@@ -147,8 +147,8 @@ final class InheritedRoutes implements RouteTable.Listener {
         } else {
             context.engine().requests.setInheritedRate(entry.route(), first.getRateKbps(), first.getIsOverbooked());
             return entry.route().isFailed() ? null : entry.route();
-}
-return null;
+        }
+        return null;
     }
 
     private @Nullable Route createRoute(List<Hop> hops, long nowNs) {
@@ -225,16 +225,16 @@ return null;
     void addHops(Hello.Builder hello) {
         unreadPorts = List.copyOf(hello.getUnreadPortsList());
         visitHops((hop, exitPort) -> hello.addHops(hop));
-reportFailedRoutes();
-}
+        reportFailedRoutes();
+    }
 
-/** Answers the parent's query. The failures that may have ended are reported only once a child repeats them. */
-void repeatFailures(long nowNs) {
-context.engine().failureReports.recheckInheritedRoutes(nowNs);
-reportFailedRoutes();
-}
+    /** Answers the parent's query. The failures that may have ended are reported only once a child repeats them. */
+    void repeatFailures(long nowNs) {
+        context.engine().failureReports.recheckInheritedRoutes(nowNs);
+        reportFailedRoutes();
+    }
 
-private void reportFailedRoutes() {
+    private void reportFailedRoutes() {
         entries.values().stream()
                 .map(Entry::route)
                 .filter(Route::isFailed)

@@ -133,9 +133,9 @@ public final class Region implements Uplink.Child {
         losses.applyCommands(commands, nowNs);
         commands.getRemovedFlowsList().forEach(flows::removeFlow);
         if (commands.getRepeatsFailures()) {
-routes.repeatFailures(nowNs);
-}
-commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
+            routes.repeatFailures(nowNs);
+        }
+        commands.getFailedRoutesList().forEach(label -> routes.failRoute(label, nowNs));
         acknowledgements.add(session, commands, routes.applyHops(commands.getHopsList(), nowNs), nowNs);
         commands.getIngressesList().forEach(flows::receiveIngress);
         commands.getReleasedHoldsList().forEach(planner::releaseHold);

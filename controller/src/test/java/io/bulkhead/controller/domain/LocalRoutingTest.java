@@ -14,22 +14,70 @@ import io.bulkhead.controller.domain.FakeDataPlane.IngressRule;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.SwitchCapacity;
 import io.bulkhead.openflow.SwitchCapacity.RejectedRule;
+import io.bulkhead.protocol.Bottleneck;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.Inspection;
+import io.bulkhead.protocol.LegQuery;
 import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.Report;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LocalRoutingTest {
     private static final long KEY = 1;
 
     private final DomainFixture domain = new DomainFixture();
+
+    @Test
+    void inspectionOmitsLocalPathUntilTheOneThatItReplacesIsGone() {
+        long legId = domain.reserve(KEY, 600, DomainFixture.SOURCE, DomainFixture.DESTINATION)
+                .get(0);
+        domain.apply(createLocalIngress(KEY, 1, 600).addPaths(DomainFixture.createPath(1, legId, DataPlane.NO_LABEL)));
+        domain.send(Commands.newBuilder().addIngresses(createLocalIngress(KEY, 2, 700)));
+        for (int count = 0; count < 100 && domain.getRule(KEY).active().version() == 1; count++) {
+            domain.dataPlane.confirmNextFlush();
+            domain.runUntilIdle(true, false);
+        }
+
+        domain.send(Commands.newBuilder()
+                .addInspections(
+                        Inspection.newBuilder().addLegs(LegQuery.newBuilder().setFirstLegId(legId))));
+        domain.runFor(1_000_000_000);
+
+        assertThat(domain.collect(Report::getInspectionRepliesList)
+                        .get(0)
+                        .getLegs(0)
+                        .getBottlenecksList())
+                .map(Bottleneck::getAvailableKbps)
+                .containsOnly((long) DomainFixture.CAPACITY_KBPS);
+    }
+
+    @Test
+    void removalWaitsForFencedSwitchThatIsBeingSynchronized() {
+        domain.apply(createLocalIngress(KEY, 1, 100));
+        DataPlane.Listener listener = domain.dataPlane.getListener();
+        listener.onSwitchUnavailable(0, "is disconnected");
+        IntStream.rangeClosed(1, 3).forEach(branch -> listener.onPortStatus(branch, 1, false));
+        domain.settle();
+
+        listener.onTablesRead(0, () -> {
+            throw new AssertionError("the log is current, so no rule is adopted");
+        });
+        domain.apply(Commands.newBuilder().addRemovedFlows(KEY));
+        assertThat(domain.collect(Report::getRemovedFlowsList)).isEmpty();
+
+        listener.onSwitchReady(0);
+        domain.settle();
+        assertThat(domain.collect(Report::getRemovedFlowsList)).containsExactly(KEY);
+    }
 
     @Test
     void changesQueueClassWithPriority() {

@@ -216,19 +216,22 @@ public final class DesiredTables {
         capacity.clearRejections();
         countedEntriesByMeter.clear();
         int missingIdCount = 0;
-for (Rule rule : rules.getCommitted().values()) {
-if (rule.meter != null) {
-rule.state.meterId = meterIds.claim(actualIds.getOrDefault(Difference.getIdentity(rule.entry), 0L));
-missingIdCount += rule.state.meterId == NO_METER ? 1 : 0;
-}
-}
+        for (Rule rule : rules.getCommitted().values()) {
+            if (rule.meter != null) {
+                rule.state.meterId = meterIds.claim(actualIds.getOrDefault(Difference.getIdentity(rule.entry), 0L));
+                missingIdCount += rule.state.meterId == NO_METER ? 1 : 0;
+            }
+        }
 
-// An obsolete entry carries traffic until its deletion, so its meter is reused only if no other ID is free.
-int[] obsoleteIds = actualEntries.stream().mapToInt(entry -> meterIds.claim(FlowMods.findMeterId(entry))).filter(id -> id != NO_METER).toArray();
-int reusedCount = missingIdCount - meterIds.listFreeIds(missingIdCount).length;
-Arrays.stream(obsoleteIds).limit(reusedCount).forEach(meterIds::release);
-rules.getCommitted().forEach(this::assignMeterId);
-Arrays.stream(obsoleteIds).skip(reusedCount).forEach(meterIds::release);
+        // An obsolete entry carries traffic until its deletion, so its meter is reused only if no other ID is free.
+        int[] obsoleteIds = actualEntries.stream()
+                .mapToInt(entry -> meterIds.claim(FlowMods.findMeterId(entry)))
+                .filter(id -> id != NO_METER)
+                .toArray();
+        int reusedCount = missingIdCount - meterIds.listFreeIds(missingIdCount).length;
+        Arrays.stream(obsoleteIds).limit(reusedCount).forEach(meterIds::release);
+        rules.getCommitted().forEach(this::assignMeterId);
+        Arrays.stream(obsoleteIds).skip(reusedCount).forEach(meterIds::release);
     }
 
     /** Compares the committed state with all the entries and meters that a switch reported. */

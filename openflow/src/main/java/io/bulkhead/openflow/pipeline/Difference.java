@@ -1,6 +1,5 @@
 package io.bulkhead.openflow.pipeline;
 
-import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.openflow.wire.FlowMods;
@@ -9,6 +8,7 @@ import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,10 @@ public final class Difference {
         changes.meterWrites.addAll(meterWrites);
         changes.entryWrites.addAll(missingEntries);
         // Standbys go first, so that a flow does not move to one that is about to be deleted.
-unmatchedEntries.values().stream().filter(entry -> deletesSegments || !Pipeline.isSegment(entry)).sorted(Comparator.comparing(Pipeline::isActiveIngress)).forEach(entry -> changes.entryDeletions.add(FlowMods.createDeletion(entry)));
+        unmatchedEntries.values().stream()
+                .filter(entry -> deletesSegments || !Pipeline.isSegment(entry))
+                .sorted(Comparator.comparing(Pipeline::isActiveIngress))
+                .forEach(entry -> changes.entryDeletions.add(FlowMods.createDeletion(entry)));
         for (long meterId : unmatchedMeters.keySet()) {
             changes.meterDeletions.add(MeterMods.createDeletion(meterId));
         }

@@ -337,8 +337,8 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private void finishRead(TableRead actual) {
-// The listener hears how each read ends, even for the same reason as before.
-unavailableReason = "";
+        // The listener hears how each read ends, even for the same reason as before.
+        unavailableReason = "";
         if (term.listener().onTablesRead(switchNumber, () -> tables.decodeRules(actual.entries, actual.meters))) {
             reportVersionsAndWrite(actual);
         } else {
@@ -367,12 +367,12 @@ unavailableReason = "";
     }
 
     /** The controller can keep a version in use whose replacement has failed since the read. */
-private void reportVersionsAndWrite(TableRead actual) {
-term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(actual.entries));
-writeDifference(actual);
-}
+    private void reportVersionsAndWrite(TableRead actual) {
+        term.listener().onActiveVersions(switchNumber, DesiredTables.collectActiveVersions(actual.entries));
+        writeDifference(actual);
+    }
 
-private void writeDifference(TableRead actual) {
+    private void writeDifference(TableRead actual) {
         tables.adoptMeterIds(actual.entries);
         Difference difference = tables.compareWith(actual.entries, actual.meters);
         if (difference.startsLegs() && !term.takeover().canStartLegs()) {

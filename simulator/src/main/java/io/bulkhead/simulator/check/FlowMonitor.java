@@ -161,10 +161,7 @@ final class FlowMonitor {
         boolean isShut = active != null
                 && active.isOpen()
                 && (newActive == null || (hasVersion(newActive, active) && !newActive.isOpen()));
-        if (active != null
-                && isShut
-                && !isUnprotected(active)
-                && !mayShutPath(node, active)) {
+        if (active != null && isShut && !isUnprotected(active) && !mayShutPath(node, active)) {
             throw createViolation(
                     FAIL_STATIC, node + " shut the working active " + active + " with no current failure");
         }
@@ -181,12 +178,12 @@ final class FlowMonitor {
     }
 
     /** The removal of a failed route waits for the ingress to answer every commit that names it. */
-private boolean mayShutPath(SwitchNode node, Walk walk) {
-PathVersion version = getVersion(walk);
-return version.mayBeShutBy(node.getDomain()) || version.mayBeShutBy(ingress.getDomain());
-}
+    private boolean mayShutPath(SwitchNode node, Walk walk) {
+        PathVersion version = getVersion(walk);
+        return version.mayBeShutBy(node.getDomain()) || version.mayBeShutBy(ingress.getDomain());
+    }
 
-/** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */
+    /** Returns whether a failure or a liar on the path, or a request that withdraws the match, allows the path to break. */
     private boolean isExcused(Walk walk) {
         return getVersion(walk).hasFailed() || isUnprotected(walk);
     }

@@ -1,7 +1,5 @@
 package io.bulkhead.simulator.check;
 
-import io.bulkhead.protocol.PathRecord;
-import java.util.stream.Stream;
 import static io.bulkhead.simulator.check.Violation.Invariant.COMPLETENESS;
 import static io.bulkhead.simulator.check.Violation.Invariant.COMPLIANCE;
 import static io.bulkhead.simulator.check.Violation.Invariant.DURABILITY;
@@ -19,6 +17,7 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.Overview;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Group;
@@ -35,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what must hold once the faults have ended: each wait runs until it does, or throws what still does not. */
@@ -265,7 +265,9 @@ public final class QuiescenceChecker {
             for (Walk walk : monitor.equals(excluded) ? List.<Walk>of() : monitor.getWalks()) {
                 long boundKbps =
                         usesLowerBound ? monitor.getBandwidthKbps(walk) : monitor.history.getMaxBandwidthKbps();
-                long bandwidthKbps = spec != null && isInstalled ? spec.getBandwidthKbps() : Math.max(boundKbps, findPublishedKbps(monitor, walk));
+                long bandwidthKbps = spec != null && isInstalled
+                        ? spec.getBandwidthKbps()
+                        : Math.max(boundKbps, findPublishedKbps(monitor, walk));
                 walk.wires().forEach(wire -> residualsKbps[wire.index()] -= bandwidthKbps);
             }
         }
@@ -273,11 +275,15 @@ public final class QuiescenceChecker {
     }
 
     /** Returns 0 if the flow's record lacks the path. */
-private int findPublishedKbps(FlowMonitor monitor, Walk walk) {
-return Stream.ofNullable(operator.findRecord(monitor.history.flowId)).flatMap(record -> record.getPathsList().stream()).filter(path -> path.getVersion() == walk.version()).mapToInt(PathRecord::getBandwidthKbps).sum();
-}
+    private int findPublishedKbps(FlowMonitor monitor, Walk walk) {
+        return Stream.ofNullable(operator.findRecord(monitor.history.flowId))
+                .flatMap(record -> record.getPathsList().stream())
+                .filter(path -> path.getVersion() == walk.version())
+                .mapToInt(PathRecord::getBandwidthKbps)
+                .sum();
+    }
 
-/** Returns the capacity that a path of {@code spec} can use on each wire, under its flow rules. */
+    /** Returns the capacity that a path of {@code spec} can use on each wire, under its flow rules. */
     long[] computeUsableResiduals(FlowSpec spec) {
         List<FlowMonitor> directions = checker.listMonitors(spec);
         long[] residualsKbps = computeResiduals(directions.get(0), false);

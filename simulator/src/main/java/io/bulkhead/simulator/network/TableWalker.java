@@ -42,7 +42,8 @@ final class TableWalker implements Pipeline.Context {
             if (wire == null) {
                 boolean isDelivered = destination.equals(node.endpoints.get(walker.outputPort))
                         && output.getEthType() == Frame.ETH_TYPE_IPV4;
-                return new Walk(walker.version, ingress, wires, isDelivered, walker.loadedWireCount, walker.isThrottled);
+                return new Walk(
+                        walker.version, ingress, wires, isDelivered, walker.loadedWireCount, walker.isThrottled);
             }
             boolean isLoop = wires.contains(wire);
             wires.add(wire);

@@ -11,7 +11,13 @@ import java.util.stream.Stream;
  * @param loadedWireCount the number of wires before the first meter that admits next to nothing
  * @param isThrottled whether it has such a meter, in its last switch too
  */
-public record Walk(long version, SwitchNode ingress, List<Wire> wires, boolean isComplete, int loadedWireCount, boolean isThrottled) {
+public record Walk(
+        long version,
+        SwitchNode ingress,
+        List<Wire> wires,
+        boolean isComplete,
+        int loadedWireCount,
+        boolean isThrottled) {
     /** Returns whether the tables and the meters let the flow's traffic through. */
     public boolean isOpen() {
         return isComplete && !isThrottled;

@@ -264,9 +264,9 @@ public final class Flow {
     }
 
     /** Returns whether a live path of either direction is not {@link Validity#VALID}. */
-public boolean hasInvalidPath() {
-return hadInvalidPath && FlowRules.hasLivePath(this, path -> path.getValidity() != Validity.VALID);
-}
+    public boolean hasInvalidPath() {
+        return hadInvalidPath && FlowRules.hasLivePath(this, path -> path.getValidity() != Validity.VALID);
+    }
 
     /** Returns whether the domain of a delegated flow could not route it. */
     public boolean isRefusedByDomain() {

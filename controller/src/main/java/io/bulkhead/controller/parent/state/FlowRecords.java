@@ -50,11 +50,11 @@ public final class FlowRecords {
                 .setPathsRevision(direction.pathsRevision)
                 .setOfferedRevision(direction.offeredRevision);
         for (Path path : direction.livePaths) {
-record.addPaths(path.getRecord());
-if (path.getValidity() != Validity.VALID) {
-record.addInvalidVersions(path.version);
-}
-}
+            record.addPaths(path.getRecord());
+            if (path.getValidity() != Validity.VALID) {
+                record.addInvalidVersions(path.version);
+            }
+        }
         for (Path path : direction.heldPaths) {
             if (path.getState() == PathState.OFFERED) {
                 record.addOfferedPaths(path.getRecord());

@@ -96,15 +96,17 @@ public final class FlowRules {
     }
 
     /** Returns whether a live path of either direction matches. */
-public static boolean hasLivePath(Flow flow, Predicate<Path> predicate) {
-return flow.getDirections().stream().flatMap(direction -> direction.livePaths.stream()).anyMatch(predicate);
-}
+    public static boolean hasLivePath(Flow flow, Predicate<Path> predicate) {
+        return flow.getDirections().stream()
+                .flatMap(direction -> direction.livePaths.stream())
+                .anyMatch(predicate);
+    }
 
-/** Returns the live paths of {@code direction}, without those that match in either direction. */
-public static List<Path> omitPaths(Flow direction, Predicate<Path> isOmitted) {
-List<Path> paths = direction.livePaths;
-for (Flow either : direction.owner.getDirections()) {
-for (Path path : either.livePaths) {
+    /** Returns the live paths of {@code direction}, without those that match in either direction. */
+    public static List<Path> omitPaths(Flow direction, Predicate<Path> isOmitted) {
+        List<Path> paths = direction.livePaths;
+        for (Flow either : direction.owner.getDirections()) {
+            for (Path path : either.livePaths) {
                 if (isOmitted.test(path)) {
                     paths = paths.stream()
                             .filter(other -> other.version != path.version)

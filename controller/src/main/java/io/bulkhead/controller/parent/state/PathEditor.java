@@ -40,12 +40,12 @@ public final class PathEditor {
         direction.offeredRevision = record.getOfferedRevision();
         direction.livePaths = restorePaths(direction, record.getPathsList(), PathState.LIVE, nowNs);
         for (Path path : direction.livePaths) {
-// The next inspection finds out whether it is overbooked too.
-if (record.getInvalidVersionsList().contains(path.version)) {
-path.setValidity(Validity.NONCOMPLIANT);
-}
-}
-restorePaths(direction, record.getOfferedPathsList(), PathState.OFFERED, nowNs);
+            // The next inspection finds out whether it is overbooked too.
+            if (record.getInvalidVersionsList().contains(path.version)) {
+                path.setValidity(Validity.NONCOMPLIANT);
+            }
+        }
+        restorePaths(direction, record.getOfferedPathsList(), PathState.OFFERED, nowNs);
         restorePaths(direction, record.getBrokenPathsList(), PathState.BROKEN, nowNs);
         if (direction.epoch > 0) {
             // Until the source's Hello shows whether it has the last commit.
@@ -244,13 +244,13 @@ restorePaths(direction, record.getOfferedPathsList(), PathState.OFFERED, nowNs);
     }
 
     /** Its hops are sent again, so a child that has lost one reports the route as failed. */
-public void repairInheritedRoute(Route route) {
-Preconditions.checkArgument(route.isInherited, "route %s is not inherited", route.label);
-route.isFailed = false;
-routes.markDirty(route);
-}
+    public void repairInheritedRoute(Route route) {
+        Preconditions.checkArgument(route.isInherited, "route %s is not inherited", route.label);
+        route.isFailed = false;
+        routes.markDirty(route);
+    }
 
-/** A rate of 0 removes the route, which must have no paths. */
+    /** A rate of 0 removes the route, which must have no paths. */
     public void setInheritedRate(Route route, long rateKbps, boolean isOverbooked) {
         reservations.setInheritedRate(route, rateKbps, isOverbooked);
     }

@@ -58,15 +58,15 @@ final class Committer {
         for (Flow direction : flow.getDirections()) {
             List<Path> keptPaths = findSameVersions(direction, paths);
             if (keptPaths.size() == paths.size() && !keptPaths.equals(direction.getPaths())) {
-keepPaths(direction, keptPaths);
-}
-}
-}
+                keepPaths(direction, keptPaths);
+            }
+        }
+    }
 
-/** Has the ingress remove every path but {@code keptPaths}. */
-void keepPaths(Flow direction, List<Path> keptPaths) {
-commitPaths(direction, direction.getSpec(), direction.getPathsRevision(), keptPaths, List.of());
-}
+    /** Has the ingress remove every path but {@code keptPaths}. */
+    void keepPaths(Flow direction, List<Path> keptPaths) {
+        commitPaths(direction, direction.getSpec(), direction.getPathsRevision(), keptPaths, List.of());
+    }
 
     private static List<Path> findSameVersions(Flow direction, List<Path> paths) {
         return paths.stream()

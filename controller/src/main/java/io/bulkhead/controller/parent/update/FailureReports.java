@@ -1,24 +1,24 @@
 package io.bulkhead.controller.parent.update;
 
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.bulkhead.replication.TokenBucket;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import java.util.LinkedHashSet;
-import io.bulkhead.controller.parent.state.PathEditor;
-import java.util.Set;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Impairment;
+import io.bulkhead.controller.parent.state.PathEditor;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.replication.TokenBucket;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Acts on a child's word that a route or a link has failed. Only a current report shuts a path that traffic may use. After
@@ -33,28 +33,26 @@ public final class FailureReports {
             0,
             0);
 
-
-
     private static final long NO_SEQUENCE = -1;
 
-private final RouteTable routes;
+    private final RouteTable routes;
     private final FailureHandler failures;
     private final PathEditor paths;
-private final ParentContext parent;
+    private final ParentContext parent;
     private final DelayQueue<Route> unansweredRoutes;
-    
-/** The routes in doubt, the children that have yet to answer, and the sequence of the latest query to each. */
-private final Table<Route, Child, Long> querySequences = HashBasedTable.create();
 
-/** The inherited routes that a report has failed, and whose source may not have heard of that. */
-private final Set<Route> repairableRoutes = new LinkedHashSet<>();
+    /** The routes in doubt, the children that have yet to answer, and the sequence of the latest query to each. */
+    private final Table<Route, Child, Long> querySequences = HashBasedTable.create();
+
+    /** The inherited routes that a report has failed, and whose source may not have heard of that. */
+    private final Set<Route> repairableRoutes = new LinkedHashSet<>();
 
     /** The links that each child has reported down beyond its allowance. */
-private final Map<Child, IntLinkedOpenHashSet> deferredLinks = new LinkedHashMap<>();
+    private final Map<Child, IntLinkedOpenHashSet> deferredLinks = new LinkedHashMap<>();
 
-FailureReports(EngineContext context, FailureHandler failures) {
-parent = context.parent;
-paths = context.paths;
+    FailureReports(EngineContext context, FailureHandler failures) {
+        parent = context.parent;
+        paths = context.paths;
         this.failures = failures;
         routes = parent.routes();
         unansweredRoutes = new DelayQueue<>(parent.getSettings().deadlineNs() / 4);
@@ -62,7 +60,7 @@ paths = context.paths;
             @Override
             public void onRouteRemoved(Route route) {
                 querySequences.row(route).clear();
-repairableRoutes.remove(route);
+                repairableRoutes.remove(route);
             }
         });
     }
@@ -118,58 +116,62 @@ repairableRoutes.remove(route);
 
     private void applyReport(Child child, Route route, int fromIndex, int toIndex, boolean isCertain, long nowNs) {
         if (!route.isInUse()) {
-return;
-}
-if (!isCertain && route.isVerified()) {
-queryChild(child, route, nowNs);
-return;
-}
-if (route.getSourceDomain() == parent.topology().getOutsideDomain()) {
-repairableRoutes.add(route);
-}
-failures.failReportedRoute(route, fromIndex, toIndex, nowNs);
-}
+            return;
+        }
+        if (!isCertain && route.isVerified()) {
+            queryChild(child, route, nowNs);
+            return;
+        }
+        if (route.getSourceDomain() == parent.topology().getOutsideDomain()) {
+            repairableRoutes.add(route);
+        }
+        failures.failReportedRoute(route, fromIndex, toIndex, nowNs);
+    }
 
-/** In a region: takes the repairable routes into use again, until a child repeats their failure. */
-public void recheckInheritedRoutes(long nowNs) {
-for (Route route : repairableRoutes) {
-paths.repairInheritedRoute(route);
-for (int domain : route.domains) {
-if (domain != parent.topology().getOutsideDomain()) {
-queryChild(parent.children().getChild(domain), route, nowNs);
-}
-}
-}
-repairableRoutes.clear();
-}
+    /** In a region: takes the repairable routes into use again, until a child repeats their failure. */
+    public void recheckInheritedRoutes(long nowNs) {
+        for (Route route : repairableRoutes) {
+            paths.repairInheritedRoute(route);
+            for (int domain : route.domains) {
+                if (domain != parent.topology().getOutsideDomain()) {
+                    queryChild(parent.children().getChild(domain), route, nowNs);
+                }
+            }
+        }
+        repairableRoutes.clear();
+    }
 
-/** Asks a new session about the routes for which the last one gave no answer. */
-void repeatQueries(Child child) {
-for (Route route : List.copyOf(querySequences.column(child).keySet())) {
-querySequences.put(route, child, NO_SEQUENCE);
-queryChild(child, route, parent.getTimeNs());
-}
-}
+    /** Asks a new session about the routes for which the last one gave no answer. */
+    void repeatQueries(Child child) {
+        for (Route route : List.copyOf(querySequences.column(child).keySet())) {
+            querySequences.put(route, child, NO_SEQUENCE);
+            queryChild(child, route, parent.getTimeNs());
+        }
+    }
 
-private void queryChild(Child child, Route route, long nowNs) {
-if (!querySequences.containsRow(route)) {
-unansweredRoutes.add(route, nowNs);
-}
-Session session = child.getSession();
-long sequence = session == null ? NO_SEQUENCE : session.getOutbox().setRepeatsFailures(true).getSequence();
-if (!Objects.equals(querySequences.put(route, child, sequence), sequence) && session != null) {
-session.runWhenApplied(() -> onQueryAnswered(child, route, sequence));
-}
-}
+    private void queryChild(Child child, Route route, long nowNs) {
+        if (!querySequences.containsRow(route)) {
+            unansweredRoutes.add(route, nowNs);
+        }
+        Session session = child.getSession();
+        long sequence = session == null
+                ? NO_SEQUENCE
+                : session.getOutbox().setRepeatsFailures(true).getSequence();
+        if (!Objects.equals(querySequences.put(route, child, sequence), sequence) && session != null) {
+            session.runWhenApplied(() -> onQueryAnswered(child, route, sequence));
+        }
+    }
 
-/** The answer precedes the acknowledgement, so a route that it has not named works. */
-private void onQueryAnswered(Child child, Route route, long sequence) {
-if (querySequences.row(route).remove(child, sequence) && !querySequences.containsRow(route) && LATE_REPORT.equals(route.getImpairment())) {
-failures.clearImpairment(route);
-}
-}
+    /** The answer precedes the acknowledgement, so a route that it has not named works. */
+    private void onQueryAnswered(Child child, Route route, long sequence) {
+        if (querySequences.row(route).remove(child, sequence)
+                && !querySequences.containsRow(route)
+                && LATE_REPORT.equals(route.getImpairment())) {
+            failures.clearImpairment(route);
+        }
+    }
 
-void impairUnansweredRoutes(long nowNs) {
+    void impairUnansweredRoutes(long nowNs) {
         unansweredRoutes.drainDue(nowNs, route -> {
             if (querySequences.containsRow(route) && route.getImpairment() == null) {
                 failures.impairRoute(route, LATE_REPORT);

@@ -58,8 +58,8 @@ final class FlowTask implements Flow.Attachment {
     boolean needsBackoff;
 
     // Of a direction, for UnknownPaths.
-UnknownPaths.Kind unknownPathKind = UnknownPaths.Kind.NONE;
-boolean isWithdrawalPaused;
+    UnknownPaths.Kind unknownPathKind = UnknownPaths.Kind.NONE;
+    boolean isWithdrawalPaused;
 
     /** The latest attempt to align the directions was a commit, and not an update. */
     boolean isAligning;

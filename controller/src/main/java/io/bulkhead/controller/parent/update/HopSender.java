@@ -1,7 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.DelayQueue;
@@ -27,27 +27,26 @@ final class HopSender {
     private static final int MAX_LINGERING_COUNT = 200_000;
 
     /** Compared by identity, since a hop can linger again after its label's reuse. */
-private static final class Removal {
-final int domain;
-final Hop hop;
+    private static final class Removal {
+        final int domain;
+        final Hop hop;
 
-Removal(int domain, Hop hop) {
-this.domain = domain;
-this.hop = hop;
-}
-}
+        Removal(int domain, Hop hop) {
+            this.domain = domain;
+            this.hop = hop;
+        }
+    }
 
     private final Children children;
     private final RouteTable routes;
     private final RetainedHops retainedHops;
     private final DelayQueue<Removal> removals = new DelayQueue<>(LINGER_NS);
 
-    
     /** Those of {@link #removals} that have not been sent. */
-private final SetMultimap<Integer, Removal> removalsByLabel = LinkedHashMultimap.create();
+    private final SetMultimap<Integer, Removal> removalsByLabel = LinkedHashMultimap.create();
 
-HopSender(Children children, RouteTable routes, RetainedHops retainedHops) {
-this.retainedHops = retainedHops;
+    HopSender(Children children, RouteTable routes, RetainedHops retainedHops) {
+        this.retainedHops = retainedHops;
         this.children = children;
         this.routes = routes;
     }
@@ -59,10 +58,10 @@ this.retainedHops = retainedHops;
             if (route.isRemoved() && isAdoptedAgain(route)) {
                 continue;
             }
-if (route.isInherited) {
-// The group above does not know which labels linger here, and may have issued one again.
-List.copyOf(removalsByLabel.get(route.label)).forEach(this::sendRemoval);
-}
+            if (route.isInherited) {
+                // The group above does not know which labels linger here, and may have issued one again.
+                List.copyOf(removalsByLabel.get(route.label)).forEach(this::sendRemoval);
+            }
             boolean lingers = route.isRemoved()
                     && route.isVerified()
                     && !route.isFailed()
@@ -102,15 +101,15 @@ List.copyOf(removalsByLabel.get(route.label)).forEach(this::sendRemoval);
     private void addLingeringHop(int domain, Session session, Hop hop, long nowNs) {
         session.getOutbox().addHops(hop.toBuilder().setRateKbps(1));
         Removal removal = new Removal(domain, hop);
-removals.add(removal, nowNs);
-removalsByLabel.put(hop.getRouteLabel(), removal);
+        removals.add(removal, nowNs);
+        removalsByLabel.put(hop.getRouteLabel(), removal);
         routes.getLingeringLabels().add(hop.getRouteLabel());
     }
 
     private void sendRemoval(Removal removal) {
-if (!removalsByLabel.remove(removal.hop.getRouteLabel(), removal)) {
-return;
-}
+        if (!removalsByLabel.remove(removal.hop.getRouteLabel(), removal)) {
+            return;
+        }
         Session session = children.findSession(removal.domain);
         if (session != null) {
             session.getOutbox().addHops(removal.hop.toBuilder().setRateKbps(0));

@@ -48,7 +48,7 @@ public final class PathValidator {
         }
         Flow flow = path.flow;
         context.paths.setValidity(path, validity);
-context.log.markDirty(flow);
+        context.log.markDirty(flow);
         FlowTask.of(flow).lacksReplacement = false;
         if (flow.getState() == FlowState.INSTALLED) {
             context.log.setCause(flow, ChangeCause.PATH_FAILURE);

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.DelayQueue;
@@ -15,6 +14,7 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a flow with its request, and starts whatever comes next for it. */
@@ -29,7 +29,7 @@ final class Reconciler {
     private final Refusals refusals;
     private final HealthTracker health;
     private final UnknownPaths unknownPaths;
-private final DelayQueue<Wait> waits;
+    private final DelayQueue<Wait> waits;
 
     /** Deletes that their ingress has not confirmed in time. */
     private final Set<Flow> overdueDeletes = new ObjectLinkedOpenHashSet<>();
@@ -47,13 +47,13 @@ private final DelayQueue<Wait> waits;
         this.retirer = retirer;
         this.refusals = refusals;
         this.health = health;
-unknownPaths = new UnknownPaths(context, committer);
+        unknownPaths = new UnknownPaths(context, committer);
         waits = new DelayQueue<>(context.settings.endpointTimeoutNs());
     }
 
     void reconcileFlows(long nowNs) {
         unknownPaths.endPauses(nowNs);
-context.schedule.drainFlows(flow -> reconcileFlow(flow, nowNs));
+        context.schedule.drainFlows(flow -> reconcileFlow(flow, nowNs));
         waits.drainDue(nowNs, this::expireWait);
     }
 
@@ -123,8 +123,6 @@ context.schedule.drainFlows(flow -> reconcileFlow(flow, nowNs));
         return true;
     }
 
-
-
     private void queueFlow(Flow flow, FlowTask task, long nowNs) {
         if (FlowDamper.isDamped(flow, nowNs) || nowNs < task.pausedUntilNs) {
             context.queue.remove(flow);
@@ -168,7 +166,7 @@ context.schedule.drainFlows(flow -> reconcileFlow(flow, nowNs));
     /** Returns whether it has withdrawn a path, which it does only once the flow has failed to move. */
     private boolean withdrawOverbookedPaths(Flow flow, FlowTask task) {
         Predicate<Path> isOverbooked = path -> path.getValidity() == Validity.OVERBOOKED;
-boolean isDue = FlowRules.hasLivePath(flow, isOverbooked)
+        boolean isDue = FlowRules.hasLivePath(flow, isOverbooked)
                 && flow.findAwaitedDirection() == null
                 && (task.lacksReplacement || (flow.getSpec().getPinned() && task.retry == null));
         if (isDue) {
@@ -176,11 +174,11 @@ boolean isDue = FlowRules.hasLivePath(flow, isOverbooked)
             // An ingress that disobeys must not make the parent spin.
             task.needsBackoff = true;
             for (Flow direction : flow.getDirections()) {
-List<Path> keptPaths = FlowRules.omitPaths(direction, isOverbooked);
-if (keptPaths.size() < direction.getPaths().size()) {
-committer.keepPaths(direction, keptPaths);
-}
-}
+                List<Path> keptPaths = FlowRules.omitPaths(direction, isOverbooked);
+                if (keptPaths.size() < direction.getPaths().size()) {
+                    committer.keepPaths(direction, keptPaths);
+                }
+            }
         }
         return isDue;
     }

@@ -98,7 +98,8 @@ final class Refusals {
             FlowTask.of(flow).lacksReplacement = true;
             context.schedule.scheduleFlow(flow);
         }
-        if (flow.getDirections().stream().anyMatch(direction -> FlowTask.of(direction).unknownPathKind != UnknownPaths.Kind.NONE)) {
+        if (flow.getDirections().stream()
+                .anyMatch(direction -> FlowTask.of(direction).unknownPathKind != UnknownPaths.Kind.NONE)) {
             context.schedule.scheduleFlow(flow);
         }
         // Only a retry searches with extended limits, and an unpublished refusal must not wait for a change.

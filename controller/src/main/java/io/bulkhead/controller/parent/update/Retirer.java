@@ -90,16 +90,16 @@ final class Retirer {
                 FlowTask.of(flow).needsBackoff |= isSelectionIgnored;
             }
         }
-        UnknownPaths.Kind unknownKind = UnknownPaths.classifyStatus(status, direction.isDelegated() ? livePaths : listedPaths, context.parent.routes());
-FlowTask.of(direction).unknownPathKind = unknownKind;
-if (direction.isDelegated() && !direction.isAwaitingIngress()) {
+        UnknownPaths.Kind unknownKind = UnknownPaths.classifyStatus(
+                status, direction.isDelegated() ? livePaths : listedPaths, context.parent.routes());
+        FlowTask.of(direction).unknownPathKind = unknownKind;
+        if (direction.isDelegated() && !direction.isAwaitingIngress()) {
             // A domain that keeps a version which the parent has given up sees no need to route the flow.
             boolean isRefused = status.hasRefusal() || unknownKind == UnknownPaths.Kind.INTERIOR;
             isChanged |= isRefused != direction.isRefusedByDomain();
             paths.setRefusedByDomain(direction, isRefused);
         }
 
-        
         // One status can show both the loss of a delegated flow's paths and their partial repair.
         boolean isPartlyRepaired = direction.isRefusedByDomain() && flow.getState() == FlowState.INSTALLED;
         if ((!isReplaced || isPartlyRepaired) && livePaths.size() < previousPaths.size()) {
@@ -148,7 +148,10 @@ if (direction.isDelegated() && !direction.isAwaitingIngress()) {
         for (int index = 0; index < Math.min(MAX_PATH_COUNT, status.getPathsCount()); index++) {
             LivePath live = status.getPaths(index);
             Path path = direction.findHeldPath(live.getVersion());
-            if (path == null && direction.isLocal() && live.getRouteLabel() == DataPlane.NO_LABEL && Path.isChildVersion(direction, live.getVersion())) {
+            if (path == null
+                    && direction.isLocal()
+                    && live.getRouteLabel() == DataPlane.NO_LABEL
+                    && Path.isChildVersion(direction, live.getVersion())) {
                 PathRecord record = PathRecord.newBuilder()
                         .setVersion(live.getVersion())
                         .setBandwidthKbps(direction.getSpec().getBandwidthKbps())
@@ -201,6 +204,4 @@ if (direction.isDelegated() && !direction.isAwaitingIngress()) {
         }
         return hasState(livePaths, PathState.OFFERED) ? direction.getOfferedRevision() : direction.getPathsRevision();
     }
-
-
 }

@@ -190,7 +190,7 @@ final class Synchronizer {
         Path path = direction.findHeldPath(live.getVersion());
         if (path == null || path.isRouteFailed() || !Retirer.hasSameRoute(path, live)) {
             // The ingress has missed the failure of a route. One that other flows use is left to UnknownPaths.
-Route route = routes.findRoute(live.getRouteLabel());
+            Route route = routes.findRoute(live.getRouteLabel());
             if (live.getRouteLabel() != DataPlane.NO_LABEL && (route == null || !route.isInUse())) {
                 session.getOutbox().addFailedRoutes(live.getRouteLabel());
             }

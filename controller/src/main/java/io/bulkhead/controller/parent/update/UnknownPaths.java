@@ -1,85 +1,86 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.openflow.DataPlane;
-import io.bulkhead.model.FlowState;
-import io.bulkhead.protocol.IngressStatus;
-import java.util.List;
-import io.bulkhead.protocol.LivePath;
 import io.bulkhead.controller.parent.state.DelayQueue;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.LivePath;
+import java.util.List;
 
 /** Withdraws the paths that an ingress has, and that this group gave up on a false or unlogged report of their failure. */
 final class UnknownPaths {
-/** The most urgent last. */
-enum Kind {
-NONE,
-/** Its domain reserves its capacity, so it forwards for as long as an update may replace it. */
-INTERIOR,
-/** It takes the rate of other flows' route. */
-ROUTED
-}
+    /** The most urgent last. */
+    enum Kind {
+        NONE,
+        /** Its domain reserves its capacity, so it forwards for as long as an update may replace it. */
+        INTERIOR,
+        /** It takes the rate of other flows' route. */
+        ROUTED
+    }
 
-private final EngineContext context;
-private final Committer committer;
+    private final EngineContext context;
+    private final Committer committer;
 
-/** An ingress that disobeys gets one withdrawal for each deadline. */
-private final DelayQueue<Flow> pausedDirections;
+    /** An ingress that disobeys gets one withdrawal for each deadline. */
+    private final DelayQueue<Flow> pausedDirections;
 
-UnknownPaths(EngineContext context, Committer committer) {
-this.context = context;
-this.committer = committer;
-pausedDirections = new DelayQueue<>(context.settings.deadlineNs());
-}
+    UnknownPaths(EngineContext context, Committer committer) {
+        this.context = context;
+        this.committer = committer;
+        pausedDirections = new DelayQueue<>(context.settings.deadlineNs());
+    }
 
-/** A path on a route that is out of use does not count, since the route's failure removes it. */
-static Kind classifyStatus(IngressStatus status, List<Path> knownPaths, RouteTable routes) {
-Kind kind = Kind.NONE;
-for (int index = 0; index < Math.min(Retirer.MAX_PATH_COUNT, status.getPathsCount()); index++) {
-LivePath live = status.getPaths(index);
-if (Path.findVersion(knownPaths, live.getVersion()) != null) {
-continue;
-}
-Route route = routes.findRoute(live.getRouteLabel());
-if (route != null && route.isInUse()) {
-return Kind.ROUTED;
-}
-if (live.getRouteLabel() == DataPlane.NO_LABEL) {
-kind = Kind.INTERIOR;
-}
-}
-return kind;
-}
+    /** A path on a route that is out of use does not count, since the route's failure removes it. */
+    static Kind classifyStatus(IngressStatus status, List<Path> knownPaths, RouteTable routes) {
+        Kind kind = Kind.NONE;
+        for (int index = 0; index < Math.min(Retirer.MAX_PATH_COUNT, status.getPathsCount()); index++) {
+            LivePath live = status.getPaths(index);
+            if (Path.findVersion(knownPaths, live.getVersion()) != null) {
+                continue;
+            }
+            Route route = routes.findRoute(live.getRouteLabel());
+            if (route != null && route.isInUse()) {
+                return Kind.ROUTED;
+            }
+            if (live.getRouteLabel() == DataPlane.NO_LABEL) {
+                kind = Kind.INTERIOR;
+            }
+        }
+        return kind;
+    }
 
-void withdrawIfDue(Flow flow, long nowNs) {
-withdrawDirection(flow, nowNs);
-if (flow.getReverse() != null) {
-withdrawDirection(flow.getReverse(), nowNs);
-}
-}
+    void withdrawIfDue(Flow flow, long nowNs) {
+        withdrawDirection(flow, nowNs);
+        if (flow.getReverse() != null) {
+            withdrawDirection(flow.getReverse(), nowNs);
+        }
+    }
 
-private void withdrawDirection(Flow direction, long nowNs) {
-FlowTask task = FlowTask.of(direction);
-boolean isDue = task.unknownPathKind == Kind.ROUTED || (task.unknownPathKind == Kind.INTERIOR && !mayReplacePaths(direction.owner));
-if (isDue && !task.isWithdrawalPaused && !direction.isAwaitingIngress()) {
-task.unknownPathKind = Kind.NONE;
-task.isWithdrawalPaused = true;
-pausedDirections.add(direction, nowNs);
-committer.keepPaths(direction, direction.getPaths());
-}
-}
+    private void withdrawDirection(Flow direction, long nowNs) {
+        FlowTask task = FlowTask.of(direction);
+        boolean isDue = task.unknownPathKind == Kind.ROUTED
+                || (task.unknownPathKind == Kind.INTERIOR && !mayReplacePaths(direction.owner));
+        if (isDue && !task.isWithdrawalPaused && !direction.isAwaitingIngress()) {
+            task.unknownPathKind = Kind.NONE;
+            task.isWithdrawalPaused = true;
+            pausedDirections.add(direction, nowNs);
+            committer.keepPaths(direction, direction.getPaths());
+        }
+    }
 
-/** A region does not hear that its parent has refused a flow. */
-private static boolean mayReplacePaths(Flow flow) {
-return flow.isDelegated() || (flow.getState() != FlowState.REFUSED && flow.isRoutedHere());
-}
+    /** A region does not hear that its parent has refused a flow. */
+    private static boolean mayReplacePaths(Flow flow) {
+        return flow.isDelegated() || (flow.getState() != FlowState.REFUSED && flow.isRoutedHere());
+    }
 
-void endPauses(long nowNs) {
-pausedDirections.drainDue(nowNs, direction -> {
-FlowTask.of(direction).isWithdrawalPaused = false;
-context.schedule.scheduleFlow(direction.owner);
-});
-}
+    void endPauses(long nowNs) {
+        pausedDirections.drainDue(nowNs, direction -> {
+            FlowTask.of(direction).isWithdrawalPaused = false;
+            context.schedule.scheduleFlow(direction.owner);
+        });
+    }
 }
