@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import io.bulkhead.model.network.Link;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
@@ -197,7 +198,7 @@ public final class Checker implements Fabric.Listener, Operator.Listener {
 
     void markQuiescent(Operator operator) {
         for (FlowMonitor monitor : monitors.values()) {
-            monitor.markQuiescent(operator.findRecord(monitor.history.flowId));
+            monitor.markQuiescent(operator.findState(monitor.history.flowId) == FlowState.INSTALLED);
         }
     }
 

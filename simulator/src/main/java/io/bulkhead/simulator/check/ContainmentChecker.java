@@ -130,10 +130,7 @@ public final class ContainmentChecker {
 
     /** Returns a description unless the flow needs a liar, or capacity that the liars' flows may rightly hold. */
     private Optional<String> describeHonestPaths(FlowSpec spec, String symptom) {
-        long[] residualsKbps = quiescence.computeUsableResiduals(spec);
-        fabric.getWires().stream()
-                .filter(wire -> wire.to().wasCompromised())
-                .forEach(wire -> residualsKbps[wire.index()] = 0);
+        long[] residualsKbps = computeHonestResiduals(spec);
         if (new PathRules(fabric, spec).findWitness(residualsKbps) == null) {
             return Optional.empty();
         }
@@ -161,20 +158,25 @@ public final class ContainmentChecker {
                 || mayBeInPreparation(monitor);
     }
 
+    /** Only a flow that needs a liar can stay in preparation. */
     private boolean mayBeInPreparation(FlowMonitor monitor) {
         FlowSpec spec = monitor.history.getLatestSpec();
-        return spec != null
-                && operator.findState(spec.getId()) != FlowState.INSTALLED
-                && FlowKey.listKeys(spec).contains(monitor.key)
-                && new PathRules(
-                                        fabric,
-                                        monitor.active == null
-                                                ? spec.toBuilder()
-                                                        .clearDiversity()
-                                                        .build()
-                                                : spec)
-                                .findWitness(quiescence.computeUsableResiduals(spec))
-                        != null;
+        if (spec == null
+                || operator.findState(spec.getId()) == FlowState.INSTALLED
+                || !FlowKey.listKeys(spec).contains(monitor.key)) {
+            return false;
+        }
+        FlowSpec nextSpec = monitor.active == null ? spec.toBuilder().clearDiversity().build() : spec;
+        return new PathRules(fabric, nextSpec).findWitness(quiescence.computeUsableResiduals(spec)) != null
+                && new PathRules(fabric, spec).findWitness(computeHonestResiduals(spec)) == null;
+    }
+
+    private long[] computeHonestResiduals(FlowSpec spec) {
+        long[] residualsKbps = quiescence.computeUsableResiduals(spec);
+        fabric.getWires().stream()
+                .filter(wire -> wire.to().wasCompromised())
+                .forEach(wire -> residualsKbps[wire.index()] = 0);
+        return residualsKbps;
     }
 
     private long sumHiddenBandwidthKbps(Collection<FlowMonitor> monitors) {

@@ -204,10 +204,9 @@ final class FlowMonitor {
     }
 
     /** From now on, earlier requests excuse nothing, and a change of an installed flow's paths needs a request or a failure on them. */
-    void markQuiescent(@Nullable FlowRecord record) {
-        boolean isInstalled = record != null && record.getState() == FlowState.INSTALLED;
+    void markQuiescent(boolean isInstalled) {
         FlowSpec spec = history.getLatestSpec();
-        isBystander = record != null && isInstalled && !record.hasHealth();
+        isBystander = isInstalled;
         isRetired = active == null && (spec == null || !FlowKey.listKeys(spec).contains(key));
         if (isInstalled) {
             getWalks().forEach(walk -> getVersion(walk).oldestRequestIndex = history.getOldestLiveIndex());

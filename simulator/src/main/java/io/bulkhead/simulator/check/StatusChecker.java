@@ -17,6 +17,7 @@ import io.bulkhead.simulator.network.Walk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Checks TrueStatus: what the operator is told about a flow, against the switches' tables. */
 final class StatusChecker {
@@ -25,6 +26,9 @@ final class StatusChecker {
 
     /** An idle switch gets an echo request every 10 s, and has 3 s to answer. */
     private static final long MAX_SWITCH_SILENCE_NS = 15 * SECOND_NS;
+
+    /** What a record shows for packet loss on its active and on its standby path. */
+    private static final Set<FlowHealth.Cause> LOSS_CAUSES = Set.of(FlowHealth.Cause.PACKET_LOSS, FlowHealth.Cause.STANDBY_FAILED);
 
     /** For how long each reason not to report a flow as forwarding has held, while it was reported so. */
     private static final class Contradictions {
@@ -58,12 +62,10 @@ final class StatusChecker {
             return;
         }
         if (record.getState() == FlowState.DELETED) {
-            // A switch that is cut off may keep its entry, if the next switches have confirmed that they drop its
-            // packets.
             for (FlowMonitor monitor : checker.getMonitors()) {
                 if (monitor.history.equals(history)
                         && monitor.active != null
-                        && monitor.active.isComplete()
+                        && !isFenced(monitor.active)
                         && !history.hasPutAfter(record.getRevision(), monitor.key)) {
                     throw createViolation(record, "the tables still have " + monitor.active);
                 }
@@ -76,6 +78,11 @@ final class StatusChecker {
                 || (isInstalled && !directions.stream().allMatch(FlowMonitor::hasSeenPath))) {
             throw createViolation(record, "no switch has had these paths");
         }
+    }
+
+    /** A switch that is cut off may keep its entry, if its neighbours in the domain drop its packets. */
+    private static boolean isFenced(Walk walk) {
+        return !walk.isComplete() && walk.listDomains().size() == 1;
     }
 
     /** A record does not stay behind the switches while the parent can publish. {@code durationNs} has passed since the last call. */
@@ -123,7 +130,7 @@ final class StatusChecker {
             // It takes hundreds of packets to show that a loss has ended.
             FlowHealth.Level level = record.getHealth().getLevel();
             boolean isHealthTrue =
-                    level == FlowHealth.Level.OK || (level == FlowHealth.Level.DEGRADED && hasEverFailed(record));
+                    level == FlowHealth.Level.OK || (level == FlowHealth.Level.DEGRADED && LOSS_CAUSES.contains(record.getHealth().getCause()) && hasEverFailed(record));
             if (!listVersions(record).equals(Lists.transform(walks, Walk::version))
                     || isForwarding(record) != isWorking
                     || (record.getState() == FlowState.INSTALLED && !isHealthTrue)) {
