@@ -1,6 +1,7 @@
 package io.bulkhead.cli.lab;
 
 import io.bulkhead.lab.Progress;
+import io.bulkhead.lab.cluster.HeapPolicy;
 import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
 import io.bulkhead.lab.run.LabRun;
@@ -57,7 +58,8 @@ final class SoakCommand implements Callable<Integer> {
         Scenario scenario = RandomScenario.generate(workload, TimeUnit.MINUTES.toMillis(minutes), seed);
         OutputDirectory output = OutputDirectory.prepare(outputDirectory);
         output.saveWorkload(workload, scenario);
-        return RunCommand.printVerdict(
-                new LabRun(workload, scenario, output, progress).execute(Slowdown.NONE, SwitchKind.SOFTWARE), spec);
+        LabRun run = new LabRun(workload, scenario, output, progress);
+        run.setHeapPolicy(HeapPolicy.COLLECT_EARLY);
+        return RunCommand.printVerdict(run.execute(Slowdown.NONE, SwitchKind.SOFTWARE), spec);
     }
 }

@@ -43,11 +43,12 @@ public final class Cluster implements AutoCloseable {
     private List<String> remoteFailures = List.of();
 
     /** @param compromisableGroups the groups that a {@code compromise} action may name */
-    public Cluster(LabDirectory directory, Path logDirectory, Set<String> compromisableGroups) throws IOException {
+    public Cluster(LabDirectory directory, Path logDirectory, Set<String> compromisableGroups, HeapPolicy heapPolicy)
+            throws IOException {
         this.directory = directory;
         layout = directory.readLayout();
         network = directory.readNetwork();
-        share = new Share(directory, layout, layout.getFirstMachine(), logDirectory, compromisableGroups);
+        share = new Share(directory, layout, layout.getFirstMachine(), logDirectory, compromisableGroups, heapPolicy);
         machines = new Machines(layout, layout.getFirstMachine(), share);
         attacker = new Attacker(directory.getDeployment(), network);
         for (String group : layout.listGroups()) {

@@ -25,7 +25,7 @@ public final class JoinedMachine implements AutoCloseable {
         layout = directory.readLayout();
         server = new CommandServer<>(
                 layout.getMachine(machine), layout.token(), ShareCommand.class, this::executeCommand);
-        share = new Share(directory, layout, machine, directory.getLogDirectory(), Set.of());
+        share = new Share(directory, layout, machine, directory.getLogDirectory(), Set.of(), HeapPolicy.COLLECT_LATE);
     }
 
     public void startControllers() throws IOException {

@@ -35,7 +35,13 @@ final class Share implements AutoCloseable {
     private final Map<String, Layout.Replica> replicas = new LinkedHashMap<>();
     private final Map<String, List<Process>> killedProcesses = new ConcurrentHashMap<>();
 
-    Share(LabDirectory directory, Layout layout, String machine, Path logDirectory, Set<String> compromisableGroups)
+    Share(
+            LabDirectory directory,
+            Layout layout,
+            String machine,
+            Path logDirectory,
+            Set<String> compromisableGroups,
+            HeapPolicy heapPolicy)
             throws IOException {
         this.directory = directory;
         this.layout = layout;
@@ -45,7 +51,7 @@ final class Share implements AutoCloseable {
                 .filter(replica -> replica.host().equals(machine))
                 .forEach(replica -> replicas.put(replica.name(), replica));
         processes = new ProcessGroup(logDirectory);
-        launcher = new ReplicaLauncher(compromisableGroups, JvmSizing.choose(layout, replicas.size()));
+        launcher = new ReplicaLauncher(compromisableGroups, JvmSizing.choose(layout, replicas.size(), heapPolicy));
     }
 
     void startControllers(Progress progress) throws IOException {

@@ -4,6 +4,7 @@ import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
+import io.bulkhead.lab.cluster.HeapPolicy;
 import io.bulkhead.lab.cluster.LabDirectory;
 import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
@@ -38,6 +39,7 @@ public final class LabRun implements AutoCloseable {
     private final Progress progress;
     private final PortAllocator ports = new PortAllocator();
     private final Set<String> compromisableGroups = new HashSet<>();
+    private HeapPolicy heapPolicy = HeapPolicy.COLLECT_LATE;
     private @Nullable Cluster cluster;
     private @Nullable String unexpectedExit;
     private List<Long> cutWallTimesMs = List.of();
@@ -54,6 +56,10 @@ public final class LabRun implements AutoCloseable {
                 compromisableGroups.add(compromise.controller());
             }
         }
+    }
+
+    public void setHeapPolicy(HeapPolicy heapPolicy) {
+        this.heapPolicy = heapPolicy;
     }
 
     /** Plays the scenario on a new deployment for this machine, stops the cluster, and judges the evidence. */
@@ -102,7 +108,7 @@ public final class LabRun implements AutoCloseable {
     void playScenario(LabDirectory directory, SwitchKind switchKind, Procedure procedure)
             throws IOException, InterruptedException {
         directory.checkNetwork(workload.network());
-        Cluster started = new Cluster(directory, output.getLogDirectory(), compromisableGroups);
+        Cluster started = new Cluster(directory, output.getLogDirectory(), compromisableGroups, heapPolicy);
         cluster = started;
         FaultInjector injector = new FaultInjector(started);
         scenario.events().forEach(event -> injector.checkAction(event.action()));

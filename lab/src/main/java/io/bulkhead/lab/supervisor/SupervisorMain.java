@@ -5,6 +5,7 @@ import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
+import io.bulkhead.lab.cluster.HeapPolicy;
 import io.bulkhead.lab.cluster.JoinedMachine;
 import io.bulkhead.lab.cluster.LabDirectory;
 import io.bulkhead.lab.cluster.Slowdown;
@@ -80,7 +81,10 @@ public final class SupervisorMain {
                 ports.reservePorts(directory.readLayout().listPorts());
             }
             try (Cluster cluster = new Cluster(
-                    directory, directory.getLogDirectory(), Set.copyOf(Hierarchy.listGroups(workload.network())))) {
+                    directory,
+                    directory.getLogDirectory(),
+                    Set.copyOf(Hierarchy.listGroups(workload.network())),
+                    HeapPolicy.COLLECT_LATE)) {
                 cluster.start(options.switchKind(), progress);
                 cluster.waitUntilReady(progress);
                 initializeOnce(cluster, workload);

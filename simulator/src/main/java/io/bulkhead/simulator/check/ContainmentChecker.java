@@ -166,7 +166,8 @@ public final class ContainmentChecker {
                 || !FlowKey.listKeys(spec).contains(monitor.key)) {
             return false;
         }
-        FlowSpec nextSpec = monitor.active == null ? spec.toBuilder().clearDiversity().build() : spec;
+        FlowSpec nextSpec =
+                monitor.active == null ? spec.toBuilder().clearDiversity().build() : spec;
         return new PathRules(fabric, nextSpec).findWitness(quiescence.computeUsableResiduals(spec)) != null
                 && new PathRules(fabric, spec).findWitness(computeHonestResiduals(spec)) == null;
     }

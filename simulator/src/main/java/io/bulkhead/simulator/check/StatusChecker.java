@@ -28,7 +28,8 @@ final class StatusChecker {
     private static final long MAX_SWITCH_SILENCE_NS = 15 * SECOND_NS;
 
     /** What a record shows for packet loss on its active and on its standby path. */
-    private static final Set<FlowHealth.Cause> LOSS_CAUSES = Set.of(FlowHealth.Cause.PACKET_LOSS, FlowHealth.Cause.STANDBY_FAILED);
+    private static final Set<FlowHealth.Cause> LOSS_CAUSES =
+            Set.of(FlowHealth.Cause.PACKET_LOSS, FlowHealth.Cause.STANDBY_FAILED);
 
     /** For how long each reason not to report a flow as forwarding has held, while it was reported so. */
     private static final class Contradictions {
@@ -129,8 +130,10 @@ final class StatusChecker {
             boolean isWorking = !walks.isEmpty() && fabric.isWorking(walks.get(0));
             // It takes hundreds of packets to show that a loss has ended.
             FlowHealth.Level level = record.getHealth().getLevel();
-            boolean isHealthTrue =
-                    level == FlowHealth.Level.OK || (level == FlowHealth.Level.DEGRADED && LOSS_CAUSES.contains(record.getHealth().getCause()) && hasEverFailed(record));
+            boolean isHealthTrue = level == FlowHealth.Level.OK
+                    || (level == FlowHealth.Level.DEGRADED
+                            && LOSS_CAUSES.contains(record.getHealth().getCause())
+                            && hasEverFailed(record));
             if (!listVersions(record).equals(Lists.transform(walks, Walk::version))
                     || isForwarding(record) != isWorking
                     || (record.getState() == FlowState.INSTALLED && !isHealthTrue)) {

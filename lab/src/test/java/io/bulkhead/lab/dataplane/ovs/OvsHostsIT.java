@@ -10,6 +10,7 @@ import io.bulkhead.deployment.OpenFlowAuthority;
 import io.bulkhead.lab.Progress;
 import io.bulkhead.lab.cluster.Cluster;
 import io.bulkhead.lab.cluster.FaultInjector;
+import io.bulkhead.lab.cluster.HeapPolicy;
 import io.bulkhead.lab.cluster.LabDirectory;
 import io.bulkhead.lab.cluster.Slowdown;
 import io.bulkhead.lab.cluster.SwitchKind;
@@ -82,7 +83,7 @@ class OvsHostsIT {
         assumeTrue(OvsNetwork.isOnPath("socat"), "Skipped: socat is not installed");
         LabDirectory lab = new LabDirectory(directory.resolve("lab"));
         lab.createLocal(NETWORK, addResource(new PortAllocator()), Set.of(), Slowdown.NONE);
-        cluster = addResource(new Cluster(lab, lab.getLogDirectory(), Set.of()));
+        cluster = addResource(new Cluster(lab, lab.getLogDirectory(), Set.of(), HeapPolicy.COLLECT_LATE));
         cluster.start(SwitchKind.OVS, progress);
         cluster.waitUntilReady(progress);
         switches = (OvsNetwork) cluster.getDataPlane();
