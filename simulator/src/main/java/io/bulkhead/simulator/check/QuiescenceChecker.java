@@ -9,6 +9,7 @@ import static io.bulkhead.simulator.check.Violation.Invariant.QUIESCENCE;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
 import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 
+import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
@@ -274,11 +275,11 @@ public final class QuiescenceChecker {
         return residualsKbps;
     }
 
-    /** Returns 0 if the flow's record lacks the path. */
+    /** Returns 0 if the flow's record lacks the path, or if a child placed it: its status has no bandwidth. */
     private int findPublishedKbps(FlowMonitor monitor, Walk walk) {
         return Stream.ofNullable(operator.findRecord(monitor.history.flowId))
                 .flatMap(record -> record.getPathsList().stream())
-                .filter(path -> path.getVersion() == walk.version())
+                .filter(path -> path.getVersion() == walk.version() && walk.version() < Path.getVersionBits(1))
                 .mapToInt(PathRecord::getBandwidthKbps)
                 .sum();
     }

@@ -72,7 +72,7 @@ public final class Path {
         state = next;
     }
 
-    static long getVersionBits(int depth) {
+    public static long getVersionBits(int depth) {
         return (long) depth << DEPTH_SHIFT;
     }
 

@@ -74,7 +74,9 @@ final class UnknownPaths {
 
     /** A region does not hear that its parent has refused a flow. */
     private static boolean mayReplacePaths(Flow flow) {
-        return flow.isDelegated() || (flow.getState() != FlowState.REFUSED && flow.isRoutedHere());
+        FlowTask task = FlowTask.of(flow);
+        boolean hasFailedUpdate = flow.getState() == FlowState.REFUSED && (task.retry != null || task.dueRetry != null);
+        return !hasFailedUpdate && (flow.isDelegated() || flow.isRoutedHere());
     }
 
     void endPauses(long nowNs) {

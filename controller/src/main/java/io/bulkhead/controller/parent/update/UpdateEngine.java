@@ -4,11 +4,9 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
-import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
-import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
@@ -82,10 +80,7 @@ public final class UpdateEngine {
     public void restoreFlows(List<FlowRecord> records, long nowNs) {
         for (FlowRecord record : records) {
             Flow flow = context.requests.restoreFlow(record, context.paths, nowNs);
-            for (Flow direction : flow.getDirections()) {
-                FlowRules.findViolatingPaths(direction)
-                        .forEach(path -> context.paths.setValidity(path, Validity.NONCOMPLIANT));
-            }
+
             if (flow.getState() == FlowState.PENDING) {
                 context.schedule.scheduleFlow(flow);
             }
