@@ -37,6 +37,8 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     /** Inputs are signed on the thread that also reads the outputs, which would wait behind a longer queue. */
     private static final int MAX_WRITABLE_UNSIGNED_COUNT = 64;
 
+    final ReplicaClocks clocks;
+
     private final long generation;
     private final long number;
     private final ReplicaLinks links;
@@ -61,6 +63,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
             long number,
             ReplicaLinks links,
             StallTimer stallTimer,
+            ReplicaClocks clocks,
             InputSigner signer,
             Executor clientExecutor,
             QuorumProtocol<I, O> protocol) {
@@ -68,6 +71,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
         this.number = number;
         this.links = links;
         this.stallTimer = stallTimer;
+        this.clocks = clocks;
         this.signer = signer;
         this.clientExecutor = clientExecutor;
         this.protocol = protocol;
@@ -80,7 +84,8 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
             unsignedCount.incrementAndGet();
             clientExecutor.execute(() -> {
                 unsignedCount.decrementAndGet();
-                sendInput(SessionInput.newBuilder().setMessage(message.toByteString()));
+                sendInput(SessionInput.newBuilder()
+                        .setMessage(clocks.stampInput(message).toByteString()));
             });
         }
     }
@@ -153,7 +158,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
             end("the parent closed it: " + output.getCloseReason());
         } else if (output.hasMessage()) {
             try {
-                I message = parser.parseFrom(output.getMessage());
+                I message = clocks.stampOutput(parser.parseFrom(output.getMessage()));
                 int byteCount = output.getMessage().size();
                 protocol.executor().execute(() -> deliverMessage(message, byteCount));
             } catch (InvalidProtocolBufferException e) {
@@ -189,6 +194,7 @@ final class ClientSession<I extends Message, O extends MessageLite> implements C
     private void sendInput(SessionInput.Builder body) {
         if (!hasEnded) {
             acknowledgedBytes = processedBytes.get();
+            clocks.recordInput(number + sentCount);
             SignedInput.Builder input = SignedInput.newBuilder()
                     .setGeneration(generation)
                     .setSession(number)

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     /** A restarted process must not repeat the number of a session that it signed and no replica has executed. */
     private static final long MAX_SESSION_STEP = 1 << 24;
 
-    /** A replica's message has at most 6 fields, since its payload is opaque until two replicas have sent it. */
+    /** A replica's message has at most 9 fields, since its payload is opaque until two replicas have sent it. */
     private static final int MAX_FIELD_COUNT = 32;
 
     /** A replica may be hostile. The size covers the commands that synchronize a child of 200,000 flows. */
@@ -53,16 +54,23 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     private final InputSigner signer;
     private final RandomGenerator random;
     private final Executor executor;
+    private final LongSupplier clock;
     private final QuorumProtocol<I, O> protocol;
     private @Nullable ClientSession<I, O> session;
     private long lastSession;
     private boolean isEnabled;
 
     /** @param executor runs tasks in order, and never on the caller's stack */
-    public QuorumClient(InputSigner signer, RandomGenerator random, Executor executor, QuorumProtocol<I, O> protocol) {
+    public QuorumClient(
+            InputSigner signer,
+            RandomGenerator random,
+            Executor executor,
+            LongSupplier clock,
+            QuorumProtocol<I, O> protocol) {
         this.signer = signer;
         this.random = random;
         this.executor = executor;
+        this.clock = clock;
         this.protocol = protocol;
     }
 
@@ -82,8 +90,8 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
             UnaryOperator<ConnectionListener<ReplicaOutput, SignedInput>> decorator)
             throws IOException {
         Executor executor = transport.createExecutor();
-        QuorumClient<I, O> client =
-                new QuorumClient<>(new CertificateSigner(credentials), new SecureRandom(), executor, protocol);
+        QuorumClient<I, O> client = new QuorumClient<>(
+                new CertificateSigner(credentials), new SecureRandom(), executor, System::nanoTime, protocol);
         var replicaProtocol = new MessageProtocol<>(
                 ReplicaOutput.parser(),
                 peer -> peer.isControllerOf(Identity.PARENT_GROUP),
@@ -137,6 +145,7 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
             links.setOffer(connection, message.getOffer());
             updateSession();
         } else if (replica != null && session != null) {
+            session.clocks.recordTimes(replica, message);
             session.addOutput(replica, message.getOutput());
         }
     }
@@ -156,7 +165,8 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
         if (session == null && generation != 0) {
             lastSession =
                     Math.max(lastSession, links.findLastSession(generation)) + random.nextLong(1, MAX_SESSION_STEP);
-            session = new ClientSession<>(generation, lastSession, links, stallTimer, signer, executor, protocol);
+            session = new ClientSession<>(
+                    generation, lastSession, links, stallTimer, new ReplicaClocks(clock), signer, executor, protocol);
             session.open();
         }
     }

@@ -32,6 +32,7 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
             SignedInput.Builder::build,
             new Random(1),
             tasks::add,
+            () -> 0,
             new QuorumProtocol<>(StringValue.parser(), tasks::add, this));
     private final FakeReplica first = new FakeReplica("first");
     private final FakeReplica second = new FakeReplica("second");

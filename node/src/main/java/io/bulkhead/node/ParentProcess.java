@@ -70,7 +70,8 @@ public final class ParentProcess extends ReplicaProcess {
                 new CertificateSigner(credentials),
                 System.currentTimeMillis(),
                 Runtime.getRuntime().maxMemory(),
-                () -> agreement.getStatus().generation());
+                () -> agreement.getStatus().generation(),
+                System::nanoTime);
         ParentInventory inventory = directory.readParentInventory();
         ParentServices services =
                 new ParentServices(config, inventory.toByteString(), transport, peers, decorator.wrapPeers(peers));

@@ -235,7 +235,7 @@ class ForwardingTest {
         domain.runEvents();
 
         // The port's threshold, and for each route the probe that exceeds it and the burst of its own meter.
-        assertThat(replica.probes.size()).isEqualTo(2_500 + 2 * (1 + 20));
+        assertThat(replica.probes.size()).isEqualTo(2_500 + 2 * (1 + 30));
         assertThat(replica.countersByRound.get(1L))
                 .extracting(HopCounter::packetCount)
                 .containsExactly(12_000L, 12_000L);

@@ -30,12 +30,15 @@ import org.jspecify.annotations.Nullable;
  * released outputs. Thread-safe: the listener's methods run on I/O threads.
  */
 public final class PeerEndpoint implements ConnectionListener<SignedInput, ReplicaOutput> {
+    private record Arrival(long inputId, long timeNs) {}
+
     private static final class Link {
         final Identity peer;
         final String origin;
         final String account;
         volatile long generation;
         volatile long session;
+        volatile Arrival lastArrival = new Arrival(0, 0);
 
         Link(Identity peer) {
             this.peer = peer;
@@ -52,6 +55,7 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
     private final Map<String, Connection<ReplicaOutput>> connectionsByOrigin = new LinkedHashMap<>();
     private final Map<String, Long> lastSessionsByOrigin = new HashMap<>();
     private final LongSupplier currentGeneration;
+    private final LongSupplier clock;
     private long offeredGeneration;
     private long reportGeneration;
     private long reportCount;
@@ -68,12 +72,14 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
             InputSigner signer,
             long reportSession,
             long maxHeapBytes,
-            LongSupplier currentGeneration) {
+            LongSupplier currentGeneration,
+            LongSupplier clock) {
         this.ordering = ordering;
         this.signer = signer;
         this.reportSession = reportSession;
         this.maxHeapBytes = maxHeapBytes;
         this.currentGeneration = currentGeneration;
+        this.clock = clock;
     }
 
     /** The replicas of a child share one account. */
@@ -101,6 +107,7 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
         }
         link.generation = input.getGeneration();
         link.session = input.getSession();
+        link.lastArrival = new Arrival(input.getSession() + input.getSequence(), clock.getAsLong());
         ordering.submit(new HashedInput(input, link.account));
     }
 
@@ -173,7 +180,11 @@ public final class PeerEndpoint implements ConnectionListener<SignedInput, Repli
     private void sendMessage(String origin, ReplicaOutput.Builder message) {
         Connection<ReplicaOutput> connection = connectionsByOrigin.get(origin);
         if (connection != null) {
-            connection.send(message.build());
+            Arrival arrival = Objects.requireNonNull(links.get(connection)).lastArrival;
+            connection.send(message.setTimeNs(clock.getAsLong())
+                    .setInputId(arrival.inputId)
+                    .setInputTimeNs(arrival.timeNs)
+                    .build());
         }
     }
 

@@ -58,7 +58,7 @@ final class ReplayFixture
 
     ReplayFixture() {
         Executor direct = Runnable::run;
-        PeerEndpoint peers = new PeerEndpoint(this, SignedInput.Builder::build, 1, 0, () -> GENERATION);
+        PeerEndpoint peers = new PeerEndpoint(this, SignedInput.Builder::build, 1, 0, () -> GENERATION, () -> 0);
         replay = new Replay(
                 new ReplayContext(
                         REPLICAS,

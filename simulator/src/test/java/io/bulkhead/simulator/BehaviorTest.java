@@ -157,7 +157,8 @@ class BehaviorTest {
     void plausibleCostsKeepFlowOnlyWithoutAudits(boolean hasAudits) {
         ContainmentFixture fixture = ContainmentFixture.createWithHiddenDelay(createDiamond(SLOW_US, 1));
         if (!hasAudits) {
-            forgeProbeArrivals(fixture);
+            fixture.liar.getScript("e").commandFilter =
+                    commands -> commands.toBuilder().clearClockMarkers().build();
         }
         fixture.ignoreLatencyLimits("b");
         fixture.falsifyCosts("b");

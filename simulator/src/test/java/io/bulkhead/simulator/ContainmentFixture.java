@@ -47,11 +47,19 @@ final class ContainmentFixture {
     }
 
     ContainmentFixture(Network network, Map<String, String> regionIds) {
-        simulation = Simulation.start(scheduler, network, regionIds, liar, ParentMode.MODEL);
+        this(network, regionIds, ParentMode.MODEL);
+    }
+
+    private ContainmentFixture(Network network, Map<String, String> regionIds, ParentMode mode) {
+        simulation = Simulation.start(scheduler, network, regionIds, liar, mode);
     }
 
     /** The inventory, and so the contract, gives each interior link of domain b 1 us. The wires keep their latency. */
     static ContainmentFixture createWithHiddenDelay(Network real) {
+        return createWithHiddenDelay(real, ParentMode.MODEL);
+    }
+
+    static ContainmentFixture createWithHiddenDelay(Network real, ParentMode mode) {
         List<Link> links = real.links().stream()
                 .map(link -> isInDomainB(real, link)
                         ? new Link(
@@ -65,8 +73,8 @@ final class ContainmentFixture {
                                 link.portB())
                         : link)
                 .toList();
-        ContainmentFixture fixture =
-                new ContainmentFixture(new Network(real.domains(), real.switches(), links, real.endpoints()));
+        ContainmentFixture fixture = new ContainmentFixture(
+                new Network(real.domains(), real.switches(), links, real.endpoints()), Map.of(), mode);
         for (Wire wire : fixture.simulation.fabric().getWires()) {
             fixture.simulation
                     .fabric()

@@ -1,10 +1,12 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.controller.ProbeNonces;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ClockMarker;
 import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.Probe;
+import io.bulkhead.protocol.ProbeCommitment;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
 
@@ -40,9 +42,21 @@ final class Measurements {
             if (probe.getIsDormant()) {
                 context.dataPlane.sendDormantProbe(probe.getExitPort(), label, probe.getNonce());
             } else {
-                context.dataPlane.sendProbe(probe.getExitPort(), label, probe.getNonce());
+                context.dataPlane.sendProbe(probe.getExitPort(), label, chooseNonce(probe.getNonce()));
             }
         }
+    }
+
+    private long chooseNonce(long requested) {
+        if (!ProbeNonces.hasSecretFlag(requested)) {
+            return requested;
+        }
+        long secret = ProbeNonces.replaceRandomBits(requested, context.environment.getRandom());
+        context.reports.addCommitment(ProbeCommitment.newBuilder()
+                .setNonce(requested)
+                .setDigest(ProbeNonces.computeDigest(requested, secret))
+                .build());
+        return secret;
     }
 
     private void sendMarker(ClockMarker marker) {
@@ -50,7 +64,9 @@ final class Measurements {
                 ? context.interior.graph.findPortSwitch(marker.getExitPort())
                 : context.interior.graph.findEndpointSwitch(marker.getEndpoint());
         context.dataPlane.pingSwitch(
-                switchNumber, () -> context.reports.addProbe(marker.getNonce(), context.environment.getTimeNs()));
+                switchNumber,
+                () -> context.reports.addProbe(
+                        marker.getNonce(), context.environment.getTimeNs() - marker.getTransitNs()));
     }
 
     private void pingSwitches(long round) {

@@ -5,6 +5,7 @@ import io.bulkhead.openflow.DataPlane.HopCounter;
 import io.bulkhead.protocol.BrokenPath;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.InspectionReply;
+import io.bulkhead.protocol.ProbeCommitment;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.ReserveReply;
 import io.bulkhead.protocol.RouteCounters;
@@ -30,6 +31,7 @@ final class ReportBuffer {
     private final LongArrayList removedFlows = new LongArrayList();
     private final LongArrayList probeNonces = new LongArrayList();
     private final LongArrayList probeTimesNs = new LongArrayList();
+    private final List<ProbeCommitment> commitments = new ArrayList<>();
     private final CounterBuffer counters = new CounterBuffer();
     private long urgentRound;
     private boolean hasUrgentCounters;
@@ -51,6 +53,12 @@ final class ReportBuffer {
         if (probeNonces.size() < MAX_PROBE_COUNT) {
             probeNonces.add(nonce);
             probeTimesNs.add(nowNs);
+        }
+    }
+
+    void addCommitment(ProbeCommitment commitment) {
+        if (commitments.size() < MAX_PROBE_COUNT) {
+            commitments.add(commitment);
         }
     }
 
@@ -124,7 +132,7 @@ final class ReportBuffer {
 
     /** Returns whether a check of a route waits for any of the probes or counters. */
     boolean hasProbes() {
-        return !probeNonces.isEmpty() || hasUrgentCounters;
+        return !probeNonces.isEmpty() || !commitments.isEmpty() || hasUrgentCounters;
     }
 
     boolean isEmpty() {
@@ -139,6 +147,7 @@ final class ReportBuffer {
         report.addAllReplies(replies)
                 .addAllInspectionReplies(inspectionReplies)
                 .addAllBrokenPaths(brokenPaths)
+                .addAllProbeCommitments(commitments)
                 .addAllIngresses(statuses.values())
                 .putAllConditionStates(conditionStates)
                 .setUnblockedBandwidths(unblockedBandwidths);
@@ -162,6 +171,7 @@ final class ReportBuffer {
         removedFlows.clear();
         unusableRoutes.clear();
         probeNonces.clear();
+        commitments.clear();
         probeTimesNs.clear();
         counters.clear();
         hasUrgentCounters = false;

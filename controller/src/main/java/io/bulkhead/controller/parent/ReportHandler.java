@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LatencyAuditor;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
+import io.bulkhead.controller.parent.detection.SecretProbes;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -43,6 +44,7 @@ public final class ReportHandler {
     private final FindingTracker findings;
 
     private final LatencyAuditor auditor;
+    private final SecretProbes secretProbes;
     private long ignoredClaimCount;
     private BiConsumer<Child, Report> listener = (child, report) -> {};
 
@@ -65,6 +67,10 @@ public final class ReportHandler {
         this.operations = operations;
 
         this.auditor = auditor;
+        secretProbes = new SecretProbes(routes, (destination, nonce, childTimeNs) -> {
+            monitor.onSecretProbeReceived(destination, nonce, context.getTimeNs());
+            auditor.onProbeReceived(destination, nonce, childTimeNs);
+        });
     }
 
     /** {@code reportListener} sees each report first, unchecked. */
@@ -105,10 +111,15 @@ public final class ReportHandler {
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
             engine.onProbeReceived(child.number, report.getReceivedProbes(index));
             if (index < report.getProbeTimesNsCount()) {
-                auditor.onProbeReceived(child, report.getReceivedProbes(index), report.getProbeTimesNs(index));
+                auditor.onMarkerReceived(
+                        child,
+                        report.getReceivedProbes(index),
+                        report.getProbeTimesNs(index),
+                        report.getSentBeforeList());
             }
         }
         report.getLostHoldsList().forEach(flowKey -> handleLostHold(child, flowKey, nowNs));
+        secretProbes.handleReport(child, report, nowNs);
         monitor.handleReport(child, report, nowNs);
         operations.handleReport(child, report);
         context.changes().onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());

@@ -9,6 +9,7 @@ import io.bulkhead.protocol.ClockMarker;
 import io.bulkhead.protocol.CounterRequest;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Probe;
+import io.bulkhead.protocol.ProbeCommitment;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
@@ -120,6 +121,12 @@ final class ObservationRelay {
             if (route != null
                     && route.domains[sourceMarkers.contains(nonce) ? 0 : route.links.length] == child.number) {
                 report.addProbe(nonce, childReport.getProbeTimesNs(index));
+            }
+        }
+        for (ProbeCommitment commitment : childReport.getProbeCommitmentsList()) {
+            Route route = routes.findRoute(Route.getLabel(commitment.getNonce()));
+            if (route != null && route.getSourceDomain() == child.number) {
+                report.addCommitment(commitment);
             }
         }
         childReport.getCountersList().forEach(counters -> relayCounters(child, counters));

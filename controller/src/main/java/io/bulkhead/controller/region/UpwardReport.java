@@ -3,6 +3,7 @@ package io.bulkhead.controller.region;
 import io.bulkhead.controller.CounterBuffer;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.PortStatus;
+import io.bulkhead.protocol.ProbeCommitment;
 import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -67,6 +68,12 @@ final class UpwardReport {
     void addUnblockedBandwidths(int bandwidthClasses) {
         if (bandwidthClasses != 0) {
             editBackground().setUnblockedBandwidths(report.getUnblockedBandwidths() | bandwidthClasses);
+        }
+    }
+
+    void addCommitment(ProbeCommitment commitment) {
+        if (report.getProbeCommitmentsCount() < MAX_PROBE_COUNT) {
+            editAwaited().addProbeCommitments(commitment);
         }
     }
 

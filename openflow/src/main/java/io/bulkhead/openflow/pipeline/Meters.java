@@ -15,7 +15,7 @@ final class Meters {
     private static final long PROBES_PER_SECOND = 10_000;
 
     /** Above what verification, checks and the latency audit send along one route together. */
-    private static final long ROUTE_PROBES_PER_SECOND = 20;
+    private static final long ROUTE_PROBES_PER_SECOND = 30;
 
     private static final long MAX_RATE_KBPS = 1_000_000_000;
     private static final long MIN_FRAME_BYTES = 60;

@@ -28,6 +28,7 @@ public final class Instance implements Ordering, Effects {
     private final Scheduler scheduler;
     private final ReplicaDisk disk;
     private final Agreement agreement;
+    private long inputDelayNs;
     private final HistoryChecker.Recorder recorder;
     private final long clockOffsetNs;
     private final long wallClockOffsetMs;
@@ -67,10 +68,14 @@ public final class Instance implements Ordering, Effects {
         return agreement.getStatus();
     }
 
+    public void setInputDelay(long delayNs) {
+        inputDelayNs = delayNs;
+    }
+
     @Override
     public void submit(HashedInput input) {
         if (process.getAdversary().admitsInput(input.getInput())) {
-            process.getHost().schedule(0, () -> {
+            process.getHost().schedule(inputDelayNs, () -> {
                 agreement.submit(input);
                 if (agreement.isWaitingForInput()) {
                     requestStep();

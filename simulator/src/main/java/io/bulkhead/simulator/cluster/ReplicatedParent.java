@@ -83,6 +83,12 @@ public final class ReplicatedParent {
         faults.injectFault(durationNs);
     }
 
+    /** Makes each input wait {@code delayNs} between its arrival at a running replica and its ordering. */
+    public void delayOrdering(long delayNs) {
+        group.getProcesses()
+                .forEach(process -> process.getInstances().forEach(instance -> instance.setInputDelay(delayNs)));
+    }
+
     boolean isHealthy() {
         return !faults.isActive() && group.isReady();
     }
@@ -95,6 +101,7 @@ public final class ReplicatedParent {
                 new SimulatedKeys(identity.toString()),
                 scheduler.getRandom().split(),
                 executor,
+                scheduler::getNowNs,
                 new QuorumProtocol<>(parser, executor, new SessionAdapter<>(peer)));
         quorum.setEnabled(true);
         peer.host().repeat(QuorumClient.TICK_INTERVAL_MS * MILLISECOND_NS, quorum::tick);
@@ -111,7 +118,8 @@ public final class ReplicatedParent {
                 SimulatedKeys.ofReplica(process.getIndex()),
                 ++instanceCount,
                 0,
-                () -> instance.getStatus().generation());
+                () -> instance.getStatus().generation(),
+                scheduler::getNowNs);
         if (instance.equals(process.getInstances().get(0))) {
             Server server = new Server(process, endpoint);
             servers.add(server);

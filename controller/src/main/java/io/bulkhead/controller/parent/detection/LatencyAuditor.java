@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.detection;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
@@ -12,13 +13,15 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.protocol.ClockMarker;
 import io.bulkhead.protocol.FlowHealth;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import io.bulkhead.protocol.ReplicaTime;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +29,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The source sends a probe, and then pings its exit switch. Once that has answered, the destination pings its own
  * switch. The time from that answer to the probe's arrival, on the destination's clock, is an estimate from below: a slow
- * control channel, or a parent replica that delays messages, can only lower it. Queues raise it, but unlike distance
+ * control channel can only lower it, and the time that the top group took to pass the marker on is added.
+ * Queues raise it, but unlike distance
  * they vary, so the lower quartile of many samples counts, less a multiple of their spread.
  */
 public final class LatencyAuditor {
-    /** With the interval, this limits the cost to 64 probes a second, whatever the number of routes. */
+    /** With the interval, these two limit the cost to 256 probes a second, whatever the number of routes. */
     private static final int MAX_AUDIT_COUNT = 16;
+
+    private static final int SCREENED_ROUTES_PER_INTERVAL = 48;
 
     private static final long PROBE_INTERVAL_NS = 250 * Timing.MS;
     private static final long MIN_PASS_INTERVAL_NS = 5_000 * Timing.MS;
@@ -40,7 +46,10 @@ public final class LatencyAuditor {
     /** Lost probes are a matter for {@link RouteMonitor}. */
     private static final int MAX_PROBE_COUNT = 2 * SAMPLE_COUNT;
 
-    private static final int MAX_UNANSWERED_COUNT = 4;
+    /** That monitor counts a packet as lost before this. */
+    private static final long SAMPLE_TIMEOUT_NS = 3_000 * Timing.MS;
+
+    private static final long MAX_UNANSWERED_COUNT = SAMPLE_TIMEOUT_NS / PROBE_INTERVAL_NS;
 
     /** For the switches' and controllers' handling of the fastest probe. */
     private static final long TOLERANCE_NS = 2 * Timing.MS;
@@ -54,6 +63,7 @@ public final class LatencyAuditor {
             .build();
 
     private static final long NS_PER_US = 1_000;
+    private static final int MAX_REPLICA_COUNT = 4;
 
     private static final class Audit {
         final Route route;
@@ -72,9 +82,13 @@ public final class LatencyAuditor {
 
     /** One probe and its two markers. The times are on the clock of {@code destination}. */
     private static final class Sample {
-        final Audit audit;
+        final Route route;
+
+        /** Null for the single sample that decides whether the route needs an audit. */
+        final @Nullable Audit audit;
+
         final Session destination;
-        final long probeNonce;
+        final long startNs;
         long sourceMarkerNonce;
 
         @Nullable
@@ -83,10 +97,11 @@ public final class LatencyAuditor {
         @Nullable
         Long markerTimeNs;
 
-        Sample(Audit audit, Session destination, long probeNonce) {
+        Sample(Route route, @Nullable Audit audit, Session destination, long startNs) {
+            this.route = route;
             this.audit = audit;
             this.destination = destination;
-            this.probeNonce = probeNonce;
+            this.startNs = startNs;
         }
     }
 
@@ -94,13 +109,16 @@ public final class LatencyAuditor {
     private final RouteTable routes;
     private final Children children;
     private final FailureHandler failures;
+    private final TrustRegistry trust;
     private final DelayAttribution attribution;
-    private final ArrayDeque<Route> unauditedRoutes = new ArrayDeque<>();
-    private final List<Audit> audits = new ArrayList<>();
+    private final ObjectLinkedOpenHashSet<Route> waitingRoutes = new ObjectLinkedOpenHashSet<>();
+    private final Map<Route, Audit> audits = new LinkedHashMap<>();
+    private final Map<Long, Sample> samplesByProbe = new LinkedHashMap<>();
 
-    /** The probes sent at {@link #probedNs}, and their markers. Each has a new nonce, so that no domain can report one early. */
-    private final Long2ObjectMap<Sample> samplesByNonce = new Long2ObjectOpenHashMap<>();
+    /** Each marker has a new nonce, so that no domain can report one early. */
+    private final Map<Long, Sample> samplesByMarker = new LinkedHashMap<>();
 
+    private AuditPass pass;
     private long probedNs;
     private long passStartNs;
     private long slowRouteCount;
@@ -115,9 +133,11 @@ public final class LatencyAuditor {
         this.routes = routes;
         this.children = children;
         this.failures = failures;
+        this.trust = trust;
         attribution = new DelayAttribution(trust);
         probedNs = environment.getTimeNs();
         passStartNs = probedNs;
+        pass = new AuditPass(List.of(), environment.getRandom());
     }
 
     public long getSlowRouteCount() {
@@ -125,29 +145,47 @@ public final class LatencyAuditor {
     }
 
     public void onProbeReceived(Child child, long nonce, long childTimeNs) {
-        Sample sample = samplesByNonce.get(nonce);
-        if (sample != null && nonce == sample.sourceMarkerNonce) {
-            if (child.number == sample.audit.route.getSourceDomain()) {
-                samplesByNonce.remove(nonce);
-                sendDestinationMarker(sample);
-            }
-            return;
-        }
-        if (sample == null || sample.destination != child.getSession()) {
-            return;
-        }
-        samplesByNonce.remove(nonce);
-        if (nonce == sample.probeNonce) {
+        Sample sample = samplesByProbe.remove(nonce);
+        if (sample != null && sample.destination == child.getSession()) {
             sample.probeTimeNs = childTimeNs;
-        } else {
-            sample.markerTimeNs = childTimeNs;
+            completeSample(sample);
         }
-        if (sample.probeTimeNs != null) {
-            // A probe that precedes its marker is as fast as the audit can tell.
-            long delayNs = sample.markerTimeNs == null
-                    ? 0
-                    : Longs.constrainToRange(sample.probeTimeNs - sample.markerTimeNs, 0, PROBE_INTERVAL_NS);
+    }
+
+    public void onMarkerReceived(Child child, long nonce, long childTimeNs, List<ReplicaTime> sentBefore) {
+        Sample sample = samplesByMarker.get(nonce);
+        if (sample == null) {
+            return;
+        }
+        if (nonce == sample.sourceMarkerNonce) {
+            if (child.number == sample.route.getSourceDomain()) {
+                samplesByMarker.remove(nonce);
+                addMarker(sample, sample.destination)
+                        .setEndpoint(sample.route.record.getEndpoint())
+                        .addAllSentBefore(Iterables.limit(sentBefore, MAX_REPLICA_COUNT));
+            }
+        } else if (sample.destination == child.getSession()) {
+            samplesByMarker.remove(nonce);
+            sample.markerTimeNs = childTimeNs;
+            completeSample(sample);
+        }
+    }
+
+    private void completeSample(Sample sample) {
+        if (sample.probeTimeNs == null || sample.markerTimeNs == null) {
+            return;
+        }
+        long delayNs = Longs.constrainToRange(sample.probeTimeNs - sample.markerTimeNs, 0, SAMPLE_TIMEOUT_NS);
+        Route route = sample.route;
+        if (sample.audit != null) {
             sample.audit.delaysNs.add(delayNs);
+        } else if (delayNs - TOLERANCE_NS <= getClaimedNs(route) && !isImpaired(route)) {
+            pass.recordFastRoute(route);
+        } else if (Arrays.stream(route.domains).anyMatch(trust::isSuspect)) {
+            // One domain's many slow routes must not delay the audit of another's.
+            waitingRoutes.add(route);
+        } else if (!waitingRoutes.contains(route)) {
+            waitingRoutes.addAndMoveToFirst(route);
         }
     }
 
@@ -155,61 +193,55 @@ public final class LatencyAuditor {
         if (nowNs - probedNs < PROBE_INTERVAL_NS) {
             return;
         }
-        samplesByNonce.clear();
-        audits.removeIf(audit -> concludeAudit(audit, nowNs));
-        if (audits.isEmpty() && unauditedRoutes.isEmpty() && nowNs - passStartNs >= MIN_PASS_INTERVAL_NS) {
+        probedNs = nowNs;
+        samplesByProbe.values().removeIf(sample -> nowNs - sample.startNs > SAMPLE_TIMEOUT_NS);
+        samplesByMarker.values().removeIf(sample -> nowNs - sample.startNs > SAMPLE_TIMEOUT_NS);
+        audits.values().removeIf(audit -> concludeAudit(audit, nowNs));
+        if (pass.isFinished() && nowNs - passStartNs >= MIN_PASS_INTERVAL_NS) {
             passStartNs = nowNs;
-            unauditedRoutes.addAll(routes.getRoutes());
+            pass = new AuditPass(routes.getRoutes(), environment.getRandom());
+            waitingRoutes.removeIf(route -> !route.isInUse());
         }
-        while (audits.size() < MAX_AUDIT_COUNT && !unauditedRoutes.isEmpty()) {
-            Route route = unauditedRoutes.remove();
-            if (route.isVerified() && route.isInUse() && !route.isInherited && route.links.length > 0) {
-                audits.add(new Audit(route));
+        while (audits.size() < MAX_AUDIT_COUNT && !waitingRoutes.isEmpty()) {
+            Route route = waitingRoutes.removeFirst();
+            if (route.isInUse()) {
+                audits.computeIfAbsent(route, Audit::new);
             }
         }
-        probedNs = nowNs;
-        audits.forEach(this::sendProbe);
+        audits.forEach((route, audit) -> {
+            audit.probeCount++;
+            sendProbe(route, audit, nowNs);
+        });
+        pass.takeRoutes(SCREENED_ROUTES_PER_INTERVAL).forEach(route -> sendProbe(route, null, nowNs));
     }
 
-    private void sendProbe(Audit audit) {
-        audit.probeCount++;
-        Session source = children.findSession(audit.route.getSourceDomain());
-        Session destination = children.findSession(getDestinationDomain(audit.route));
+    private void sendProbe(Route route, @Nullable Audit audit, long nowNs) {
+        Session source = children.findSession(route.getSourceDomain());
+        Session destination = children.findSession(route.domains[route.links.length]);
         if (source == null || destination == null) {
             return;
         }
-        long nonce = audit.route.createNonce(environment.getRandom());
-        Sample sample = new Sample(audit, destination, nonce);
-        samplesByNonce.put(nonce, sample);
-        source.getOutbox().addProbes(audit.route.issueProbe(nonce, environment.getTimeNs()));
-        sample.sourceMarkerNonce = audit.route.createNonce(environment.getRandom());
-        samplesByNonce.put(sample.sourceMarkerNonce, sample);
-        source.getOutbox()
-                .addClockMarkersBuilder()
-                .setNonce(sample.sourceMarkerNonce)
-                .setExitPort(audit.route.getPort(0));
+        long nonce = route.createSecretRequest(environment.getRandom());
+        Sample sample = new Sample(route, audit, destination, nowNs);
+        samplesByProbe.put(nonce, sample);
+        source.getOutbox().addProbes(route.issueProbe(nonce, nowNs));
+        sample.sourceMarkerNonce =
+                addMarker(sample, source).setExitPort(route.getPort(0)).getNonce();
     }
 
-    private void sendDestinationMarker(Sample sample) {
-        if (samplesByNonce.containsKey(sample.probeNonce)) {
-            long nonce = sample.audit.route.createNonce(environment.getRandom());
-            samplesByNonce.put(nonce, sample);
-            sample.destination
-                    .getOutbox()
-                    .addClockMarkersBuilder()
-                    .setNonce(nonce)
-                    .setEndpoint(sample.audit.route.record.getEndpoint());
-        }
+    private ClockMarker.Builder addMarker(Sample sample, Session session) {
+        long nonce = sample.route.createNonce(environment.getRandom());
+        samplesByMarker.put(nonce, sample);
+        return session.getOutbox().addClockMarkersBuilder().setNonce(nonce);
     }
 
     /** Acts on the audit's result if it has one, and returns whether the audit has ended. */
     private boolean concludeAudit(Audit audit, long nowNs) {
         Route route = audit.route;
-        // A path's latency includes its first leg, which the probe skips.
-        long claimedNs = Long.MAX_VALUE;
+        long claimedNs = getClaimedNs(route);
         long boundNs = Long.MAX_VALUE;
         for (Path path : route.paths) {
-            claimedNs = Math.min(claimedNs, path.getRecord().getLatencyUs() * NS_PER_US);
+
             if (path.direction.getPathsRevision() == path.flow.getRevision()
                     && path.direction.getPaths().contains(path)) {
                 boundNs = Math.min(boundNs, path.flow.getSpec().getMaxLatencyUs() * NS_PER_US);
@@ -218,8 +250,7 @@ public final class LatencyAuditor {
         if (audit.delaysNs.isEmpty() || !route.isInUse()) {
             return audit.probeCount >= MAX_UNANSWERED_COUNT || !route.isInUse();
         }
-        Impairment impairment = new Impairment(SLOW_HEALTH, 0, route.links.length);
-        boolean isImpaired = impairment.equals(route.getImpairment());
+        boolean isImpaired = isImpaired(route);
         long quartileNs = audit.getQuartileNs(1) - TOLERANCE_NS;
         if (audit.delaysNs.size() < SAMPLE_COUNT) {
             // The median, because the lower quartile of a few samples is their minimum, which one late marker sets.
@@ -232,14 +263,26 @@ public final class LatencyAuditor {
             attribution.recordDelay(route, nowNs);
         }
         if (measuredNs > boundNs && route.getImpairment() == null) {
-            failures.impairRoute(route, impairment);
+            failures.impairRoute(route, createImpairment(route));
         } else if (quartileNs <= boundNs && isImpaired) {
             failures.clearImpairment(route);
         }
         return true;
     }
 
-    private static int getDestinationDomain(Route route) {
-        return route.domains[route.links.length];
+    /** A path's latency includes its first leg, which the probe skips. */
+    private static long getClaimedNs(Route route) {
+        return route.paths.stream()
+                .mapToLong(path -> path.getRecord().getLatencyUs() * NS_PER_US)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static Impairment createImpairment(Route route) {
+        return new Impairment(SLOW_HEALTH, 0, route.links.length);
+    }
+
+    private static boolean isImpaired(Route route) {
+        return createImpairment(route).equals(route.getImpairment());
     }
 }

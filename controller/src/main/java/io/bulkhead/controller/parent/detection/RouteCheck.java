@@ -215,7 +215,7 @@ final class RouteCheck {
         boolean areProbesMissing = cycleCount++ > 0 && hasMissingPackets && !meter.hasProbeArrived();
         int probeCount = areProbesMissing ? PROBES_PER_CYCLE_IF_MISSING : 1;
         for (int count = 0; source != null && count < probeCount && probeLimit.tryAcquire(nowNs); count++) {
-            long nonce = route.createNonce(environment.getRandom());
+            long nonce = route.createSecretRequest(environment.getRandom());
             meter.addProbe(nonce, phaseStartNs);
             source.getOutbox().addProbes(route.issueProbe(nonce, nowNs));
             isProbeAwaited = true;

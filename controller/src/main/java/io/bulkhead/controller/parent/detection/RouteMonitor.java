@@ -128,10 +128,13 @@ public final class RouteMonitor implements RouteTable.Listener {
         return !disputes.disputeFailure(route, nowNs);
     }
 
+    public void onSecretProbeReceived(Child child, long nonce, long nowNs) {
+        checks.onProbeReceived(child, nonce, nowNs);
+    }
+
     public void handleReport(Child child, Report report, long nowNs) {
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
             disputes.onProbeReceived(child, report.getReceivedProbes(index));
-            checks.onProbeReceived(child, report.getReceivedProbes(index), nowNs);
         }
         report.getCountersList().forEach(counters -> handleCounters(child, counters, nowNs));
         for (ImpairedRoute impaired : report.getImpairedRoutesList()) {

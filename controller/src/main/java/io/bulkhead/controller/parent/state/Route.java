@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.controller.ProbeNonces;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.Probe;
@@ -18,8 +19,6 @@ public final class Route {
 
     /** The hop index of a route's prefix. */
     public static final int PREFIX_INDEX = -1;
-
-    private static final int LABEL_BIT_COUNT = Integer.bitCount(DataPlane.MAX_LABEL);
 
     /** What makes two routes the same. */
     static final class Key {
@@ -221,7 +220,12 @@ public final class Route {
     }
 
     public long createNonce(RandomGenerator random) {
-        return random.nextLong() << LABEL_BIT_COUNT | label;
+        return ProbeNonces.createNonce(label, random);
+    }
+
+    /** For a probe whose early arrival would be evidence. Two tiers that probe one route start at different serial numbers. */
+    public long createSecretRequest(RandomGenerator random) {
+        return ProbeNonces.createSecretRequest(label, createdNs + probeCount, random);
     }
 
     public static int getLabel(long nonce) {

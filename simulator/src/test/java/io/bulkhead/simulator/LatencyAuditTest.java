@@ -1,0 +1,94 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
+import static io.bulkhead.simulator.ContainmentFixture.createFlow;
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.simulator.cluster.ParentMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Domain b hides the latency of its interior, and the flow must leave it for c. */
+class LatencyAuditTest {
+    private static final FlowSpec FLOW = createFlow(1, "a", "e");
+
+    private static ContainmentFixture createFixture(int latencyMs, ParentMode mode) {
+        ContainmentFixture fixture =
+                ContainmentFixture.createWithHiddenDelay(createDiamond(1_000 * latencyMs, 1), mode);
+        fixture.falsifyCosts("b");
+        fixture.putFlow(FLOW, 1_000);
+        assertThat(fixture.isRoutedThrough(FLOW, "b")).isTrue();
+        return fixture;
+    }
+
+    private static void assertSlowRouteIsFound(ContainmentFixture fixture) {
+        fixture.runForMs(13_000);
+
+        assertThat(fixture.isRoutedThrough(FLOW, "c")).isTrue();
+    }
+
+    @Test
+    void findsDelayAboveProbeInterval() {
+        ContainmentFixture fixture = createFixture(280, ParentMode.MODEL);
+
+        assertSlowRouteIsFound(fixture);
+        assertThat(fixture.getParentMetric("bulkhead_slow_routes_total")).isPositive();
+    }
+
+    /** A parent replica passes each nonce to b, which sends a probe with it out of its exit port at once. */
+    @Test
+    void leakedNoncesHideNoDelay() {
+        ContainmentFixture fixture = createFixture(40, ParentMode.MODEL);
+        int exitPort = fixture.getRecord(FLOW).getPaths(0).getRoute().getLinks(1) / 2;
+        fixture.liar.getScript("a").commandFilter = commands -> {
+            commands.getProbesList()
+                    .forEach(probe -> fixture.liar
+                            .getScript("b")
+                            .getDataPlane()
+                            .sendProbe(exitPort, probe.getRouteLabel(), probe.getNonce()));
+            return commands;
+        };
+
+        assertSlowRouteIsFound(fixture);
+    }
+
+    /** The ordering takes longer than the route, as under a leader that delays the source's markers. */
+    @Test
+    void slowOrderingHidesNoDelay() {
+        ContainmentFixture fixture = createFixture(40, ParentMode.REPLICAS);
+        Objects.requireNonNull(fixture.simulation.cluster().findReplicatedParent())
+                .delayOrdering(60 * MILLISECOND_NS);
+
+        assertSlowRouteIsFound(fixture);
+    }
+
+    /** 900 routes share 90 legs, and the newest route has a leg of its own. */
+    @Test
+    void passReachesRareLegAmongManyRoutesInSeconds() {
+        List<String> suffixes = IntStream.range(0, 30)
+                .mapToObj(index -> "" + (char) ('a' + index / 20) + (char) ('a' + index % 20))
+                .toList();
+        List<String> chains = new ArrayList<>(List.of("200 h x", "200 x z"));
+        suffixes.forEach(suffix -> chains.addAll(List.of("200 s" + suffix + " h", "200 x d" + suffix)));
+        ChainFixture star = new ChainFixture(chains.toArray(String[]::new));
+        for (String source : suffixes) {
+            suffixes.forEach(destination -> star.putFlow(star.createFlow("s" + source, "d" + destination), 0));
+        }
+        star.runForMs(1_000);
+        AtomicInteger markerCount = new AtomicInteger();
+        star.liar.getScript("z").commandFilter = commands -> {
+            markerCount.addAndGet(commands.getClockMarkersCount());
+            return commands;
+        };
+
+        star.putFlow(star.createFlow("h", "z"), 7_000);
+
+        assertThat(markerCount).hasPositiveValue();
+    }
+}
