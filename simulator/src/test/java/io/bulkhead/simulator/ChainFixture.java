@@ -55,6 +55,15 @@ final class ChainFixture {
     }
 
     ChainFixture(Conditions conditions, Map<String, String> regionIds, String... chains) {
+        this(conditions, regionIds, Map.of(), chains);
+    }
+
+    /** {@code extraEndpointCounts} gives domains more endpoints on their second switch, with indexes from 2. */
+    ChainFixture(
+            Conditions conditions,
+            Map<String, String> regionIds,
+            Map<String, Integer> extraEndpointCounts,
+            String... chains) {
         scheduler.setConditions(conditions);
         NetworkBuilder builder = new NetworkBuilder();
         for (String chain : chains) {
@@ -71,6 +80,11 @@ final class ChainFixture {
         }
         builder.addEndpoint(
                 TWIN_ENDPOINT, switchesByDomain.values().iterator().next().get(0));
+        switchesByDomain.forEach((id, switches) -> {
+            for (int index = 0; index < extraEndpointCounts.getOrDefault(id, 0); index++) {
+                builder.addEndpoint(NetworkBuilder.getEndpointId(id, 2 + index), switches.get(1));
+            }
+        });
         fabric = new Fabric(scheduler, builder.build());
         cluster = new Cluster(scheduler, fabric, regionIds, liar, ParentMode.MODEL);
         runForMs(4_000);

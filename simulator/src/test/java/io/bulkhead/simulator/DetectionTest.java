@@ -169,8 +169,8 @@ class DetectionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"cut without controllers, 2000", "total loss, 2000", "steady loss, 3000"})
-    void stormOfOwnFlowsDoesNotDelayDetection(String fault, long maxDurationMs) {
+    @ValueSource(strings = {"cut without controllers", "total loss", "steady loss"})
+    void stormOfOwnFlowsDoesNotDelayDetection(String fault) {
         ChainFixture fixture = new ChainFixture("200 a b e", "600 a c e", "200 s x");
         FlowSpec flow = fixture.startFlow("a", "e");
         startStorm(fixture);
@@ -187,7 +187,7 @@ class DetectionTest {
         }
 
         assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c")))
-                .isLessThan(maxDurationMs);
+                .isLessThan(2_000);
     }
 
     /** The liar sends 100,000 probes a second, within its reservation, on a route that shares the link from c to e. */

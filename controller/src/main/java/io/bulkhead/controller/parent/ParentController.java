@@ -296,6 +296,7 @@ public final class ParentController implements Controller {
                 "bulkhead_leg_requests_total", (double) context.rounds().getRequestCount());
         collector.accept("bulkhead_lossy_routes_total", (double) monitor.getLossyRouteCount());
         collector.accept("bulkhead_route_checks_total", (double) monitor.getCheckCount());
+        collector.accept("bulkhead_route_checks_active", monitor.getActiveCheckCount());
         collector.accept("bulkhead_slow_routes_total", (double) auditor.getSlowRouteCount());
         collector.accept("bulkhead_ignored_claims_total", (double) reports.getIgnoredClaimCount());
     }

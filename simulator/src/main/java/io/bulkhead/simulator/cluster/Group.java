@@ -173,6 +173,13 @@ public final class Group {
         scheduler.schedule(durationNs, () -> activeFaultCount--);
     }
 
+    /** Delays each message to and from the present leader. That is no fault, so it excuses nothing. */
+    public void setMessageDelay(long delayNs) {
+        if (leader != null) {
+            leader.host.setMessageDelay(delayNs);
+        }
+    }
+
     public boolean hasReachableLeader() {
         return leader != null && leader.host.isReachable() && !leader.equals(partitionedLeader);
     }

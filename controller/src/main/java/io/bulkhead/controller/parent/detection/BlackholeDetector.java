@@ -11,10 +11,10 @@ import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -22,8 +22,6 @@ import java.util.function.ObjIntConsumer;
  * its own would take seconds at the rates of telemetry, and would give out capacity in that order instead of by priority.
  */
 final class BlackholeDetector implements RouteChecks.Listener {
-    /** The routes of each domain that are read between two sweeps. */
-    private static final int SENTINEL_COUNT = 2;
 
     /** Bounds the checks that one lossy route can cause. */
     private static final long MIN_SURVEY_INTERVAL_NS = 1_000 * Timing.MS;
@@ -31,15 +29,13 @@ final class BlackholeDetector implements RouteChecks.Listener {
     /** With cached counters, the findings of one survey come this far apart. */
     private static final long MAX_SURVEY_NS = 12_000 * Timing.MS;
 
-    /** Updates that were under way at an exclusion may still add routes. */
-    private static final long SHUTDOWN_INTERVAL_NS = 200 * Timing.MS;
-
     private final BoundaryTopology topology;
     private final Children children;
     private final RouteTable routes;
     private final TrustRegistry trust;
     private final FailureHandler failures;
     private final RouteChecks checks;
+    private final CounterRounds rounds;
     private final Int2ObjectMap<TransitSurvey> surveysByDomain = new Int2ObjectLinkedOpenHashMap<>();
 
     /** By domain that is only reported as silent: the others that could have caused all its losses. */
@@ -47,7 +43,10 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     private final BitSet domainsMissingPackets = new BitSet();
     private final BitSet provenBlackholes = new BitSet();
-    private long nextShutdownNs;
+
+    /** The routes that may cross a proven blackhole. Updates that were under way at its exclusion still add some. */
+    private List<Route> unscreenedRoutes = new ArrayList<>();
+
     private Int2ObjectMap<List<CounterAnalysis.Witness>> witnessesByDomain = new Int2ObjectOpenHashMap<>();
     private long shutRouteCount;
 
@@ -57,13 +56,15 @@ final class BlackholeDetector implements RouteChecks.Listener {
             RouteTable routes,
             TrustRegistry trust,
             FailureHandler failures,
-            RouteChecks checks) {
+            RouteChecks checks,
+            CounterRounds rounds) {
         this.topology = topology;
         this.children = children;
         this.routes = routes;
         this.trust = trust;
         this.failures = failures;
         this.checks = checks;
+        this.rounds = rounds;
     }
 
     long getShutRouteCount() {
@@ -74,14 +75,21 @@ final class BlackholeDetector implements RouteChecks.Listener {
         witnessesByDomain = witnesses;
     }
 
-    void forEachSentinel(Consumer<Route> consumer) {
-        witnessesByDomain
-                .values()
-                .forEach(witnesses -> witnesses.stream()
-                        .map(CounterAnalysis.Witness::route)
-                        .filter(Route::isInUse)
-                        .limit(SENTINEL_COUNT)
-                        .forEach(consumer));
+    Collection<List<CounterAnalysis.Witness>> getWitnessLists() {
+        return witnessesByDomain.values();
+    }
+
+    void onRouteAdded(Route route) {
+        if (!provenBlackholes.isEmpty()) {
+            unscreenedRoutes.add(route);
+        }
+    }
+
+    /** A survey starts at the first sign, since waiting for that route's own check would double the round trips. */
+    void onSign(Route route, CounterScreen.Sign sign, int fromIndex, int toIndex) {
+        if (sign == CounterScreen.Sign.SUDDEN_SILENCE && route.isInUse()) {
+            onPacketsMissing(route, fromIndex, toIndex);
+        }
     }
 
     @Override
@@ -133,6 +141,9 @@ final class BlackholeDetector implements RouteChecks.Listener {
                             >= (survey.deliveries.isEmpty() ? MAX_SURVEY_NS : MIN_SURVEY_INTERVAL_NS)) {
                 surveysByDomain.remove(domain);
             }
+            if (survey != null && survey.needsPings(nowNs) && !child.isRegion) {
+                rounds.requestPing(domain, nowNs);
+            }
             boolean awaitsDelivery = trust.isSilent(domain) && witnessesByDomain.containsKey(domain);
             if (domainsMissingPackets.get(domain) || awaitsDelivery) {
                 checkWitnesses(domain, nowNs);
@@ -142,21 +153,22 @@ final class BlackholeDetector implements RouteChecks.Listener {
         alternativeCulprits
                 .int2ObjectEntrySet()
                 .removeIf(entry -> withdrawIfExplained(entry.getIntKey(), entry.getValue()));
-        if (!provenBlackholes.isEmpty() && nowNs >= nextShutdownNs) {
-            nextShutdownNs = nowNs + SHUTDOWN_INTERVAL_NS;
-            Arrays.stream(provenBlackholes.stream().toArray()).forEach(domain -> shutTransitRoutes(domain, nowNs));
-        }
+        shutTransitRoutes(nowNs);
     }
 
-    private void shutTransitRoutes(int domain, long nowNs) {
-        if (!trust.isBlackhole(domain)) {
-            provenBlackholes.clear(domain);
-            return;
+    private void shutTransitRoutes(long nowNs) {
+        List<Route> candidates = unscreenedRoutes;
+        unscreenedRoutes = new ArrayList<>();
+        for (int domain : provenBlackholes.stream().toArray()) {
+            if (trust.isBlackhole(domain)) {
+                forEachTransitRoute(candidates, domain, (route, index) -> {
+                    shutRouteCount++;
+                    failures.failRoute(route, nowNs);
+                });
+            } else {
+                provenBlackholes.clear(domain);
+            }
         }
-        forEachTransitRoute(domain, (route, index) -> {
-            shutRouteCount++;
-            failures.failRoute(route, nowNs);
-        });
     }
 
     private void checkWitnesses(int domain, long nowNs) {
@@ -170,7 +182,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
                 survey.losses.values().removeIf(loss -> nowNs - loss.endNs() > LossAttribution.WINDOW_NS);
             }
             surveysByDomain.put(domain, survey);
-            witnesses.forEach(witness -> checks.checkRoute(witness.route(), true, nowNs));
+            witnesses.forEach(witness -> checks.checkWitness(witness.route(), nowNs));
         }
     }
 
@@ -198,12 +210,12 @@ final class BlackholeDetector implements RouteChecks.Listener {
             trust.exclude(domain, survey.passesProbes, nowNs);
             surveysByDomain.remove(domain);
             provenBlackholes.set(domain);
-            nextShutdownNs = nowNs;
+            unscreenedRoutes = new ArrayList<>(routes.getRoutes());
         } else if (survey.losses.size() > survey.evacuatedLossCount + survey.evacuatedLossCount / 2) {
             survey.evacuatedLossCount = survey.losses.size();
-            forEachTransitRoute(domain, (route, index) -> {
+            forEachTransitRoute(List.copyOf(routes.getRoutes()), domain, (route, index) -> {
                 if (hypotheses.implicatesRoute(route.domains)
-                        && !checks.isMeasuring(route)
+                        && !checks.hasActiveCheck(route)
                         && !survey.deliveries.containsValue(route.record.getLegIds(index - 1))) {
                     checks.impairRoute(route, index, index);
                 }
@@ -243,9 +255,9 @@ final class BlackholeDetector implements RouteChecks.Listener {
         return trust.isSuspect(domain) || !trust.isSilent(domain);
     }
 
-    /** Passes each route that crosses {@code domain}, with the domain's index in it. */
-    private void forEachTransitRoute(int domain, ObjIntConsumer<Route> consumer) {
-        for (Route route : List.copyOf(routes.getRoutes())) {
+    /** Passes each of {@code candidates} that crosses {@code domain}, with the domain's index in it. */
+    private static void forEachTransitRoute(List<Route> candidates, int domain, ObjIntConsumer<Route> consumer) {
+        for (Route route : candidates) {
             for (int index = 1; index < route.links.length; index++) {
                 if (route.domains[index] == domain && route.isInUse()) {
                     consumer.accept(route, index);

@@ -26,7 +26,7 @@ final class CounterAnalysis {
     private static final double MIN_WITNESS_PACKETS_PER_SECOND = 0.7;
 
     /** One batch of input, which the controller's thread fills, and its findings. */
-    static final class Batch {
+    static final class Batch implements CounterScreen.Listener {
         /** In their order, since a label can be used again. */
         final List<RouteChange> routeChanges = new ArrayList<>();
 
@@ -38,8 +38,8 @@ final class CounterAnalysis {
 
         final BitSet unreachableDomains = new BitSet();
 
-        final List<Route> driftingRoutes = new ArrayList<>();
-        final List<Route> silentRoutes = new ArrayList<>();
+        /** The busiest routes first, since their checks end soonest. */
+        final List<Anomaly> anomalies = new ArrayList<>();
 
         /** For each route whose last domain has counted no packet until this batch. */
         final List<Progress> progress = new ArrayList<>();
@@ -49,7 +49,14 @@ final class CounterAnalysis {
 
         /** At the end of a sweep: by transit domain, the busiest first. */
         final Int2ObjectMap<List<Witness>> witnesses = new Int2ObjectLinkedOpenHashMap<>();
+
+        @Override
+        public void onSign(CounterScreen screen, CounterScreen.Sign sign, int fromIndex, int toIndex) {
+            anomalies.add(new Anomaly(screen.route, screen.getPacketsPerSecond(), sign, fromIndex, toIndex));
+        }
     }
+
+    record Anomaly(Route route, float packetsPerSecond, CounterScreen.Sign sign, int fromIndex, int toIndex) {}
 
     record RouteChange(Route route, boolean isAdded) {}
 
@@ -84,29 +91,41 @@ final class CounterAnalysis {
                 screensByLabel.remove(route.label);
             }
         }
-        for (ChildCounters child : batch.counters) {
-            Observers.forEachCounter(
-                    topology,
-                    child.domain(),
-                    child.counters(),
-                    (label, exit, packetCount) -> addCount(batch, child, label, exit, packetCount));
-        }
+        batch.counters.forEach(child -> addCounts(batch, child));
+        batch.anomalies.sort(
+                Comparator.comparingDouble(Anomaly::packetsPerSecond).reversed());
         if (batch.sweepIntervalNs > 0) {
             endSweep(batch);
         }
     }
 
-    private void addCount(Batch batch, ChildCounters child, int label, int exit, long packetCount) {
-        CounterScreen screen = screensByLabel.get(label);
-        int observerIndex = screen == null ? -1 : Observers.findIndex(screen.route.links, exit);
-        if (screen == null || observerIndex < 0) {
-            return;
+    /** Each lookup misses the cache. In separate short loops, the processor overlaps those misses. */
+    private void addCounts(Batch batch, ChildCounters child) {
+        int maxCount = child.counters().getRouteLabelsCount();
+        List<CounterScreen> screens = new ArrayList<>(maxCount);
+        int[] exits = new int[maxCount];
+        long[] packetCounts = new long[maxCount];
+        Observers.forEachCounter(topology, child.domain(), child.counters(), (label, exit, packetCount) -> {
+            CounterScreen screen = screensByLabel.get(label);
+            if (screen != null) {
+                exits[screens.size()] = exit;
+                packetCounts[screens.size()] = packetCount;
+                screens.add(screen);
+            }
+        });
+        int[] observerIndexes = new int[screens.size()];
+        for (int index = 0; index < observerIndexes.length; index++) {
+            observerIndexes[index] = screens.get(index).findObserverIndex(exits[index]);
         }
-        switch (screen.addCount(observerIndex, packetCount, child.counters(), child.ageNs())) {
-            case DRIFT -> batch.driftingRoutes.add(screen.route);
-            case SILENCE -> batch.silentRoutes.add(screen.route);
-            case NONE -> {}
+        for (int index = 0; index < observerIndexes.length; index++) {
+            if (observerIndexes[index] >= 0) {
+                screens.get(index).addCount(observerIndexes[index], packetCounts[index], child, batch);
+                addProgress(batch, child, screens.get(index), observerIndexes[index]);
+            }
         }
+    }
+
+    private static void addProgress(Batch batch, ChildCounters child, CounterScreen screen, int observerIndex) {
         if (!screen.isReached) {
             screen.isReached = screen.hasLastObserverCounted();
             batch.progress.add(new Progress(

@@ -15,7 +15,14 @@ final class CounterScreen {
         /** A difference has reached a new maximum. */
         DRIFT,
         /** In addition, the downstream counter has all but stopped. */
-        SILENCE
+        SILENCE,
+        /** In addition, it has missed several packets since the previous round. */
+        SUDDEN_SILENCE
+    }
+
+    /** Receives each sign other than {@link Sign#NONE}, with the pair of observers that shows it. */
+    interface Listener {
+        void onSign(CounterScreen screen, Sign sign, int fromIndex, int toIndex);
     }
 
     // The cells of an observer.
@@ -27,7 +34,10 @@ final class CounterScreen {
     /** The first round with a count above 0; or while there is none, the latest as-of round. */
     private static final int FIRST_PACKET_ROUND = 4;
 
-    private static final int OBSERVER_SIZE = 5;
+    /** The directed link that names the observer, or -1 if two observers share it. */
+    private static final int EXIT = 5;
+
+    private static final int OBSERVER_SIZE = 6;
 
     // The cells of a pair.
     private static final int SAMPLE_COUNT = 0;
@@ -40,6 +50,9 @@ final class CounterScreen {
 
     private static final double SECOND_NS = 1_000 * Timing.MS;
     private static final long RATE_WINDOW_NS = 1_500 * Timing.MS;
+
+    /** A route this busy is checked at its first new maximum, since only losses after a check can be proven. */
+    private static final float BUSY_PACKETS_PER_SECOND = 30;
 
     final Route route;
 
@@ -54,11 +67,24 @@ final class CounterScreen {
     private final int observerCount;
     private long unratedPacketCount;
     private float packetsPerSecond;
+    private boolean hasShownSign;
 
     CounterScreen(Route route) {
         this.route = route;
         observerCount = route.domains.length;
         cells = new long[getPair(0, observerCount)];
+        for (int index = 0; index < observerCount; index++) {
+            cells[index * OBSERVER_SIZE + EXIT] = Observers.findExit(route.links, index);
+        }
+    }
+
+    /** As {@link Observers#findIndex}, without the cache misses of reading the route. */
+    int findObserverIndex(int exit) {
+        int observerIndex = -1;
+        for (int index = 0; index < observerCount; index++) {
+            observerIndex = cells[index * OBSERVER_SIZE + EXIT] == exit ? index : observerIndex;
+        }
+        return observerIndex;
     }
 
     float getPacketsPerSecond() {
@@ -92,13 +118,15 @@ final class CounterScreen {
         return -1;
     }
 
-    /** Compares a count with the others of its round. It may be up to {@code ageNs} older than that round. */
-    Sign addCount(int observerIndex, long packetCount, RouteCounters counters, long ageNs) {
+    /** Compares one of {@code child}'s counts with the others of its round. */
+    void addCount(int observerIndex, long packetCount, CounterAnalysis.ChildCounters child, Listener listener) {
+        RouteCounters counters = child.counters();
+        long ageNs = child.ageNs();
         int observer = observerIndex * OBSERVER_SIZE;
         long round = counters.getRound();
         boolean isFirst = cells[observer + ROUND] == 0;
         if (!isFirst && round - cells[observer + ROUND] <= 0) {
-            return Sign.NONE;
+            return;
         }
         long increment = packetCount - cells[observer + COUNT];
         if (cells[observer + COUNT] == 0) {
@@ -111,7 +139,6 @@ final class CounterScreen {
         cells[observer + INCREMENT] = increment;
         cells[observer + ROUND] = round;
         cells[observer + TOLERANCE] = ageNs == 0 ? 0 : 2L + (int) (1.25 * packetsPerSecond * ageNs / SECOND_NS);
-        Sign sign = Sign.NONE;
         for (int index = 0; index < observerCount; index++) {
             int fromIndex = Math.min(index, observerIndex);
             int toIndex = Math.max(index, observerIndex);
@@ -119,12 +146,14 @@ final class CounterScreen {
                 cells[getPair(fromIndex, toIndex) + SAMPLE_COUNT] = -1;
             }
             if (index != observerIndex && cells[index * OBSERVER_SIZE + ROUND] == round) {
-                Sign pairSign =
+                Sign sign =
                         compareCounts(getPair(fromIndex, toIndex), fromIndex * OBSERVER_SIZE, toIndex * OBSERVER_SIZE);
-                sign = pairSign.compareTo(sign) > 0 ? pairSign : sign;
+                if (sign != Sign.NONE) {
+                    hasShownSign = true;
+                    listener.onSign(this, sign, fromIndex, toIndex);
+                }
             }
         }
-        return sign;
     }
 
     private Sign compareCounts(int pair, int upstream, int downstream) {
@@ -141,7 +170,9 @@ final class CounterScreen {
         boolean isJump = sampleCount > 0 && cells[downstream + TOLERANCE] == 0 && excess >= 3 && 2 * excess > sentCount;
         boolean isDrift = sampleCount > 2
                 && excess > 0
-                && (cells[pair + HAS_DRIFTED] != 0 || lastDifference > cells[pair + MAX_DIFFERENCE]);
+                && (cells[pair + HAS_DRIFTED] != 0
+                        || lastDifference > cells[pair + MAX_DIFFERENCE]
+                        || (!hasShownSign && packetsPerSecond >= BUSY_PACKETS_PER_SECOND));
         if (isJump || sampleCount <= 1) {
             cells[pair + MAX_DIFFERENCE] = maxDifference;
         } else if (sampleCount == 2) {
@@ -157,7 +188,10 @@ final class CounterScreen {
         if (!isJump && !isDrift) {
             return Sign.NONE;
         }
-        return 2 * cells[downstream + INCREMENT] <= sentCount ? Sign.SILENCE : Sign.DRIFT;
+        if (2 * cells[downstream + INCREMENT] > sentCount) {
+            return Sign.DRIFT;
+        }
+        return isJump ? Sign.SUDDEN_SILENCE : Sign.SILENCE;
     }
 
     private int getPair(int fromIndex, int toIndex) {

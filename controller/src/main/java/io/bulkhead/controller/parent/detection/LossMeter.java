@@ -1,8 +1,10 @@
 package io.bulkhead.controller.parent.detection;
 
+import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.state.Timing;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +41,9 @@ final class LossMeter {
      * A counter's value at some instant from {@code asOfNs} to {@code receivedNs}.
      *
      * @param probeCount the probes of all kinds that had been issued for the route at {@code receivedNs}
+     * @param inFlightProbeCount those of them that the count may lack: see {@link #countProbesInFlight}
      */
-    record Reading(long packetCount, long asOfNs, long receivedNs, long probeCount) {}
+    record Reading(long packetCount, long asOfNs, long receivedNs, long probeCount, int inFlightProbeCount) {}
 
     /** Decides when packets between two observers have timed out. */
     interface Timeouts {
@@ -59,7 +62,7 @@ final class LossMeter {
         /** The least upper bound of the offset, and the upstream reading that gave it. */
         long bound = NO_BOUND;
 
-        Reading boundReading = new Reading(0, 0, 0, 0);
+        Reading boundReading = new Reading(0, 0, 0, 0, 0);
 
         /** The same since the first loss. One burst of losses does not exceed both bounds. */
         long secondBound = NO_BOUND;
@@ -124,6 +127,17 @@ final class LossMeter {
     /** When each probe that has not arrived was sent, by nonce. */
     private final Long2LongMap probeTimesNs = new Long2LongOpenHashMap(2);
 
+    /** A probe that has not arrived counts as in flight for this long, which is twice the latest round trip. */
+    private long probeFlightNs;
+
+    /** The probes that the previous measurement left in flight, and until when. */
+    private int leftoverProbeCount;
+
+    private long leftoverEndNs = Long.MIN_VALUE;
+
+    /** {@link #hasCountedData} ignores older readings. */
+    private long dataStartNs = Long.MIN_VALUE;
+
     LossMeter(int observerCount) {
         lastCounts = new long[observerCount];
         for (int toIndex = 0; toIndex < observerCount; toIndex++) {
@@ -135,7 +149,9 @@ final class LossMeter {
     }
 
     /** Discards the readings and probes. The bounds stay, so that a slow loss adds up over several measurements. */
-    void endMeasurement() {
+    void endMeasurement(long nowNs) {
+        leftoverProbeCount = countProbesInFlight(nowNs);
+        leftoverEndNs = nowNs + probeFlightNs;
         readings.replaceAll(unused -> new ArrayList<>());
         pairs.forEach(Pair::endMeasurement);
         probeArrivals.clear();
@@ -164,8 +180,31 @@ final class LossMeter {
 
     /** Returns false for an unknown nonce. */
     boolean addProbeArrival(long nonce, long receivedNs) {
-        return probeTimesNs.containsKey(nonce)
-                && probeArrivals.add(new ProbeArrival(probeTimesNs.remove(nonce), receivedNs));
+        if (!probeTimesNs.containsKey(nonce)) {
+            return false;
+        }
+        long sentNs = probeTimesNs.remove(nonce);
+        probeArrivals.add(new ProbeArrival(sentNs, receivedNs));
+        probeFlightNs = 2 * (receivedNs - sentNs);
+        return true;
+    }
+
+    /** Returns how many of the probes so far may have passed an observer after {@code timeNs}. */
+    int countProbesInFlight(long timeNs) {
+        int probeCount = countMissingProbes(timeNs - probeFlightNs) + (timeNs < leftoverEndNs ? leftoverProbeCount : 0);
+        for (ProbeArrival arrival : probeArrivals) {
+            probeCount += arrival.receivedNs() > timeNs ? 1 : 0;
+        }
+        return probeCount;
+    }
+
+    /** Counts the probes that were sent after {@code startNs} and have not arrived. */
+    private int countMissingProbes(long startNs) {
+        int probeCount = 0;
+        for (LongIterator timesNs = probeTimesNs.values().iterator(); timesNs.hasNext(); ) {
+            probeCount += timesNs.nextLong() > startNs ? 1 : 0;
+        }
+        return probeCount;
     }
 
     boolean hasProbeArrived() {
@@ -181,12 +220,8 @@ final class LossMeter {
                         .anyMatch(sentNs -> sentNs < getLast(probeArrivals).sentNs());
     }
 
-    boolean isLastProbeReceived() {
-        return hasProbeArrived()
-                && probeTimesNs
-                        .values()
-                        .longStream()
-                        .allMatch(sentNs -> sentNs <= getLast(probeArrivals).sentNs());
+    boolean hasProbeArrivedSince(long startNs) {
+        return hasProbeArrived() && getLast(probeArrivals).receivedNs() >= startNs;
     }
 
     /** Returns whether two observers have answered, and each one that has, at least {@code readingCount} times. */
@@ -212,7 +247,12 @@ final class LossMeter {
     /** Returns whether the observer has counted more packets than probes can explain, one of them in flight at first. */
     boolean hasCountedData(int observerIndex) {
         List<Reading> history = readings.get(observerIndex);
-        return !history.isEmpty() && countData(history, 0) > 1;
+        int firstIndex = Iterables.indexOf(history, reading -> reading.asOfNs() >= dataStartNs);
+        return firstIndex >= 0 && countData(history, firstIndex) > 1;
+    }
+
+    void ignoreDataBefore(long startNs) {
+        dataStartNs = startNs;
     }
 
     /** Returns whether {@code packetCount} packets have crossed the span since it last lost any beyond the tolerance. */
@@ -343,17 +383,15 @@ final class LossMeter {
                 : new Loss(kind, pair.fromIndex, pair.toIndex, lostCount, first.receivedNs(), last.asOfNs());
     }
 
-    /** A probe that is missing at the destination explains no count, except the latest, which may be on its way. */
+    /** A probe that is missing at the destination explains no count, except the latest ones, which may be in flight. */
     private boolean hasOnlyProbes(List<Reading> history, int firstIndex) {
         Reading first = history.get(firstIndex);
-        long missingProbeCount = probeTimesNs
-                .values()
-                .longStream()
-                .filter(sentNs -> sentNs > first.asOfNs())
-                .count();
-        return first.packetCount() == getLast(history).packetCount()
+        Reading last = getLast(history);
+        int lostProbeCount = countMissingProbes(first.asOfNs() - probeFlightNs)
+                - Math.max(1, countMissingProbes(last.receivedNs() - probeFlightNs));
+        return first.packetCount() == last.packetCount()
                 || ((hasProbeArrived() || probeTimesNs.isEmpty())
-                        && countData(history, firstIndex) + Math.max(0, missingProbeCount - 1) <= 0);
+                        && countData(history, firstIndex) + Math.max(0, lostProbeCount) <= 0);
     }
 
     /** Returns the time before which a packet must have passed upstream to be either in {@code reading} or lost. */
@@ -373,9 +411,10 @@ final class LossMeter {
     private static long countData(List<Reading> history, int firstIndex) {
         Reading first = history.get(firstIndex);
         Reading last = getLast(history);
-        return last.packetCount()
-                - first.packetCount()
-                - (last.probeCount() - history.get(Math.max(0, firstIndex - 1)).probeCount());
+        long countedProbeCount = Math.min(
+                first.probeCount() - first.inFlightProbeCount(),
+                history.get(Math.max(0, firstIndex - 1)).probeCount());
+        return last.packetCount() - first.packetCount() - (last.probeCount() - countedProbeCount);
     }
 
     /** Returns a lower bound of the packets counted from {@code startNs} to {@code endNs}. */

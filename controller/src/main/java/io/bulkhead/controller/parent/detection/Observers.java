@@ -43,4 +43,13 @@ final class Observers {
         }
         return observerIndex;
     }
+
+    /** The inverse of {@link #findIndex}. Returns -1 for an observer that has no name of its own. */
+    static int findExit(int[] links, int observerIndex) {
+        if (links.length == 0) {
+            return -1;
+        }
+        int exit = observerIndex == 0 ? links[0] : links[observerIndex - 1] ^ 1;
+        return findIndex(links, exit) == observerIndex ? exit : -1;
+    }
 }

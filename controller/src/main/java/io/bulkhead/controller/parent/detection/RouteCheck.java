@@ -6,13 +6,15 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.replication.TokenBucket;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Schedules the measurements of one route. A measurement repeats a cycle of read, probe, read and pause, until it shows
- * that data arrives or times out. {@link LossMeter} is right whatever the schedule, which only keeps its bounds tight.
+ * Schedules the measurements of one route, each of which lasts until it shows that data arrives or times out. A passive
+ * one gets only the counts of sweeps. An active one reads once a cycle, follows the answers with a probe, and follows the
+ * probe's arrival with a read. Cycles overlap, so a proof takes four round trips however long those are.
+ * {@link LossMeter} is right whatever the schedule, which only keeps its bounds tight.
  */
 final class RouteCheck {
     private static final long CYCLE_NS = 80 * Timing.MS;
@@ -35,46 +37,61 @@ final class RouteCheck {
 
     private enum Phase {
         IDLE,
-        PAUSING,
-        READING_BEFORE_PROBE,
-        PROBING,
-        READING_AFTER_PROBE
+        PASSIVE,
+        /** Only packets that pass after the first answers can be proven lost. */
+        READING_BASELINE,
+        /** One more read bounds the offsets, and two enclose some packets. A probe would only loosen both. */
+        COUNTING_PACKETS,
+        PROBING
     }
 
     final Route route;
+    final BitSet domains = new BitSet();
     final LossMeter meter;
 
     private final Environment environment;
     private final Children children;
     private final CounterRounds rounds;
     private final TokenBucket probeLimit;
-    private final BitSet awaitedObservers = new BitSet();
+
+    /** The observers that have answered since the last evaluation. */
+    private final BitSet answeredObservers = new BitSet();
+
     private Phase phase = Phase.IDLE;
-    private long phaseStartNs;
-    private long cycleStartNs;
     private long measurementStartNs;
-    private int cycleCount;
+    private long measurementEndNs;
+    private long readNs;
+    private long firstAnswerNs;
+
+    /** The start of the latest round that an observer has answered. */
+    private long answeredRoundNs = CounterRounds.NEVER_NS;
+
+    /** A probe follows the answers to the first round from this time on. */
+    private long nextProbeNs;
+
     private boolean awaitsData;
-    private boolean isProbeAwaited;
-    private boolean hasNewReadings;
-    private long firstNewReadingNs;
+    private boolean hasNewProbeArrival;
     private boolean hasMissingPackets;
     private boolean hasDeliveredData;
 
-    RouteCheck(Route route, Environment environment, Children children, CounterRounds rounds, long nowNs) {
+    RouteCheck(Route route, Environment environment, Children children, CounterRounds rounds) {
         this.route = route;
         this.environment = environment;
         this.children = children;
         this.rounds = rounds;
+        Arrays.stream(route.domains).forEach(domains::set);
         meter = new LossMeter(route.domains.length);
         probeLimit = new TokenBucket(
                 PROBE_BURST_COUNT,
                 Math.max(MIN_PROBE_INTERVAL_NS, PROBE_INTERVAL_AT_1_KBPS_NS / Math.max(1, route.getRateKbps())));
-        phaseStartNs = nowNs;
     }
 
     boolean isMeasuring() {
         return phase != Phase.IDLE;
+    }
+
+    boolean isActive() {
+        return phase != Phase.IDLE && phase != Phase.PASSIVE;
     }
 
     /** Returns whether data reached the last domain during the latest measurement that has ended. */
@@ -83,7 +100,7 @@ final class RouteCheck {
     }
 
     long getIdleTimeNs(long nowNs) {
-        return isMeasuring() ? 0 : nowNs - phaseStartNs;
+        return isMeasuring() ? 0 : nowNs - measurementEndNs;
     }
 
     /** Returns whether an observer has counted no data, although some was sent before it was read. */
@@ -91,46 +108,69 @@ final class RouteCheck {
         return hasMissingPackets;
     }
 
-    /** With {@code shouldAwaitData}, the measurement also decides whether any data arrives. */
+    /** A new measurement is passive. With {@code shouldAwaitData}, it also decides whether any data arrives. */
     void startMeasurement(boolean shouldAwaitData, long nowNs) {
         if (phase == Phase.IDLE || (shouldAwaitData && !awaitsData)) {
+            if (phase == Phase.IDLE) {
+                phase = Phase.PASSIVE;
+            } else {
+                meter.ignoreDataBefore(nowNs);
+            }
             measurementStartNs = nowNs;
-            cycleCount = 0;
             awaitsData = shouldAwaitData;
-            requestCounters(Phase.READING_BEFORE_PROBE, nowNs);
         }
     }
 
-    /** {@code asOfNs} is {@link CounterRounds#NEVER_NS} for a count of unknown age. */
-    void addCount(int exit, long packetCount, long requestedNs, long asOfNs, long nowNs) {
+    void activateMeasurement(long nowNs) {
+        if (phase == Phase.PASSIVE) {
+            phase = Phase.READING_BASELINE;
+            measurementStartNs = nowNs;
+            requestCounters(nowNs);
+        }
+    }
+
+    /** {@code asOfNs} is {@link CounterRounds#NEVER_NS} for a count of unknown age. Returns false for no observer's count. */
+    boolean addCount(int exit, long packetCount, long requestedNs, long asOfNs, long nowNs) {
         int observerIndex = Observers.findIndex(route.links, exit);
         if (observerIndex < 0) {
-            return;
+            return false;
         }
-        if (requestedNs > phaseStartNs) {
-            awaitedObservers.clear(observerIndex);
-        }
+        firstAnswerNs = answeredObservers.isEmpty() ? nowNs : firstAnswerNs;
+        answeredObservers.set(observerIndex);
+        answeredRoundNs = Math.max(answeredRoundNs, requestedNs);
         if (asOfNs != CounterRounds.NEVER_NS) {
             meter.addReading(
                     observerIndex,
-                    new LossMeter.Reading(packetCount, asOfNs, rounds.createTimestampNs(nowNs), route.getProbeCount()));
-            firstNewReadingNs = hasNewReadings ? firstNewReadingNs : nowNs;
-            hasNewReadings = true;
+                    new LossMeter.Reading(
+                            packetCount,
+                            asOfNs,
+                            rounds.createTimestampNs(nowNs),
+                            route.getProbeCount(),
+                            meter.countProbesInFlight(asOfNs)));
         }
+        return true;
     }
 
     void onProbeReceived(long nonce, long nowNs) {
-        isProbeAwaited &= !meter.addProbeArrival(nonce, rounds.createTimestampNs(nowNs));
+        hasNewProbeArrival |= meter.addProbeArrival(nonce, rounds.createTimestampNs(nowNs));
     }
 
-    /** Returns the proven losses; null if nothing is new, or the rest of a round may still narrow them down. */
-    @Nullable
-    List<Loss> evaluateReadings(LossMeter.Timeouts timeouts, RouteChecks.Listener listener, long nowNs) {
-        if (!hasNewReadings
-                || (!awaitedObservers.isEmpty() && !isPhaseOverdue(nowNs) && nowNs - firstNewReadingNs < CYCLE_NS)) {
-            return null;
+    /** The rest of a round may still narrow a loss down, so a count waits for the others, for one cycle at most. */
+    boolean isEvaluationDue(long nowNs) {
+        if (answeredObservers.isEmpty()) {
+            return false;
         }
-        hasNewReadings = false;
+        for (int index = 0; index < route.domains.length; index++) {
+            if (!answeredObservers.get(index) && children.findSession(route.domains[index]) != null) {
+                return nowNs - firstAnswerNs >= CYCLE_NS;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the proven losses. */
+    List<Loss> evaluateReadings(LossMeter.Timeouts timeouts, RouteChecks.Listener listener) {
+        answeredObservers.clear();
         hasMissingPackets = false;
         // A region cannot probe a route that starts outside it.
         boolean canProbe = children.findSession(route.getSourceDomain()) != null;
@@ -143,45 +183,44 @@ final class RouteCheck {
                 canProbe ? LossMeter.Timeouts.NONE : timeouts);
     }
 
-    void advanceMeasurement(long nowNs) {
-        boolean isPhaseOver = isPhaseOverdue(nowNs) || (awaitedObservers.isEmpty() && !isProbeAwaited);
-        if (!isPhaseOver) {
-            return;
-        }
-        boolean isCycleDue = nowNs - cycleStartNs >= getCycleNs(nowNs);
-        switch (phase) {
-            case READING_BEFORE_PROBE -> sendProbes(nowNs);
-            case PROBING -> requestCounters(Phase.READING_AFTER_PROBE, nowNs);
-            case READING_AFTER_PROBE -> {
-                if (isMeasurementOver(nowNs)) {
-                    hasDeliveredData = meter.hasCountedData(route.links.length);
-                    meter.endMeasurement();
-                    hasMissingPackets = false;
-                    enterPhase(Phase.IDLE, nowNs);
-                } else if (isCycleDue) {
-                    sendProbes(nowNs);
-                } else {
-                    enterPhase(Phase.PAUSING, nowNs);
-                }
-            }
-            case PAUSING -> {
-                if (isCycleDue) {
-                    requestCounters(Phase.READING_BEFORE_PROBE, nowNs);
-                }
-            }
-            case IDLE -> {}
+    /** Takes the step that follows an evaluation. */
+    void endCycle(long nowNs) {
+        if (isDecided(nowNs)) {
+            endMeasurement(nowNs);
+        } else if (phase == Phase.READING_BASELINE) {
+            phase = Phase.COUNTING_PACKETS;
+            nextProbeNs = nowNs + (awaitsData ? CYCLE_NS : 0);
+            requestCounters(nowNs);
+        } else if ((phase == Phase.COUNTING_PACKETS && answeredRoundNs >= nextProbeNs)
+                || (phase == Phase.PROBING && nowNs >= nextProbeNs)) {
+            sendProbes(nowNs);
         }
     }
 
-    private boolean isMeasurementOver(long nowNs) {
-        long durationNs = nowNs - measurementStartNs;
-        // A silence takes three readings to show, however slowly they come.
-        boolean isDataOverdue = durationNs >= DATA_TIMEOUT_NS && meter.hasReadings(4);
-        return durationNs >= MEASUREMENT_TIMEOUT_NS
-                || (!hasMissingPackets
-                        && meter.hasReadings(1)
-                        && meter.isMeasured()
-                        && (!awaitsData || isDataOverdue || meter.hasCountedData(route.links.length)));
+    void advanceMeasurement(long nowNs) {
+        if (isMeasuring() && (nowNs - measurementStartNs >= MEASUREMENT_TIMEOUT_NS || !route.isInUse())) {
+            endMeasurement(nowNs);
+        } else if (isActive() && (hasNewProbeArrival || nowNs - readNs >= getCycleNs(nowNs))) {
+            requestCounters(nowNs);
+        }
+    }
+
+    private boolean isDecided(long nowNs) {
+        // A silence takes three readings to show, however slowly they come. An idle route shows one only to probes.
+        boolean isDataOverdue = isActive() && nowNs - measurementStartNs >= DATA_TIMEOUT_NS && meter.hasReadings(4);
+        return !hasMissingPackets
+                && meter.hasReadings(1)
+                && meter.isMeasured()
+                && (!awaitsData || isDataOverdue || meter.hasCountedData(route.links.length));
+    }
+
+    private void endMeasurement(long nowNs) {
+        hasDeliveredData = meter.hasCountedData(route.links.length);
+        meter.endMeasurement(nowNs);
+        answeredObservers.clear();
+        hasMissingPackets = false;
+        phase = Phase.IDLE;
+        measurementEndNs = nowNs;
     }
 
     /** Cycles lengthen, so that slow children and cached counters cost few of them. */
@@ -189,36 +228,22 @@ final class RouteCheck {
         return CYCLE_NS + (nowNs - measurementStartNs) / 8;
     }
 
-    private boolean isPhaseOverdue(long nowNs) {
-        return nowNs - phaseStartNs >= getCycleNs(nowNs);
-    }
-
-    private void enterPhase(Phase newPhase, long nowNs) {
-        phase = newPhase;
-        phaseStartNs = rounds.createTimestampNs(nowNs);
-        awaitedObservers.clear();
-        isProbeAwaited = false;
-    }
-
-    private void requestCounters(Phase newPhase, long nowNs) {
-        enterPhase(newPhase, nowNs);
-        for (int index = 0; index < route.domains.length; index++) {
-            awaitedObservers.set(index, children.findSession(route.domains[index]) != null);
-        }
+    private void requestCounters(long nowNs) {
+        readNs = nowNs;
+        hasNewProbeArrival = false;
         rounds.requestCounters(route, true);
     }
 
     private void sendProbes(long nowNs) {
-        enterPhase(Phase.PROBING, nowNs);
-        cycleStartNs = nowNs;
+        boolean areProbesMissing = phase == Phase.PROBING && hasMissingPackets && !meter.hasProbeArrived();
+        int probeCount = areProbesMissing && !meter.hasCountedData(0) ? PROBES_PER_CYCLE_IF_MISSING : 1;
+        phase = Phase.PROBING;
+        nextProbeNs = nowNs + getCycleNs(nowNs) * 3 / 4;
         Session source = children.findSession(route.getSourceDomain());
-        boolean areProbesMissing = cycleCount++ > 0 && hasMissingPackets && !meter.hasProbeArrived();
-        int probeCount = areProbesMissing ? PROBES_PER_CYCLE_IF_MISSING : 1;
         for (int count = 0; source != null && count < probeCount && probeLimit.tryAcquire(nowNs); count++) {
             long nonce = route.createSecretRequest(environment.getRandom());
-            meter.addProbe(nonce, phaseStartNs);
+            meter.addProbe(nonce, rounds.createTimestampNs(nowNs));
             source.getOutbox().addProbes(route.issueProbe(nonce, nowNs));
-            isProbeAwaited = true;
         }
     }
 }

@@ -13,7 +13,7 @@ import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 
 /** Runs the checks of single routes, and has the flows leave a route whose loss is proven. */
@@ -43,9 +43,6 @@ final class RouteChecks {
 
     /** A check keeps its bounds this long: at a packet a second, a loss of 1% shows once in 100 s. */
     private static final long CHECK_LIFETIME_NS = 600_000 * Timing.MS;
-
-    /** A measurement reads each counter 25 times a second, so all routes of a carrier at once would saturate the parent. */
-    private static final int MAX_MEASURING_COUNT = 512;
 
     private static final FlowHealth LOSSY_HEALTH = FlowHealth.newBuilder()
             .setLevel(FlowHealth.Level.DEGRADED)
@@ -89,8 +86,10 @@ final class RouteChecks {
     private final Int2ObjectMap<RouteCheck> checksByLabel = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<RouteCheck> measuringByLabel = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<LossyRoute> lossyRoutesByLabel = new Int2ObjectLinkedOpenHashMap<>();
-    /** Checks that wait for a measurement to end, oldest first, and whether each awaits data. */
-    private final Object2ObjectLinkedOpenHashMap<Route, Boolean> queuedRoutes = new Object2ObjectLinkedOpenHashMap<>();
+    private final CheckQuota quota = new CheckQuota();
+
+    /** The passive checks that have new counts. */
+    private final ObjectLinkedOpenHashSet<RouteCheck> answeredChecks = new ObjectLinkedOpenHashSet<>();
 
     private long reviewedNs;
     private long lossyRouteCount;
@@ -122,25 +121,48 @@ final class RouteChecks {
 
     /** With {@code awaitsData}, the check also decides whether any data arrives. */
     void checkRoute(Route route, boolean awaitsData, long nowNs) {
-        if (measuringByLabel.size() >= MAX_MEASURING_COUNT && !measuringByLabel.containsKey(route.label)) {
-            queuedRoutes.put(route, awaitsData || queuedRoutes.getOrDefault(route, false));
-        } else if (route.isVerified() && route.isInUse() && route.links.length > 0) {
+        if (route.isVerified() && route.isInUse() && route.links.length > 0) {
             RouteCheck check = checksByLabel.computeIfAbsent(
-                    route.label, (int label) -> new RouteCheck(route, environment, children, rounds, nowNs));
-            measurementCount += measuringByLabel.put(route.label, check) == null ? 1 : 0;
+                    route.label, (int label) -> new RouteCheck(route, environment, children, rounds));
+            if (measuringByLabel.put(route.label, check) == null) {
+                measurementCount++;
+                quota.addPassiveCheck(check);
+            }
             check.startMeasurement(awaitsData, nowNs);
         }
     }
 
-    boolean isMeasuring(Route route) {
-        return measuringByLabel.containsKey(route.label) || queuedRoutes.containsKey(route);
+    /** A domain has few witnesses, and they decide about all its routes, so their checks are active at once. */
+    void checkWitness(Route route, long nowNs) {
+        checkRoute(route, true, nowNs);
+        RouteCheck check = measuringByLabel.get(route.label);
+        if (check != null) {
+            quota.addActiveCheck(check);
+            activateCheck(check, nowNs);
+        }
+    }
+
+    boolean hasActiveCheck(Route route) {
+        RouteCheck check = measuringByLabel.get(route.label);
+        return check != null && check.isActive();
+    }
+
+    int getActiveCount() {
+        return quota.copyActiveChecks().size();
     }
 
     void removeRoute(Route route) {
         checksByLabel.remove(route.label);
-        queuedRoutes.remove(route);
-        measuringByLabel.remove(route.label);
         lossyRoutesByLabel.remove(route.label);
+        removeMeasurement(route);
+    }
+
+    private void removeMeasurement(Route route) {
+        RouteCheck check = measuringByLabel.remove(route.label);
+        if (check != null) {
+            quota.removeCheck(check);
+            answeredChecks.remove(check);
+        }
     }
 
     void onCounters(Child child, RouteCounters counters, long asOfNs, long nowNs) {
@@ -150,8 +172,8 @@ final class RouteChecks {
         long requestedNs = rounds.getStartNs(counters.getRound());
         Observers.forEachCounter(topology, child.number, counters, (label, exit, packetCount) -> {
             RouteCheck check = measuringByLabel.get(label);
-            if (check != null) {
-                check.addCount(exit, packetCount, requestedNs, asOfNs, nowNs);
+            if (check != null && check.addCount(exit, packetCount, requestedNs, asOfNs, nowNs) && !check.isActive()) {
+                answeredChecks.add(check);
             }
         });
     }
@@ -165,28 +187,37 @@ final class RouteChecks {
     }
 
     void advanceChecks(Listener listener, long nowNs) {
-        for (RouteCheck check : List.copyOf(measuringByLabel.values())) {
-            Route route = check.route;
-            List<Loss> losses = check.evaluateReadings(
-                    (fromIndex, toIndex, endNs) -> findOverdueNs(check, fromIndex, toIndex, endNs, nowNs),
-                    listener,
-                    nowNs);
-            if (losses != null && route.isInUse()) {
-                applyFindings(check, losses, listener, nowNs);
-            }
-            check.advanceMeasurement(nowNs);
-            if (!check.isMeasuring()) {
-                measuringByLabel.remove(route.label);
-                clearIfRecovered(check);
-            }
+        // In the order of their first new counts, so none waits longer than its own timeout.
+        while (!answeredChecks.isEmpty() && answeredChecks.first().isEvaluationDue(nowNs)) {
+            advanceCheck(answeredChecks.removeFirst(), listener, nowNs);
         }
-        while (measuringByLabel.size() < MAX_MEASURING_COUNT && !queuedRoutes.isEmpty()) {
-            checkRoute(queuedRoutes.firstKey(), queuedRoutes.removeFirst(), nowNs);
-        }
+        quota.copyActiveChecks().forEach(check -> advanceCheck(check, listener, nowNs));
         if (nowNs - reviewedNs >= RECHECK_INTERVAL_NS) {
             reviewedNs = nowNs;
             lossyRoutesByLabel.values().forEach(lossy -> checkRoute(lossy.route, true, nowNs));
             checksByLabel.values().removeIf(check -> check.getIdleTimeNs(nowNs) > CHECK_LIFETIME_NS);
+        }
+        quota.fillFreeSlots(check -> activateCheck(check, nowNs));
+    }
+
+    private void activateCheck(RouteCheck check, long nowNs) {
+        answeredChecks.remove(check);
+        check.activateMeasurement(nowNs);
+    }
+
+    private void advanceCheck(RouteCheck check, Listener listener, long nowNs) {
+        if (check.isEvaluationDue(nowNs)) {
+            List<Loss> losses = check.evaluateReadings(
+                    (fromIndex, toIndex, endNs) -> findOverdueNs(check, fromIndex, toIndex, endNs, nowNs), listener);
+            if (check.route.isInUse()) {
+                applyFindings(check, losses, listener, nowNs);
+            }
+            check.endCycle(nowNs);
+        }
+        check.advanceMeasurement(nowNs);
+        if (!check.isMeasuring()) {
+            removeMeasurement(check.route);
+            clearIfRecovered(check);
         }
     }
 
@@ -198,7 +229,7 @@ final class RouteChecks {
             if (child.isRegion || child.getSession() == null) {
                 overdueNs = Math.min(overdueNs, endNs - UNPINGED_PACKET_TIMEOUT_NS);
             } else {
-                if (!check.meter.isLastProbeReceived()) {
+                if (!check.meter.hasProbeArrivedSince(nowNs - PACKET_TIMEOUT_NS)) {
                     rounds.requestPing(child.number, nowNs);
                 }
                 overdueNs = Math.min(overdueNs, rounds.findResponsiveSinceNs(child.number, endNs));

@@ -53,6 +53,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private final CounterAnalysis analysis;
     private final RouteChecks checks;
     private final BlackholeDetector blackholes;
+    private final Sentinels sentinels;
     private final ReportedImpairments reportedImpairments;
     private final DisputedFailures disputes;
     private final List<Route> unverifiedRoutes = new ArrayList<>();
@@ -83,7 +84,11 @@ public final class RouteMonitor implements RouteTable.Listener {
                 children, topology.getDomainCount(), environment.getLog().getTerm(), nowNs);
         analysis = new CounterAnalysis(topology);
         checks = new RouteChecks(environment, topology, children, rounds, failures, attribution);
-        blackholes = new BlackholeDetector(topology, children, routes, trust, failures, checks);
+        blackholes = new BlackholeDetector(topology, children, routes, trust, failures, checks, rounds);
+        sentinels = new Sentinels(
+                topology,
+                rounds,
+                (screen, sign, fromIndex, toIndex) -> blackholes.onSign(screen.route, sign, fromIndex, toIndex));
         reportedImpairments = new ReportedImpairments(failures);
         disputes = new DisputedFailures(environment, children, failures);
         polledNs = nowNs;
@@ -96,6 +101,10 @@ public final class RouteMonitor implements RouteTable.Listener {
         return checks.getLossyRouteCount() + blackholes.getShutRouteCount();
     }
 
+    public int getActiveCheckCount() {
+        return checks.getActiveCount();
+    }
+
     public long getCheckCount() {
         return checks.getMeasurementCount();
     }
@@ -104,6 +113,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     public void onRouteAdded(Route route) {
         batch.routeChanges.add(new CounterAnalysis.RouteChange(route, true));
         unverifiedRoutes.add(route);
+        blackholes.onRouteAdded(route);
         routeCount++;
     }
 
@@ -153,7 +163,10 @@ public final class RouteMonitor implements RouteTable.Listener {
         long asOfNs = Math.min(startNs, rounds.getStartNs(counters.getAsOfRound()));
         checks.onCounters(child, counters, asOfNs, nowNs);
         if (asOfNs != CounterRounds.NEVER_NS && rounds.isPeriodic(counters.getRound())) {
-            batch.counters.add(new CounterAnalysis.ChildCounters(child.number, counters, startNs - asOfNs));
+            CounterAnalysis.ChildCounters dated =
+                    new CounterAnalysis.ChildCounters(child.number, counters, startNs - asOfNs);
+            sentinels.screenCounters(dated);
+            batch.counters.add(dated);
             batch.counterCount += counters.getRouteLabelsCount();
         }
     }
@@ -203,7 +216,7 @@ public final class RouteMonitor implements RouteTable.Listener {
                                 routeCount * SWEEP_INTERVAL_PER_ROUTE_NS + POLL_INTERVAL_NS / 2)) {
             startSweep(nowNs);
         }
-        blackholes.forEachSentinel(route -> rounds.requestCounters(route, false));
+        sentinels.pollCounters(blackholes.getWitnessLists());
         // Their counters show where the probes stop.
         unverifiedRoutes.removeIf(route ->
                 (route.isVerified() && route.getProbeWaitNs(nowNs) == 0) || routes.findRoute(route.label) == null);
@@ -248,8 +261,10 @@ public final class RouteMonitor implements RouteTable.Listener {
             }
             progress.route().setSilentObserverIndex(progress.silentObserverIndex());
         }
-        closed.silentRoutes.forEach(route -> checks.checkRoute(route, true, nowNs));
-        closed.driftingRoutes.forEach(route -> checks.checkRoute(route, false, nowNs));
+        for (CounterAnalysis.Anomaly anomaly : closed.anomalies) {
+            checks.checkRoute(anomaly.route(), anomaly.sign() != CounterScreen.Sign.DRIFT, nowNs);
+            blackholes.onSign(anomaly.route(), anomaly.sign(), anomaly.fromIndex(), anomaly.toIndex());
+        }
         if (closed.sweepIntervalNs > 0) {
             blackholes.setWitnesses(closed.witnesses);
         }
@@ -258,7 +273,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             if (source != null
                     && route.isVerified()
                     && route.isInUse()
-                    && !checks.isMeasuring(route)
+                    && !checks.hasActiveCheck(route)
                     && route.getProbedNs()
                             <= nowNs - IDLE_PROBE_INTERVAL_AT_1_KBPS_NS / Math.max(1, route.getRateKbps())) {
                 source.getOutbox().addProbes(route.issueProbe(0, nowNs));

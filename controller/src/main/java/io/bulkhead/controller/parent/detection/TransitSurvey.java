@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.detection;
 
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Timing;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,9 @@ final class TransitSurvey {
 
     /** A domain that delivers half of its packets loses this many in a row once in 4,000 tries. */
     private static final int MIN_TOTAL_LOST_COUNT = 12;
+
+    /** After this time, the checks that miss probes request pings themselves. */
+    private static final long PING_DURATION_NS = 1_000 * Timing.MS;
 
     final long startNs;
 
@@ -73,5 +77,10 @@ final class TransitSurvey {
                 .map(entry -> LossAttribution.getCulprits(
                         entry.getKey(), entry.getValue().toIndex()))
                 .toList();
+    }
+
+    /** A domain that drops probes too is convicted by timeouts, which run only while its switches answer pings. */
+    boolean needsPings(long nowNs) {
+        return deliveries.isEmpty() && !passesProbes && nowNs - startNs < PING_DURATION_NS;
     }
 }

@@ -33,7 +33,7 @@ class LossMeterTest {
         List<Long> probeTimesMs = new ArrayList<>();
         for (long timeMs = START_MS; timeMs < START_MS + durationMs; timeMs += 250) {
             if (timeMs % 10_000 == 0) {
-                meter.endMeasurement();
+                meter.endMeasurement(timeMs * Timing.MS);
             }
             readCounters(meter, observers, timeMs);
             meter.addProbe(timeMs + STEP_MS, (timeMs + STEP_MS) * Timing.MS);
@@ -64,6 +64,7 @@ class LossMeterTest {
                             observers[index].counts().applyAsLong(asOfMs),
                             asOfMs * Timing.MS,
                             (timeMs + STEP_MS - 1) * Timing.MS,
+                            0,
                             0));
         }
     }
@@ -139,5 +140,25 @@ class LossMeterTest {
     void restartedCounterIsNoLoss() {
         assertThat(findLosses(60_000, SENDER, new Observer(timeMs -> timeMs % 7_000 / 20), SENDER))
                 .isEmpty();
+    }
+
+    @Test
+    void probesInFlightFromThePreviousMeasurementAreNoData() {
+        LossMeter meter = new LossMeter(2);
+        for (int nonce = 0; nonce < 4; nonce++) {
+            meter.addProbe(nonce, nonce * 80 * Timing.MS);
+        }
+        meter.addProbeArrival(0, 300 * Timing.MS);
+        meter.endMeasurement(310 * Timing.MS);
+
+        for (int index = 0; index < 2; index++) {
+            long asOfNs = (320 + 400 * index) * Timing.MS;
+            meter.addReading(
+                    1,
+                    new LossMeter.Reading(
+                            1 + 3 * index, asOfNs, asOfNs + 300 * Timing.MS, 4, meter.countProbesInFlight(asOfNs)));
+        }
+
+        assertThat(meter.hasCountedData(1)).isFalse();
     }
 }

@@ -1,0 +1,59 @@
+package io.bulkhead.controller.parent.detection;
+
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Polls the busiest transit routes of each domain, for the first sign of a blackhole. Their counters are screened on the
+ * controller's thread, so that they never wait for the analysis of a sweep.
+ */
+final class Sentinels {
+    private static final int ROUTES_PER_DOMAIN = 2;
+
+    /** Nearly every lookup misses. */
+    private static final float LOAD_FACTOR = 0.125f;
+
+    private final BoundaryTopology topology;
+    private final CounterRounds rounds;
+    private final CounterScreen.Listener listener;
+    private Int2ObjectMap<CounterScreen> screensByLabel = new Int2ObjectOpenHashMap<>();
+
+    Sentinels(BoundaryTopology topology, CounterRounds rounds, CounterScreen.Listener listener) {
+        this.topology = topology;
+        this.rounds = rounds;
+        this.listener = listener;
+    }
+
+    /** Each of {@code witnessLists} has the witnesses of one domain, the busiest first. */
+    void pollCounters(Collection<List<CounterAnalysis.Witness>> witnessLists) {
+        Int2ObjectMap<CounterScreen> previousScreens = screensByLabel;
+        screensByLabel = new Int2ObjectOpenHashMap<>(previousScreens.size(), LOAD_FACTOR);
+        for (List<CounterAnalysis.Witness> witnesses : witnessLists) {
+            witnesses.stream()
+                    .map(CounterAnalysis.Witness::route)
+                    .filter(Route::isInUse)
+                    .limit(ROUTES_PER_DOMAIN)
+                    .forEach(route -> {
+                        CounterScreen screen = previousScreens.get(route.label);
+                        screensByLabel.put(
+                                route.label,
+                                screen != null && screen.route == route ? screen : new CounterScreen(route));
+                        rounds.requestCounters(route, false);
+                    });
+        }
+    }
+
+    void screenCounters(CounterAnalysis.ChildCounters child) {
+        Observers.forEachCounter(topology, child.domain(), child.counters(), (label, exit, packetCount) -> {
+            CounterScreen screen = screensByLabel.get(label);
+            int observerIndex = screen == null ? -1 : screen.findObserverIndex(exit);
+            if (screen != null && observerIndex >= 0) {
+                screen.addCount(observerIndex, packetCount, child, listener);
+            }
+        });
+    }
+}

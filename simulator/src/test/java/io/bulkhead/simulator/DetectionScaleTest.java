@@ -1,0 +1,78 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.runtime.Conditions;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Loss detection with many lossy routes, and with the long round trips of a busy parent. Domain x misbehaves. */
+class DetectionScaleTest {
+    private static final int LOSSY_ROUTE_COUNT = 1_500;
+
+    /** Each of these routes ends in x, sends 4 packets a second, has no alternative, and now loses all data. */
+    private static ChainFixture createLossyRoutes() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST, Map.of(), Map.of("x", LOSSY_ROUTE_COUNT), "200 a b e", "600 a c e", "200 s x");
+        for (int index = 0; index < LOSSY_ROUTE_COUNT; index++) {
+            FlowKey key = FlowKey.of(fixture.putFlow(
+                    fixture.createFlow("s", "x").setDestination(NetworkBuilder.getEndpointId("x", 2 + index)), 1));
+            fixture.repeatTask(250, () -> fixture.fabric.sendPacket(key, (wires, outcome) -> {}));
+        }
+        fixture.runForMs(500);
+        fixture.dropPackets(true, fixture.getWire("s-x")::equals);
+        return fixture;
+    }
+
+    @Test
+    void sweepsProveLossesBeyondTheActiveChecks() {
+        ChainFixture fixture = createLossyRoutes();
+        AtomicInteger maxReadCount = new AtomicInteger();
+        fixture.liar.getScript("s").commandFilter = commands -> {
+            maxReadCount.accumulateAndGet(commands.getCounterRequest().getRouteLabelsCount(), Math::max);
+            return commands;
+        };
+
+        assertThat(fixture.measureMsUntil(
+                        () -> fixture.getParentMetric("bulkhead_lossy_routes_total") >= LOSSY_ROUTE_COUNT))
+                .isLessThan(3_000);
+        assertThat(maxReadCount).hasValueBetween(1, LOSSY_ROUTE_COUNT / 4);
+    }
+
+    @Test
+    void lossyRoutesOfOneDomainDoNotDelayAnotherCheck() {
+        ChainFixture fixture = createLossyRoutes();
+        FlowSpec flow = fixture.startFlow("a", "e");
+        fixture.runForMs(1_000);
+
+        fixture.dropPackets(true, List.of(fixture.getWire("s-x"), fixture.getWire("b"))::contains);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c")))
+                .isLessThan(1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true", "400, true", "200, false"})
+    void blackholeIsShutWithinSixRoundTrips(long roundTripMs, boolean passesProbes) {
+        ChainFixture fixture = new ChainFixture(IntStream.range(0, 6)
+                .mapToObj(index -> "200 s%d x d%d".formatted(index, index))
+                .toArray(String[]::new));
+        IntStream.range(0, 6).forEach(index -> fixture.startFlow("s" + index, "d" + index));
+        fixture.cluster.getGroup(Network.PARENT_GROUP).setMessageDelay(roundTripMs * MILLISECOND_NS / 2);
+        fixture.runForMs(3_000);
+
+        fixture.dropPackets(passesProbes, fixture.getWire("x")::equals);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.getParentMetric("bulkhead_failed_routes_total") >= 6))
+                .isLessThan(550 + 6 * roundTripMs);
+    }
+}
