@@ -3,8 +3,6 @@ package io.bulkhead.controller;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.replication.LeaderLog;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -44,17 +42,16 @@ public interface Environment {
     /** Runs {@code task} on a worker thread, and then {@code onDone} on the controller's thread. */
     void runOnWorker(Runnable task, Runnable onDone);
 
-    /** Like {@link #runOnWorker(Runnable, Runnable)}, for a short task that a reroute waits for. */
+    /** Like {@link #runOnWorker}, for a short task that a reroute waits for. */
     default void runUrgently(Runnable task, Runnable onDone) {
         runOnWorker(task, onDone);
     }
 
     /**
-     * Like {@link #runOnWorker(Runnable, Runnable)}, for a task that takes a hint. Only {@code proposer} may be
-     * nondeterministic. Where several replicas run the controller, one of them runs it and may lie, so {@code task}
-     * must be correct for any array, and have the same effect whether or not {@code proposer} ran before it.
+     * Lets another thread start {@code task}, and returns its join, which the controller must run once in the same step. The
+     * task has finished when the join returns.
      */
-    default void runOnWorker(Supplier<int[]> proposer, Consumer<int[]> task, Runnable onDone) {
-        runOnWorker(() -> task.accept(proposer.get()), onDone);
+    default Runnable forkTask(Runnable task) {
+        return task;
     }
 }

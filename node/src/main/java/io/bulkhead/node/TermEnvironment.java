@@ -1,6 +1,7 @@
 package io.bulkhead.node;
 
 import io.bulkhead.controller.Environment;
+import io.bulkhead.replay.ForkedTasks;
 import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.Write;
 import java.security.SecureRandom;
@@ -68,6 +69,11 @@ final class TermEnvironment implements Environment, LeaderLog {
             Runnable completion = runTask(task, onDone);
             loop.execute(() -> runUnlessEnded(completion));
         });
+    }
+
+    @Override
+    public Runnable forkTask(Runnable task) {
+        return ForkedTasks.forkTask(task, workers);
     }
 
     /** Returns what the controller's thread should run next. */

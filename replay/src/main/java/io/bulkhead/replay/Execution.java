@@ -11,16 +11,14 @@ import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.ObjDoubleConsumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's run of one generation, on the controller's thread. All that the controller sees comes from the batches. */
 final class Execution implements Generation, LeaderLog {
-    /** With more tasks than this, the leader's workers may be the cause of a delay. */
-    private static final int MAX_UNQUEUED_TASK_COUNT = 4;
 
     /** Outputs that must wait until {@code requiredCount} appends are committed. */
     record Outputs(List<PendingOutput> outputs, long requiredCount) {}
@@ -33,15 +31,15 @@ final class Execution implements Generation, LeaderLog {
     private final StoreMirror store;
 
     private final TaskTable tasks;
+    private final Executor helpers;
     private final GroupAlarms alarms;
-    private final CrawlDetector searchDelays;
     private final StateMachine machine;
     private final SessionTable sessions;
     private long timeNs;
     private long wallTimeMs;
     private @Nullable String endReason;
 
-    Execution(GenerationStart start, StoreContents contents, ReplayContext context, Consumer<Completion> onProposed)
+    Execution(GenerationStart start, StoreContents contents, ReplayContext context, Consumer<Completion> onFinished)
             throws InvalidProtocolBufferException {
         generation = start.generation();
         timeNs = start.timeNs();
@@ -49,12 +47,11 @@ final class Execution implements Generation, LeaderLog {
         ordering = context.ordering();
         random = new SeededRandom(start.seed());
         store = new StoreMirror(contents, context.executors().workers());
-        tasks = new TaskTable(context.executors(), onProposed);
+        tasks = new TaskTable(context.executors(), onFinished);
+        helpers = context.executors().helpers();
         alarms = new GroupAlarms(context.replicaNames());
-        searchDelays = new CrawlDetector("search results", ordering);
         machine = context.factory().createMachine(store.readContents(), this);
-        sessions = new SessionTable(
-                machine, context.factory(), alarms, context.executors().helpers());
+        sessions = new SessionTable(machine, context.factory(), alarms, helpers);
     }
 
     /** Returns whether the controller has more work. */
@@ -65,7 +62,6 @@ final class Execution implements Generation, LeaderLog {
         List<WorkerTask> dueTasks = tasks.takeDueTasks(data.getCompletionsList(), timeNs);
         commits.runCallbacks(data.getCommittedCount(), timeNs);
         sessions.executeInputs(batch.inputs(), timeNs);
-        searchDelays.recordBatch(batch);
         completeTasks(dueTasks);
         boolean hasWork = !hasStep || machine.step();
         onOutputs.accept(takeOutputs());
@@ -92,10 +88,6 @@ final class Execution implements Generation, LeaderLog {
         return machine.isUrgent();
     }
 
-    void recordLag(long lagNs) {
-        searchDelays.recordExecutionLag(lagNs);
-    }
-
     void setLeader(boolean isLeader) {
         tasks.setLeader(isLeader);
     }
@@ -109,13 +101,7 @@ final class Execution implements Generation, LeaderLog {
     private void completeTasks(List<WorkerTask> dueTasks) {
         // Helpers take the tasks from the front.
         Lists.reverse(dueTasks).forEach(WorkerTask::runBody);
-        boolean isQueued = tasks.getSearchCount() + dueTasks.size() > MAX_UNQUEUED_TASK_COUNT;
-        for (WorkerTask task : dueTasks) {
-            task.complete();
-            if (task.takesProposal() && !isQueued) {
-                searchDelays.recordEvent(task.startedNs);
-            }
-        }
+        dueTasks.forEach(WorkerTask::complete);
     }
 
     @Override
@@ -159,12 +145,12 @@ final class Execution implements Generation, LeaderLog {
 
     @Override
     public void runUrgently(Runnable task, Runnable onDone) {
-        tasks.startSearch(timeNs, null, unused -> task.run(), onDone);
+        tasks.startSearch(timeNs, task, onDone);
     }
 
     @Override
-    public void runOnWorker(Supplier<int[]> proposer, Consumer<int[]> task, Runnable onDone) {
-        tasks.startSearch(timeNs, proposer, task, onDone);
+    public Runnable forkTask(Runnable task) {
+        return ForkedTasks.forkTask(task, helpers);
     }
 
     @Override

@@ -157,7 +157,6 @@ final class GenerationRunner {
         hasControllerWork = running.executeBatch(batch, data, hasStep, this::addOutputs);
         awaitsCommit = running.commits.hasWaiters();
         isUrgent = running.isUrgent();
-        running.recordLag(lastBatchTimeNs - batch.timeNs());
         String endReason = running.getEndReason();
         if (endReason != null) {
             hasEnded = true;

@@ -1,7 +1,6 @@
 package io.bulkhead.replay;
 
 import com.google.protobuf.ByteString;
-import io.bulkhead.agreement.Application;
 import io.bulkhead.replay.wire.Completion;
 import io.bulkhead.replay.wire.LeaderData;
 import java.util.ArrayDeque;
@@ -11,18 +10,12 @@ final class LeaderOutbox {
     /** Keeps a batch small. The rest follows in the next. */
     private static final int MAX_COMPLETION_COUNT = 512;
 
-    private static final int MAX_COMPLETION_BYTES = Application.MAX_LEADER_DATA_BYTES - 8 * MAX_COMPLETION_COUNT;
-
     private final ArrayDeque<Completion> completions = new ArrayDeque<>();
     private long committedCount;
     private long announcedCount;
 
     synchronized void addCompletion(Completion completion) {
-        // Without a proposal, every replica searches the whole network.
-        completions.add(
-                completion.getSerializedSize() <= MAX_COMPLETION_BYTES
-                        ? completion
-                        : completion.toBuilder().clearProposal().build());
+        completions.add(completion);
     }
 
     synchronized void setCommittedCount(long count) {
@@ -41,12 +34,7 @@ final class LeaderOutbox {
         announcedCount = committedCount;
         LeaderData.Builder data =
                 LeaderData.newBuilder().setCommittedCount(committedCount).setOmitsStep(omitsStep);
-        int byteCount = 0;
         while (!completions.isEmpty() && data.getCompletionsCount() < MAX_COMPLETION_COUNT) {
-            byteCount += completions.element().getSerializedSize();
-            if (byteCount > MAX_COMPLETION_BYTES) {
-                break;
-            }
             data.addCompletions(completions.remove());
         }
         return data.build().toByteString();

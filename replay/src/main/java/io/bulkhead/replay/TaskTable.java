@@ -3,21 +3,15 @@ package io.bulkhead.replay;
 import io.bulkhead.replay.wire.Completion;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The controller's unfinished worker tasks. A task completes in the batch in which the leader says so, or at a deadline,
  * and so at the same point on every replica.
  */
 final class TaskTable {
-    private static final Logger LOG = LoggerFactory.getLogger(TaskTable.class);
 
     /** Bounds the delay that a leader adds to a reroute by completing nothing. */
     private static final long SEARCH_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -30,28 +24,28 @@ final class TaskTable {
 
     private final Long2ObjectLinkedOpenHashMap<WorkerTask> backgroundTasks = new Long2ObjectLinkedOpenHashMap<>();
     private final ReplayExecutors executors;
-    private final Consumer<Completion> onProposed;
+    private final Consumer<Completion> onFinished;
     private long lastNumber;
     private boolean isLeader;
 
-    /** @param onProposed receives the leader's completions, on any thread */
-    TaskTable(ReplayExecutors executors, Consumer<Completion> onProposed) {
+    /** @param onFinished receives the leader's completions, on any thread */
+    TaskTable(ReplayExecutors executors, Consumer<Completion> onFinished) {
         this.executors = executors;
-        this.onProposed = onProposed;
+        this.onFinished = onFinished;
     }
 
-    void startSearch(long nowNs, @Nullable Supplier<int[]> proposer, Consumer<int[]> body, Runnable onDone) {
-        WorkerTask task = new WorkerTask(++lastNumber, nowNs, proposer, body, onDone);
+    void startSearch(long nowNs, Runnable body, Runnable onDone) {
+        WorkerTask task = new WorkerTask(++lastNumber, nowNs, body, onDone);
         searches.put(task.number, task);
         if (isLeader) {
-            proposeCompletion(task);
-        } else if (proposer == null) {
+            runAndAnnounce(task);
+        } else {
             executors.workers().execute(task::runBody);
         }
     }
 
     void startBackgroundTask(long nowNs, Runnable body, Runnable onDone) {
-        WorkerTask task = new WorkerTask(++lastNumber, nowNs, null, unused -> body.run(), onDone);
+        WorkerTask task = new WorkerTask(++lastNumber, nowNs, body, onDone);
         backgroundTasks.put(task.number, task);
         executors.workers().execute(task::runBody);
     }
@@ -60,7 +54,7 @@ final class TaskTable {
     void setLeader(boolean leader) {
         isLeader = leader;
         if (isLeader) {
-            searches.values().forEach(this::proposeCompletion);
+            searches.values().forEach(this::runAndAnnounce);
         }
     }
 
@@ -71,9 +65,6 @@ final class TaskTable {
             long number = completion.getTask();
             WorkerTask task = (searches.containsKey(number) ? searches : backgroundTasks).remove(number);
             if (task != null) {
-                int[] proposal = new int[completion.getProposalCount()];
-                Arrays.setAll(proposal, completion::getProposal);
-                task.setAgreedProposal(proposal);
                 due.add(task);
             }
         }
@@ -83,34 +74,26 @@ final class TaskTable {
         if (isLeader) {
             backgroundTasks.values().stream()
                     .filter(task -> task.isDoneEverywhere(nowNs))
-                    .forEach(task -> onProposed.accept(
-                            Completion.newBuilder().setTask(task.number).build()));
+                    .forEach(this::announceCompletion);
         }
         return due;
-    }
-
-    int getSearchCount() {
-        return searches.size();
     }
 
     private static void takeOlderTasks(
             Long2ObjectLinkedOpenHashMap<WorkerTask> tasks, long startedNs, List<WorkerTask> due) {
         while (!tasks.isEmpty() && tasks.get(tasks.firstLongKey()).startedNs - startedNs <= 0) {
-            WorkerTask task = tasks.removeFirst();
-            task.setAgreedProposal(WorkerTask.NO_PROPOSAL);
-            due.add(task);
+            due.add(tasks.removeFirst());
         }
     }
 
-    private void proposeCompletion(WorkerTask task) {
+    private void runAndAnnounce(WorkerTask task) {
         executors.workers().execute(() -> {
-            Completion.Builder completion = Completion.newBuilder().setTask(task.number);
-            try {
-                Arrays.stream(task.computeProposal()).forEach(completion::addProposal);
-            } catch (RuntimeException e) {
-                LOG.error("Task {} has no proposal", task.number, e);
-            }
-            onProposed.accept(completion.build());
+            task.runBody();
+            announceCompletion(task);
         });
+    }
+
+    private void announceCompletion(WorkerTask task) {
+        onFinished.accept(Completion.newBuilder().setTask(task.number).build());
     }
 }

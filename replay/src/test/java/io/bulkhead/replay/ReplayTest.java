@@ -17,13 +17,10 @@ import io.bulkhead.replication.Write;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.Role;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 final class ReplayTest {
     private final ReplayFixture fixture = new ReplayFixture();
@@ -102,42 +99,28 @@ final class ReplayTest {
     }
 
     @Test
-    void givesATaskTheOrderedProposalAndNotItsOwn() {
+    void completesATaskOnceAndOnlyInTheOrderedBatch() {
         fixture.onRequest = this::searchAndReply;
         fixture.replay.onLeadershipChanged(true);
         fixture.addRequest("search");
         fixture.executeBatch(ByteString.EMPTY);
-        assertThat(fixture.replay.takeLeaderData()).isEqualTo(createCompletion(1, 11));
+        assertThat(fixture.replay.takeLeaderData()).isEqualTo(createCompletion(1));
+        assertThat(fixture.replies).isEmpty();
 
-        fixture.executeBatch(createCompletion(1, 22));
-        fixture.executeBatch(createCompletion(1, 33));
+        fixture.executeBatch(createCompletion(1));
+        fixture.executeBatch(createCompletion(1));
 
-        assertThat(fixture.replies).containsExactly("[22]");
+        assertThat(fixture.replies).containsExactly("search");
     }
 
     @Test
-    void completesATaskWithoutAProposalAtItsDeadline() {
+    void completesAnUnannouncedTaskAtItsDeadline() {
         fixture.onRequest = this::searchAndReply;
         fixture.addRequest("search");
 
         fixture.advanceTime(500);
 
-        assertThat(fixture.replies).containsExactly("[]");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"60, false", "300, true"})
-    void suspectsALeaderThatCompletesTasksJustBeforeTheirDeadline(long delayMs, boolean isSuspected) {
-        fixture.onRequest = this::searchAndReply;
-
-        for (int task = 1; task <= 60; task++) {
-            fixture.addRequest("search");
-            fixture.advanceTime(delayMs);
-            fixture.executeBatch(createCompletion(task, 11));
-        }
-
-        assertThat(fixture.events.stream().anyMatch(event -> event.startsWith("suspected 1")))
-                .isEqualTo(isSuspected);
+        assertThat(fixture.replies).containsExactly("search");
     }
 
     @Test
@@ -154,24 +137,6 @@ final class ReplayTest {
         backlog.forEach(Runnable::run);
         assertThat(fixture.replay.isOverloaded()).isFalse();
         assertThat(fixture.events).noneMatch(event -> event.startsWith("stopped"));
-    }
-
-    @Test
-    void overloadedReplicaDoesNotSuspectALeaderThatIsAsSlow() {
-        fixture.onRequest = this::searchAndReply;
-        List<Runnable> backlog = new ArrayList<>();
-        fixture.controller = backlog::add;
-
-        for (int task = 1; task <= 60; task++) {
-            fixture.addRequest("search");
-            fixture.advanceTime(300);
-            backlog.forEach(Runnable::run);
-            backlog.clear();
-            fixture.executeBatch(createCompletion(task, 11));
-        }
-
-        assertThat(fixture.replies).hasSize(59);
-        assertThat(fixture.events).isEmpty();
     }
 
     @Test
@@ -347,13 +312,10 @@ final class ReplayTest {
         fixture.getGeneration().getLog().append(List.of(new Write(0, 1, value)), () -> connection.send(value));
     }
 
-    private void searchAndReply(Connection<StringValue> connection, String unusedText) {
+    private void searchAndReply(Connection<StringValue> connection, String text) {
         StringBuilder result = new StringBuilder();
         fixture.getGeneration()
-                .runOnWorker(
-                        () -> new int[] {11},
-                        proposal -> result.append(Arrays.toString(proposal)),
-                        () -> connection.send(StringValue.of(result.toString())));
+                .runUrgently(() -> result.append(text), () -> connection.send(StringValue.of(result.toString())));
     }
 
     private void reportLoss(String replica) {
@@ -376,9 +338,9 @@ final class ReplayTest {
         fixture.executeBatch(ByteString.EMPTY);
     }
 
-    private static ByteString createCompletion(long task, int link) {
+    private static ByteString createCompletion(long task) {
         return LeaderData.newBuilder()
-                .addCompletions(Completion.newBuilder().setTask(task).addProposal(link))
+                .addCompletions(Completion.newBuilder().setTask(task))
                 .build()
                 .toByteString();
     }

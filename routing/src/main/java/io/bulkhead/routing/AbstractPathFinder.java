@@ -1,6 +1,5 @@
 package io.bulkhead.routing;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -11,18 +10,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class AbstractPathFinder implements PairSearch.PathFinder {
 
-    private final Demand demand;
+    /**
+     * A longer search has probably met an obstacle near the destination, which its estimates do not know. It would visit
+     * the whole network, so a {@link BackwardSearch} then alternates with it, and the first to finish has the result.
+     */
+    private static final int MAX_FORWARD_ONLY_COUNT = 16;
+
+    final Demand demand;
+    final TopologyView view;
     private final BoundaryTopology topology;
-    private final TopologyView view;
     private final IntPredicate hasCapacity;
     private final SearchTree tree;
-    private int[] remainingUs;
+    private final int[] remainingUs;
     private final int[] sourceLatenciesUs;
     private final int[] destinationLatenciesUs;
     private final int destinationNode;
-
-    /** By port index of the destination domain: the last leg's latency that {@code remainingUs} assumes. */
-    private int[] assumedLastLegsUs;
 
     /** What the constraints of the present search add to every entry of {@code remainingUs}. */
     private int lastLegExcessUs;
@@ -37,10 +39,7 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         tree = SearchTree.getThreadTree(destinationNode + 1);
         sourceLatenciesUs = view.getAccessLatenciesUs(demand.sourceDomain(), demand.sourceEndpoint());
         destinationLatenciesUs = view.getAccessLatenciesUs(demand.destinationDomain(), demand.destinationEndpoint());
-        assumedLastLegsUs = destinationLatenciesUs;
-        remainingUs = hasCapacity instanceof ProposedLinks proposed
-                ? proposed.getRemainingUs()
-                : view.getRemainingUs(demand.destinationDomain(), demand.destinationEndpoint());
+        remainingUs = view.getRemainingUs(demand.destinationDomain(), demand.destinationEndpoint());
     }
 
     /**
@@ -54,18 +53,25 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         int sourceDomain = demand.sourceDomain();
         int sourceIndex = demand.getEndpointIndex(sourceDomain);
         if (sourceDomain == demand.destinationDomain()) {
-            relaxDestination(SearchTree.NO_NODE, 0, sourceIndex, computeInteriorBoundUs(), constraints, limitUs);
+            relaxDestination(SearchTree.NO_NODE, 0, sourceIndex, constraints, limitUs);
         }
         relaxExits(SearchTree.NO_NODE, sourceDomain, sourceIndex, constraints, limitUs, penalizedLinks);
+        BackwardSearch backward = null;
+        int settledCount = 0;
         for (int link = tree.settleNext(); link != SearchTree.NO_NODE; link = tree.settleNext()) {
             if (link == destinationNode) {
                 return extractPath();
             }
+            if (settledCount++ == MAX_FORWARD_ONLY_COUNT) {
+                backward = new BackwardSearch(this, constraints, limitUs, penalizedLinks);
+            }
+            if (backward != null && !backward.settleNode()) {
+                return backward.extractPath();
+            }
             int domain = topology.getToDomain(link);
             int entryIndex = topology.exitIndexes[link ^ 1];
             if (domain == demand.destinationDomain()) {
-                relaxDestination(
-                        link, tree.getCost(link), entryIndex, destinationLatenciesUs[entryIndex], constraints, limitUs);
+                relaxDestination(link, tree.getCost(link), entryIndex, constraints, limitUs);
             }
             if (!constraints.avoidsDomain(domain)) {
                 relaxExits(link, domain, entryIndex, constraints, limitUs, penalizedLinks);
@@ -80,61 +86,11 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         return findPath(constraints, limitUs, penalizedLinks);
     }
 
-    /**
-     * Searches backwards from the destination, and so replaces the view's estimates, which know neither capacity nor
-     * corrections, with exact ones. That costs as much as one search that fails, and makes the following ones short.
-     */
-    @Override
-    public void restrictSearches(PathConstraints constraints) {
-        int destination = demand.destinationDomain();
-        int[] lastLegsUs = new int[destinationLatenciesUs.length];
-        tree.clear();
-        for (int entryIndex = 0; entryIndex < lastLegsUs.length; entryIndex++) {
-            lastLegsUs[entryIndex] = getLastLegUs(entryIndex, destinationLatenciesUs[entryIndex], constraints);
-            relaxEntry(topology.exits[destination][entryIndex] ^ 1, lastLegsUs[entryIndex], constraints);
-        }
-        int[] exactUs = new int[destinationNode];
-        Arrays.fill(exactUs, Latency.UNREACHABLE);
-        for (int link = tree.settleNext(); link != SearchTree.NO_NODE; link = tree.settleNext()) {
-            exactUs[link] = tree.getDistanceUs(link);
-            if (!constraints.avoidsDomain(topology.getFromDomain(link))) {
-                relaxEntries(link, exactUs[link] + topology.getLatencyUs(link), constraints);
-            }
-        }
-        assumedLastLegsUs = lastLegsUs;
-        remainingUs = exactUs;
-    }
-
-    private void relaxEntries(int exit, int exitRemainingUs, PathConstraints constraints) {
-        int domain = topology.getFromDomain(exit);
-        int[] exits = topology.exits[domain];
-        int exitIndex = topology.exitIndexes[exit];
-        int[] advertisedUs = view.getCosts(domain).portLatenciesUs;
-        int[] boundsUs = constraints.getLowerBoundsUs(domain);
-        for (int entryIndex = 0; entryIndex < exits.length; entryIndex++) {
-            int legUs = advertisedUs[entryIndex * exits.length + exitIndex];
-            if (boundsUs != null) {
-                legUs = Math.max(legUs, boundsUs[entryIndex * (exits.length + 1) + exitIndex]);
-            }
-            if (entryIndex != exitIndex) {
-                relaxEntry(exits[entryIndex] ^ 1, exitRemainingUs + legUs, constraints);
-            }
-        }
-    }
-
-    private void relaxEntry(int entry, int entryRemainingUs, PathConstraints constraints) {
-        if (entryRemainingUs >= tree.getCost(entry)
-                || entryRemainingUs + topology.getLatencyUs(entry) > demand.boundUs()) {
-            return;
-        }
-        if (tree.hasLabel(entry) || (view.isUsable(entry) && canUse(entry, constraints))) {
-            tree.setLabel(entry, entryRemainingUs, 0, SearchTree.NO_NODE);
-        } else {
-            tree.excludeNode(entry);
-        }
-    }
-
-    private int getLastLegUs(int entryIndex, int advertisedUs, PathConstraints constraints) {
+    /** {@code entryIndex} is a port index of the destination domain, or its endpoint index for a path that stays in it. */
+    int getLastLegUs(int entryIndex, PathConstraints constraints) {
+        int advertisedUs = entryIndex == destinationLatenciesUs.length
+                ? computeInteriorBoundUs()
+                : destinationLatenciesUs[entryIndex];
         int domain = demand.destinationDomain();
         int[] boundsUs = constraints.getLowerBoundsUs(domain);
         return boundsUs == null
@@ -152,7 +108,7 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         int excessUs = Latency.UNREACHABLE;
         for (int entryIndex = 0; entryIndex < destinationLatenciesUs.length; entryIndex++) {
             int entry = topology.exits[domain][entryIndex] ^ 1;
-            int advertisedUs = assumedLastLegsUs[entryIndex];
+            int advertisedUs = destinationLatenciesUs[entryIndex];
             if (advertisedUs < Latency.UNREACHABLE
                     && remainingUs[entry] < Latency.UNREACHABLE
                     && !constraints.avoidsLink(entry)) {
@@ -181,9 +137,8 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         return boundUs;
     }
 
-    private void relaxDestination(
-            int entry, long entryCost, int entryIndex, int advertisedUs, PathConstraints constraints, int limitUs) {
-        int legUs = getLastLegUs(entryIndex, advertisedUs, constraints);
+    private void relaxDestination(int entry, long entryCost, int entryIndex, PathConstraints constraints, int limitUs) {
+        int legUs = getLastLegUs(entryIndex, constraints);
         if (SearchTree.getLatencyUs(entryCost) + legUs <= limitUs
                 && entryCost + legUs < tree.getCost(destinationNode)) {
             tree.setLabel(destinationNode, entryCost + legUs, 0, entry);
@@ -231,7 +186,7 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
     }
 
     /** An unusable link needs no test: its remaining latency is unreachable. */
-    private boolean canUse(int directedLink, PathConstraints constraints) {
+    boolean canUse(int directedLink, PathConstraints constraints) {
         int domain = topology.getToDomain(directedLink);
         if (constraints.avoidsLink(directedLink)
                 || (constraints.avoidsDomain(domain) && domain != demand.destinationDomain())) {
@@ -241,10 +196,7 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
     }
 
     private AbstractPath extractPath() {
-        int linkCount = 0;
-        for (int node = tree.getPredecessor(destinationNode); node >= 0; node = tree.getPredecessor(node)) {
-            linkCount++;
-        }
+        int linkCount = tree.countPredecessors(destinationNode);
         int[] links = new int[linkCount];
         int[] legLatenciesUs = new int[linkCount + 1];
         int node = destinationNode;

@@ -106,14 +106,6 @@ final class CandidateSearch {
         return candidate;
     }
 
-    /** Unlike {@link #findCandidate}, changes no state, so null proves nothing. */
-    @Nullable
-    Candidate findCandidateOnce(TopologyView view, IntPredicate hasCapacity) {
-        return needsPair()
-                ? findShorterPair(view, hasCapacity, PairSearch.NO_TOTAL_LIMIT)
-                : findSinglePath(new AbstractPathFinder(demand, view, hasCapacity), getConstraints(), demand.boundUs());
-    }
-
     /** Returns null if there is no candidate, or if {@link #isTruncated} after a few branches. */
     @Nullable
     Candidate findCandidateBriefly(TopologyView view, IntPredicate hasCapacity) {
@@ -129,8 +121,11 @@ final class CandidateSearch {
     /** Tries briefly to find a pair whose total latency is at most {@code maxTotalUs}. */
     @Nullable
     Candidate findShorterPair(TopologyView view, IntPredicate hasCapacity, int maxTotalUs) {
-        return new PairSearch(demand, new AbstractPathFinder(demand, view, hasCapacity), findings, maxTotalUs)
-                .findPair(findings.applyUnconditionalBounds(getConstraints(), false));
+        PairSearch search =
+                new PairSearch(demand, new AbstractPathFinder(demand, view, hasCapacity), findings, maxTotalUs);
+        Candidate candidate = search.findPair(findings.applyUnconditionalBounds(getConstraints(), false));
+        nodeCount += search.getNodeCount();
+        return candidate;
     }
 
     /** Returns whether the flow's new paths can have at most {@code maxTotalUs} together if one leaves this region. */
@@ -195,6 +190,17 @@ final class CandidateSearch {
         return path == null ? null : new Candidate(demand, List.of(path), List.of(constraints));
     }
 
+    /** Returns whether {@link #explainRefusal} may search for a pair again. */
+    boolean needsLongExplanation(TopologyView view) {
+        return needsPair() && omitsDomains(view);
+    }
+
+    private boolean omitsDomains(TopologyView view) {
+        return !view.getOptimisticView().equals(view)
+                || !options.avoidedDomains().isEmpty()
+                || !findings.droppedDomains.isEmpty();
+    }
+
     /** Explains why {@link #findCandidate} returned null. */
     Refusal explainRefusal(TopologyView view, IntPredicate hasCapacity, boolean capacityLimited) {
         if (demand.isEndDomain(findings.unavailableRegion)) {
@@ -225,12 +231,11 @@ final class CandidateSearch {
 
     /** Returns a refusal if paths may exist through a domain that is unavailable, avoided or dropped. */
     private @Nullable Refusal findBlockingDomain(TopologyView view, IntPredicate hasCapacity) {
-        TopologyView optimisticView = view.getOptimisticView();
-        if (optimisticView.equals(view) && options.avoidedDomains().isEmpty() && findings.droppedDomains.isEmpty()) {
+        if (!omitsDomains(view)) {
             return null;
         }
         Candidate candidate =
-                findPaths(new AbstractPathFinder(demand, optimisticView, hasCapacity), requiredConstraints);
+                findPaths(new AbstractPathFinder(demand, view.getOptimisticView(), hasCapacity), requiredConstraints);
         for (AbstractPath path : candidate == null ? List.<AbstractPath>of() : candidate.paths) {
             for (int leg = 0; leg < path.getLegCount(); leg++) {
                 int domain = path.getDomain(leg);

@@ -47,32 +47,29 @@ final class DependencySearch {
     /** Entries, exits and links are in the direction of the search. */
     private void relaxExits(int domain, int entryIndex, long entryCost, boolean isInbound) {
         int[] exits = topology.exits[domain];
+        boolean isOrigin = entryIndex == exits.length;
+        int[] advertisedUs = isOrigin
+                ? view.getAccessLatenciesUs(domain, isInbound ? demand.destinationEndpoint() : demand.sourceEndpoint())
+                : view.getCosts(domain).portLatenciesUs;
+        int firstCell = isOrigin ? 0 : entryIndex * (isInbound ? 1 : exits.length);
+        int stride = isInbound && !isOrigin ? exits.length : 1;
+        int[] boundsUs = constraints.getLowerBoundsUs(domain);
         for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
             int exit = exits[exitIndex];
-            int legUs = isInbound ? getLegUs(domain, exitIndex, entryIndex) : getLegUs(domain, entryIndex, exitIndex);
+            int legUs = advertisedUs[firstCell + exitIndex * stride];
+            if (boundsUs != null) {
+                int cell = isInbound
+                        ? demand.getCell(domain, exitIndex, entryIndex)
+                        : demand.getCell(domain, entryIndex, exitIndex);
+                legUs = Math.max(legUs, boundsUs[cell]);
+            }
             long cost = entryCost + legUs + topology.getLatencyUs(exit);
-            if (cost <= demand.boundUs()
-                    && cost < tree.getCost(exit)
+            if (cost < tree.getCost(exit)
+                    && cost <= demand.boundUs()
                     && !constraints.avoidsLink(exit)
                     && !fullLinks.get(isInbound ? exit ^ 1 : exit)) {
                 tree.setLabel(exit, cost, 0, SearchTree.NO_NODE);
             }
         }
-    }
-
-    private int getLegUs(int domain, int entryIndex, int exitIndex) {
-        int portCount = demand.getEndpointIndex(domain);
-        int advertisedUs;
-        if (entryIndex == portCount) {
-            advertisedUs = view.getAccessLatenciesUs(domain, demand.sourceEndpoint())[exitIndex];
-        } else if (exitIndex == portCount) {
-            advertisedUs = view.getAccessLatenciesUs(domain, demand.destinationEndpoint())[entryIndex];
-        } else {
-            advertisedUs = view.getCosts(domain).portLatenciesUs[entryIndex * portCount + exitIndex];
-        }
-        int[] boundsUs = constraints.getLowerBoundsUs(domain);
-        return boundsUs == null
-                ? advertisedUs
-                : Math.max(advertisedUs, boundsUs[demand.getCell(domain, entryIndex, exitIndex)]);
     }
 }

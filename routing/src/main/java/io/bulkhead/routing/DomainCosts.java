@@ -71,6 +71,15 @@ public final class DomainCosts {
                 advertisement.getOmitsDomains() && topology.isRegion(domain));
     }
 
+    /** Returns the costs against the direction of the traffic, which is this instance if they are symmetric. */
+    DomainCosts transposeCosts(int portCount) {
+        int[] transposedUs = new int[portLatenciesUs.length];
+        Arrays.setAll(transposedUs, cell -> portLatenciesUs[cell % portCount * portCount + cell / portCount]);
+        return Arrays.equals(transposedUs, portLatenciesUs)
+                ? this
+                : new DomainCosts(transposedUs, accessLatenciesUs, accessRows, omitsDomains);
+    }
+
     static DomainCosts createZeroCosts(BoundaryTopology topology, int domain) {
         int portCount = topology.exits[domain].length;
         return new DomainCosts(

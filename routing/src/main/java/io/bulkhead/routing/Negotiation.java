@@ -54,7 +54,7 @@ public final class Negotiation {
 
     /**
      * Before the first {@code advance}, has the negotiation begin with the requests that led to an earlier refusal of the
-     * flow. Only in the same topology, and without a survivor, proposals or holds.
+     * flow. Only in the same topology, and without a survivor or holds.
      */
     public void replayRefusal(Shortage shortage) {
         earlier = shortage;
@@ -79,24 +79,17 @@ public final class Negotiation {
 
     /** {@code residualKbps} is by directed boundary link. The links of the last Ask count as held if it was answered. */
     public Step advance(TopologyView view, long[] residualKbps) {
-        return getPlanner(view).advance(view, residualKbps, null);
+        return getPlanner(view).advance(view, residualKbps, false);
     }
 
-    /**
-     * Like {@link #advance(TopologyView, long[])}, but first searches {@code proposedLinks} alone, which is much faster.
-     * They are untrusted: they can choose among compliant candidates, and never cause a refusal or move a survivor.
-     */
-    public Step advance(TopologyView view, long[] residualKbps, int[] proposedLinks) {
-        return getPlanner(view).advance(view, residualKbps, proposedLinks);
+    /** As {@link #advance}, but returns {@link Step.Deferred} in place of a long search. {@code residualKbps} must not change afterwards. */
+    public Step advanceBriefly(TopologyView view, long[] residualKbps) {
+        return getPlanner(view).advance(view, residualKbps, true);
     }
 
-    /**
-     * Returns the directed links of a candidate that also fits {@code outlookKbps}, whose values may change while they
-     * are read. The next {@code advance} must have the same view, and its result does not depend on whether this ran.
-     * Returns null if that advance will search the whole network.
-     */
-    public int @Nullable [] proposeLinks(TopologyView view, long[] residualKbps, long[] outlookKbps) {
-        return getPlanner(view).proposeLinks(view, residualKbps, outlookKbps);
+    /** Returns the number of searches and branches in the latest advance, which is a deterministic measure of its CPU time. */
+    public int getLastNodeCount() {
+        return planner == null ? 0 : planner.getLastNodeCount();
     }
 
     /**

@@ -24,9 +24,6 @@ final class PairSearch {
     /** The search for a pair that is shorter than a compliant one is optional. */
     private static final int MAX_IMPROVEMENT_NODE_COUNT = 100;
 
-    /** Most searches end sooner, and would not repay {@link PathFinder#restrictSearches}. */
-    private static final int UNRESTRICTED_NODE_COUNT = 4;
-
     /**
      * Depth first, because any compliant pair will do: the alternatives of several corrections multiply, and an order by
      * latency would visit all their combinations. See journal/refusals.md.
@@ -40,9 +37,6 @@ final class PairSearch {
     interface PathFinder {
         @Nullable
         AbstractPath findPath(int side, PathConstraints constraints, int limitUs, @Nullable BitSet penalizedLinks);
-
-        /** Promises that all following searches have at least {@code constraints}. */
-        default void restrictSearches(PathConstraints constraints) {}
     }
 
     /** The constraints of each side in a branch that ended because {@code failedSide} has no path under its own. */
@@ -88,7 +82,7 @@ final class PairSearch {
         }
         leastLatencyUs = shortest.latencyUs;
         addNode(constraints, shortest, constraints);
-        return expandNodes(constraints);
+        return expandNodes();
     }
 
     /**
@@ -99,7 +93,7 @@ final class PairSearch {
     Candidate findPair(PathConstraints firstLimits, PathConstraints secondLimits, List<Leaf> leafSink) {
         leaves = leafSink;
         addNode(firstLimits, null, secondLimits);
-        Candidate candidate = expandNodes(null);
+        Candidate candidate = expandNodes();
         queue.forEach(open -> addLeaf(open.firstLimits, open.secondLimits, 0));
         return candidate;
     }
@@ -110,12 +104,8 @@ final class PairSearch {
         }
     }
 
-    private @Nullable Candidate expandNodes(@Nullable PathConstraints commonLimits) {
+    private @Nullable Candidate expandNodes() {
         while (!queue.isEmpty() && !isTruncated()) {
-            if (commonLimits != null && nodeCount >= UNRESTRICTED_NODE_COUNT) {
-                finder.restrictSearches(commonLimits);
-                commonLimits = null;
-            }
             Node node = queue.remove();
             depth = node.depth + 1;
             if (!branchOnIncompatibility(node)

@@ -53,12 +53,10 @@ final class Planner {
     private int askCount;
     private int answeredCount;
     private boolean isCandidateCompliant;
-    private boolean isRoundClosed;
+    private int earlierNodeCount;
 
-    /** The candidate of the closed round, if all its requests were answered. */
+    /** The candidate of the last round, if all its requests were answered. */
     private @Nullable Candidate answered;
-
-    private @Nullable Step finalStep;
 
     Planner(
             Demand demand,
@@ -90,62 +88,55 @@ final class Planner {
         }
     }
 
-    int @Nullable [] proposeLinks(TopologyView view, long[] residualKbps, long[] outlookKbps) {
-        if (closeRound(view) != null) {
-            return IntSets.EMPTY;
-        }
-        if (!acceptsProposals()) {
-            return null;
-        }
-        IntPredicate hasCapacity = createCapacityTest(outlookKbps).and(createCapacityTest(residualKbps));
-        Candidate held = findCompliantCandidate();
-        Candidate next = held != null ? findShorterCandidate(view, hasCapacity, held) : findPartner(view, hasCapacity);
-        if (next == null && held == null) {
-            next = search.findCandidateOnce(view, hasCapacity);
-            return next == null ? null : next.getLinks();
-        }
-        return next == null ? IntSets.EMPTY : next.getLinks();
-    }
-
-    Step advance(TopologyView view, long[] residualKbps, int @Nullable [] proposedLinks) {
+    Step advance(TopologyView view, long[] residualKbps, boolean isBrief) {
+        earlierNodeCount = search.getNodeCount();
         Step step = replay == null ? null : advanceReplay(replay, view, residualKbps);
         if (step == null) {
             replay = null;
             step = closeRound(view);
         }
-        isRoundClosed = false;
         if (step != null) {
             return step;
         }
         IntPredicate hasCapacity = createCapacityTest(residualKbps);
-        IntPredicate isProposed = proposedLinks == null || !acceptsProposals()
-                ? null
-                : ProposedLinks.select(proposedLinks, view, hasCapacity);
-        Candidate held = findCompliantCandidate();
-        if (held != null) {
-            Candidate shorter = findShorterCandidate(view, isProposed == null ? hasCapacity : isProposed, held);
-            return shorter == null ? createAgreement(held) : askDomains(shorter);
+        Candidate held = isCandidateCompliant ? answered : null;
+        if (held == null) {
+            return searchCandidate(view, hasCapacity, isBrief);
         }
-        Candidate next = isProposed == null ? null : findPartner(view, isProposed);
-        if (next == null && survivor != null) {
-            next = findPartner(view, hasCapacity);
+        Candidate shorter = findShorterCandidate(view, hasCapacity, held);
+        return shorter == null ? createAgreement(held) : askDomains(shorter);
+    }
+
+    int getLastNodeCount() {
+        return search.getNodeCount() - earlierNodeCount;
+    }
+
+    private Step searchCandidate(TopologyView view, IntPredicate hasCapacity, boolean isBrief) {
+        Candidate next = null;
+        if (survivor != null) {
+            next = search.findPartner(view, hasCapacity, survivor, demand.boundUs());
             if (next == null) {
                 discardSurvivor(survivor);
             }
         }
-        if (next == null && isProposed != null) {
-            next = search.findCandidateOnce(view, isProposed);
-        }
         if (next == null) {
             fullLinks.clear();
-            next = search.findCandidate(view, link -> hasCapacity.test(link) || recordFullLink(link));
+            IntPredicate recordingTest = link -> hasCapacity.test(link) || recordFullLink(link);
+            next = isBrief
+                    ? search.findCandidateBriefly(view, recordingTest)
+                    : search.findCandidate(view, recordingTest);
+            if (isBrief && search.isTruncated()) {
+                return new Step.Deferred(() -> searchCandidate(view, hasCapacity, false));
+            }
         }
         if (next == null && findings.admitLastResorts()) {
             restoreSurvivor();
-            return advance(view, residualKbps, null);
+            return searchCandidate(view, hasCapacity, isBrief);
         }
         if (next == null) {
-            return createRefusal(view, hasCapacity);
+            return isBrief && (findings.needsConditions || search.needsLongExplanation(view))
+                    ? new Step.Deferred(() -> createRefusal(view, hasCapacity))
+                    : createRefusal(view, hasCapacity);
         }
         if (isDetour(next, hasCapacity)) {
             return new Step.Escalated();
@@ -232,31 +223,12 @@ final class Planner {
         return false;
     }
 
-    /** Reads the answers, once in each round, and returns the final step if no search is needed. */
+    /** Reads the answers, and returns the final step if no search is needed. */
     private @Nullable Step closeRound(TopologyView view) {
-        if (!isRoundClosed) {
-            isRoundClosed = true;
-            answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
-            finalStep = answered == null ? null : readAnswers(answered, view);
-            Refusal refusal = finalStep == null ? search.checkEndDomains(view) : null;
-            if (refusal != null) {
-                finalStep = new Step.Refused(refusal, Shortage.NONE, false);
-            }
-        }
-        return finalStep;
-    }
-
-    /** Bad proposals must not use up the rounds of the negotiation, or the failures that a domain is allowed. */
-    private boolean acceptsProposals() {
-        return askCount < MAX_ROUND_COUNT / 2 && answeredCount < Findings.MAX_FAILURE_COUNT / 2;
-    }
-
-    private @Nullable Candidate findCompliantCandidate() {
-        return isCandidateCompliant ? answered : null;
-    }
-
-    private @Nullable Candidate findPartner(TopologyView view, IntPredicate hasCapacity) {
-        return survivor == null ? null : search.findPartner(view, hasCapacity, survivor, demand.boundUs());
+        answered = candidate != null && !candidate.lacksAnswers() ? candidate : null;
+        Step step = answered == null ? null : readAnswers(answered, view);
+        Refusal refusal = step == null ? search.checkEndDomains(view) : null;
+        return refusal == null ? step : new Step.Refused(refusal, Shortage.NONE, false);
     }
 
     private @Nullable Candidate findShorterCandidate(TopologyView view, IntPredicate hasCapacity, Candidate held) {
@@ -314,9 +286,9 @@ final class Planner {
         candidate = null;
     }
 
-    /** Starts the search again from the survivor, within the closed round. */
+    /** Starts the search again from the survivor. */
     private void restoreSurvivor() {
-        isRoundClosed = true;
+
         if (survivor == null && initialSurvivor != null) {
             findings.discardAnswers(domain -> true);
             survivor = initialSurvivor;

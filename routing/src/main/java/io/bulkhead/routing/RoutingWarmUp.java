@@ -156,10 +156,8 @@ public final class RoutingWarmUp {
     }
 
     private Step advanceNegotiation(Negotiation negotiation, TopologyView view) {
-        int[] links = negotiation.proposeLinks(view, residualsKbps, residualsKbps);
-        return links == null
-                ? negotiation.advance(view, residualsKbps)
-                : negotiation.advance(view, residualsKbps, links);
+        Step step = negotiation.advanceBriefly(view, residualsKbps);
+        return step instanceof Step.Deferred deferred ? deferred.search().get() : step;
     }
 
     private void placeIfLocal(FlowSpec spec, List<PathRecord> heldPaths) {

@@ -16,6 +16,8 @@ final class SearchTree {
     private static final long NO_COST = Long.MAX_VALUE;
 
     private static final ThreadLocal<SearchTree> THREAD_TREE = ThreadLocal.withInitial(() -> new SearchTree(0));
+    private static final ThreadLocal<SearchTree> BACKWARD_THREAD_TREE =
+            ThreadLocal.withInitial(() -> new SearchTree(0));
 
     private final LongMinHeap queue = new LongMinHeap();
     private final long[] costs;
@@ -34,10 +36,19 @@ final class SearchTree {
 
     /** Returns a tree of at least {@code nodeCount} nodes that all searches on the calling thread share. */
     static SearchTree getThreadTree(int nodeCount) {
-        if (THREAD_TREE.get().getNodeCount() < nodeCount) {
-            THREAD_TREE.set(new SearchTree(nodeCount));
+        return getTree(THREAD_TREE, nodeCount);
+    }
+
+    /** As {@link #getThreadTree}, for a {@link BackwardSearch}, which alternates with another search. */
+    static SearchTree getBackwardThreadTree(int nodeCount) {
+        return getTree(BACKWARD_THREAD_TREE, nodeCount);
+    }
+
+    private static SearchTree getTree(ThreadLocal<SearchTree> threadTree, int nodeCount) {
+        if (threadTree.get().getNodeCount() < nodeCount) {
+            threadTree.set(new SearchTree(nodeCount));
         }
-        return THREAD_TREE.get();
+        return threadTree.get();
     }
 
     static int getLatencyUs(long cost) {
@@ -77,6 +88,15 @@ final class SearchTree {
 
     int getPredecessor(int node) {
         return predecessors[node];
+    }
+
+    /** Returns the length of the node's chain of predecessors, which must be nodes. */
+    int countPredecessors(int node) {
+        int count = 0;
+        for (int ancestor = predecessors[node]; ancestor != NO_NODE; ancestor = predecessors[ancestor]) {
+            count++;
+        }
+        return count;
     }
 
     /** Gives the node a lower cost. {@code remainingUs} is a consistent lower bound on its latency to the target. */

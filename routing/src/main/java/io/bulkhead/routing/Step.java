@@ -6,8 +6,9 @@ import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** What the caller of {@link Negotiation#advance} or {@link RegionNegotiation#advance} must do next. Every step but {@link Ask} is final. */
+/** What the caller of {@link Negotiation#advance} or {@link RegionNegotiation#advance} must do next. Every step but {@link Ask} and {@link Deferred} is final. */
 public sealed interface Step {
     /**
      * Hold {@code directedLinks} in place of those of the previous Ask, release the holds in domains outside
@@ -23,6 +24,9 @@ public sealed interface Step {
     record Ask(int[] directedLinks, List<DomainRequest> requests, BitSet domains) implements Step {}
 
     record DomainRequest(int domain, LegRequest request) {}
+
+    /** Only from {@link Negotiation#advanceBriefly}: {@code search} can take 100 ms, and returns any other step. */
+    record Deferred(Supplier<Step> search) implements Step {}
 
     /**
      * The links and domains of the last Ask hold exactly {@code newPaths}.

@@ -25,6 +25,7 @@ public final class TopologyView {
 
     private final AtomicReferenceArray<int @Nullable []> remainingUs;
     private final Supplier<TopologyView> optimisticView;
+    private final Supplier<TopologyView> transposedView;
 
     /**
      * Copies its arguments.
@@ -61,6 +62,7 @@ public final class TopologyView {
         }
         remainingUs = new AtomicReferenceArray<>(rowCount);
         optimisticView = Suppliers.memoize(this::createOptimisticView);
+        transposedView = Suppliers.memoize(this::createTransposedView);
     }
 
     /**
@@ -138,6 +140,23 @@ public final class TopologyView {
             remainingUs.set(slot, remaining);
         }
         return remaining;
+    }
+
+    /** Returns, at index {@code link ^ 1}, the least latency from an endpoint to the near end of each directed link. Read-only. */
+    int[] getElapsedUs(int domain, int endpoint) {
+        return transposedView.get().getRemainingUs(domain, endpoint);
+    }
+
+    private TopologyView createTransposedView() {
+        @Nullable DomainCosts[] transposed = new DomainCosts[costs.length];
+        for (int domain = 0; domain < costs.length; domain++) {
+            if (isAvailable(domain)) {
+                transposed[domain] = getCosts(domain).transposeCosts(topology.exits[domain].length);
+            }
+        }
+        return Arrays.equals(costs, transposed)
+                ? this
+                : new TopologyView(topology, transposed, copyUsableLinks(), barredDomains);
     }
 
     private int[] computeRemainingUs(int domain, int[] accessLatenciesUs) {

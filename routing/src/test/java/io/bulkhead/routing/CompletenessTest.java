@@ -22,11 +22,11 @@ class CompletenessTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void placesExactlyTheFeasibleFlowsBeforeAndAfterAFailure(boolean hasRandomProposals) {
+    void placesExactlyTheFeasibleFlowsBeforeAndAfterAFailure(boolean defersLongSearches) {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             Random random = new Random(seed);
             SimulatedNetwork simulation = new SimulatedNetwork(RandomNetworks.createNetwork(random));
-            simulation.proposalRandom = hasRandomProposals ? new Random(seed) : null;
+            simulation.defersLongSearches = defersLongSearches;
             List<PlacedFlow> flows = new ArrayList<>();
             for (int index = 0; index < FLOW_COUNT; index++) {
                 FlowSpec spec = RandomNetworks.createFlow(random, simulation.network).toBuilder()

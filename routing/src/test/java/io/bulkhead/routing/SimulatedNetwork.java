@@ -60,9 +60,8 @@ final class SimulatedNetwork {
         }
     }
 
-    /** If set, proposals are random links. */
-    @Nullable
-    Random proposalRandom;
+    /** Uses {@link Negotiation#advanceBriefly}, as the parent does. */
+    boolean defersLongSearches = true;
 
     SimulatedNetwork(Network network) {
         this.network = network;
@@ -164,14 +163,10 @@ final class SimulatedNetwork {
 
     private Step advanceNegotiation(Negotiation negotiation) {
         TopologyView view = getView();
-        int[] links = proposalRandom == null
-                ? negotiation.proposeLinks(view, boundaryResidualsKbps, boundaryResidualsKbps)
-                : proposalRandom
-                        .ints(boundaryResidualsKbps.length, -1, boundaryResidualsKbps.length + 1)
-                        .toArray();
-        return links == null
-                ? negotiation.advance(view, boundaryResidualsKbps)
-                : negotiation.advance(view, boundaryResidualsKbps, links);
+        Step step = defersLongSearches
+                ? negotiation.advanceBriefly(view, boundaryResidualsKbps)
+                : negotiation.advance(view, boundaryResidualsKbps);
+        return step instanceof Step.Deferred deferred ? deferred.search().get() : step;
     }
 
     Outcome negotiateFlow(FlowSpec spec, List<FlatPath> heldPaths, @Nullable FlatPath survivor, boolean singlePath) {

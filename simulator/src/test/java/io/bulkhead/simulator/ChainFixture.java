@@ -64,6 +64,15 @@ final class ChainFixture {
             Map<String, String> regionIds,
             Map<String, Integer> extraEndpointCounts,
             String... chains) {
+        this(conditions, regionIds, extraEndpointCounts, ParentMode.MODEL, chains);
+    }
+
+    ChainFixture(
+            Conditions conditions,
+            Map<String, String> regionIds,
+            Map<String, Integer> extraEndpointCounts,
+            ParentMode mode,
+            String... chains) {
         scheduler.setConditions(conditions);
         NetworkBuilder builder = new NetworkBuilder();
         for (String chain : chains) {
@@ -86,7 +95,7 @@ final class ChainFixture {
             }
         });
         fabric = new Fabric(scheduler, builder.build());
-        cluster = new Cluster(scheduler, fabric, regionIds, liar, ParentMode.MODEL);
+        cluster = new Cluster(scheduler, fabric, regionIds, liar, mode);
         runForMs(4_000);
     }
 

@@ -70,11 +70,11 @@ final class CommandProcessor {
         return !session.getQueuedCommands().isEmpty();
     }
 
-    /** Planning must not make real updates wait as they do in a storm. */
+    /** Planning and trials must not make real updates wait as they do in a storm. */
     private static int countUpdateEvents(Commands commands) {
         int count = commands.getIngressesCount();
         for (Reserve reserve : commands.getReservesList()) {
-            count += reserve.getPlan() == 0 ? 1 : 0;
+            count += reserve.getPlan() == 0 && !reserve.getDryRun() ? 1 : 0;
         }
         for (Hop hop : commands.getHopsList()) {
             count += hop.getIsDormant() ? 0 : 1;

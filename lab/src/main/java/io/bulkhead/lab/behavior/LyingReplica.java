@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  * Makes a real replica of the parent tell whichever lie {@code lies} supplies at each moment.
  *
  * <p>To forge, it falsifies its outputs, invents deletions in a gateway's name, and as leader proposes them together with
- * false search results and commits. To censor, it takes part in every vote but hears no input, direct or forwarded.
+ * false commits. To censor, it takes part in every vote but hears no input, direct or forwarded.
  */
 final class LyingReplica implements ParentDecorator {
     private final Supplier<Optional<Lie>> lies;

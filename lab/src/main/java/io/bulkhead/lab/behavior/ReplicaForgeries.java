@@ -12,7 +12,6 @@ import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.ParentMessage;
-import io.bulkhead.replay.wire.Completion;
 import io.bulkhead.replay.wire.LeaderData;
 import io.bulkhead.transport.Identity;
 import java.io.UncheckedIOException;
@@ -73,15 +72,12 @@ final class ReplicaForgeries {
         }
     }
 
-    /** Claims that every append is committed, and proposes other links than the searches found. */
+    /** Claims that every append is committed. */
     static ByteString forgeLeaderData(ByteString encoded) throws InvalidProtocolBufferException {
-        LeaderData.Builder data = LeaderData.parseFrom(encoded).toBuilder().setCommittedCount(Long.MAX_VALUE);
-        for (Completion.Builder completion : data.getCompletionsBuilderList()) {
-            for (int index = 1; index < completion.getProposalCount(); index += 3) {
-                completion.setProposal(index, completion.getProposal(index) ^ 2);
-            }
-        }
-        return data.build().toByteString();
+        return LeaderData.parseFrom(encoded).toBuilder()
+                .setCommittedCount(Long.MAX_VALUE)
+                .build()
+                .toByteString();
     }
 
     private static ParentMessage forgeCommands(ParentMessage message, Random random) {

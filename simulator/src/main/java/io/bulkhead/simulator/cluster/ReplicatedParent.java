@@ -130,12 +130,14 @@ public final class ReplicatedParent {
                 scheduler.drawDuration(
                         10 * MICROSECOND_NS, scheduler.getConditions().maxWorkerDelayNs()),
                 task);
+        // A result that depended on when a helper runs would make the replicas diverge.
+        Executor helpers = process.getIndex() % 2 == 0 ? Runnable::run : pool;
         List<String> names = IntStream.range(0, Quorums.REPLICA_COUNT)
                 .mapToObj(index -> SimulatedKeys.getReplicaIdentity(index).name())
                 .toList();
         return new Replay(
                 new ReplayContext(
-                        names, machines, instance, new ReplayExecutors(ordered, List.of(ordered), pool, pool)),
+                        names, machines, instance, new ReplayExecutors(ordered, List.of(ordered), pool, helpers)),
                 endpoint);
     }
 

@@ -43,10 +43,11 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     /** For one flow within one postponement. A domain can invalidate each entry that crosses it as soon as it is planned. */
     private static final int MAX_ATTEMPTS_PER_FLOW = 4;
 
-    /** Flows with no survivor first, and then by priority, as after a real cut. */
+    /** Flows with no survivor first, and then by priority and bandwidth, as after a real cut. */
     private static final Comparator<Entry> BY_URGENCY = Comparator.comparingInt(
                     (Entry entry) -> entry.oldPaths.size() - entry.brokenPaths.size())
-            .thenComparingInt(entry -> -entry.flow.getPriority());
+            .thenComparingInt(entry -> -entry.flow.getPriority())
+            .thenComparingInt(entry -> entry.bandwidthKbps);
 
     static final class EntryAttempt extends Attempt {
         final Entry entry;

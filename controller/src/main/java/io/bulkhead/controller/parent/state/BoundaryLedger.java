@@ -1,8 +1,6 @@
 package io.bulkhead.controller.parent.state;
 
 import io.bulkhead.routing.BoundaryTopology;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +9,9 @@ import org.jspecify.annotations.Nullable;
  * while a flow negotiates a move over a full link that it already uses.
  */
 public final class BoundaryLedger {
-    private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private final BoundaryTopology topology;
     private final long[] residualsKbps;
-
-    /** The residuals less what finished searches are about to ask for. Workers read and change it, for proposals only. */
-    private final long[] projectedResidualsKbps;
 
     /** Of an overlay: the ledger that it follows, and that ledger's residuals when it last did. */
     private final BoundaryLedger base;
@@ -33,7 +27,6 @@ public final class BoundaryLedger {
         this.topology = topology;
         residualsKbps = new long[topology.getDirectedLinkCount()];
         Arrays.setAll(residualsKbps, topology::getCapacityKbps);
-        projectedResidualsKbps = residualsKbps.clone();
         baseResidualsKbps = residualsKbps.clone();
     }
 
@@ -59,26 +52,6 @@ public final class BoundaryLedger {
 
     public void reserve(int directedLink, long bandwidthKbps) {
         residualsKbps[directedLink] -= bandwidthKbps;
-        announce(directedLink, bandwidthKbps);
-    }
-
-    /**
-     * Lowers the projection, or raises it for a negative {@code bandwidthKbps}. Any thread may call it. Without it, the
-     * thousands of searches that run between two steps would all choose a link that has room for one.
-     */
-    public void announce(int[] directedLinks, long bandwidthKbps) {
-        for (int link : directedLinks) {
-            announce(link, bandwidthKbps);
-        }
-    }
-
-    private void announce(int directedLink, long bandwidthKbps) {
-        var unused = (long) ELEMENTS.getAndAdd(projectedResidualsKbps, directedLink, -bandwidthKbps);
-    }
-
-    /** Returns the live projection, whose values may change while they are read. */
-    public long[] getProjectedResidualsKbps() {
-        return projectedResidualsKbps;
     }
 
     public void release(int[] directedLinks, long bandwidthKbps) {

@@ -27,6 +27,9 @@ public final class Path {
     /** The index in its route's paths. */
     int routeIndex;
 
+    /** By link of its route: the bandwidth that it shares with an earlier path of its flow. Null if there is none. */
+    int @Nullable [] overlapsKbps;
+
     /** Evidence against its first leg. */
     @Nullable
     Impairment impairment;

@@ -1,10 +1,11 @@
 package io.bulkhead.controller.parent.state;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -19,14 +20,18 @@ final class Reservations {
     private final RouteTable routes;
     private final BoundaryLedger ledger;
 
-    /** Paths that shared a link with an earlier path of their flow on another route, when last examined. */
-    private final List<Path> overlappingPaths = new ArrayList<>();
+    /** By directed link: the sum of the {@link Path#overlapsKbps}. */
+    private final long[] overlapsKbps;
+
+    /** By directed link: the route of each path that has an overlap there. */
+    private final Int2ObjectMap<Multiset<Route>> overlappingRoutes = new Int2ObjectLinkedOpenHashMap<>();
 
     private Set<Route> overbookedRoutes = Set.of();
 
     Reservations(RouteTable routes, BoundaryLedger ledger) {
         this.routes = routes;
         this.ledger = ledger;
+        overlapsKbps = new long[ledger.getResidualsKbps().length];
     }
 
     /** {@code path} must not be among its flow's held paths yet. */
@@ -37,7 +42,7 @@ final class Reservations {
             routes.wakeRoute(route);
             route.addPath(path);
             if (!route.isInherited && chargePath(path, route, 1)) {
-                overlappingPaths.add(path);
+                addOverlaps(path);
             }
         }
     }
@@ -52,6 +57,13 @@ final class Reservations {
         route.removePath(path);
         if (!route.isInherited) {
             chargePath(path, route, -1);
+            removeOverlaps(path);
+            for (Path other : path.direction.heldPaths) {
+                if (other.overlapsKbps != null) {
+                    removeOverlaps(other);
+                    addOverlaps(other);
+                }
+            }
             routes.markDirty(route);
             if (route.paths.isEmpty()) {
                 routes.removeRoute(route);
@@ -109,18 +121,13 @@ final class Reservations {
 
     /** Must precede each step's hops, so that a route yields before the flow that fills its link commits. */
     void markOverbookedRoutes() {
-        if (overlappingPaths.isEmpty() && overbookedRoutes.isEmpty()) {
+        if (overlappingRoutes.isEmpty() && overbookedRoutes.isEmpty()) {
             return;
         }
-        Int2LongOpenHashMap overlapsKbps = new Int2LongOpenHashMap();
-        overlappingPaths.removeIf(path -> path.getState() == PathState.RELEASED || !addOverlaps(path, overlapsKbps));
         Set<Route> overbooked = new ObjectLinkedOpenHashSet<>();
-        for (Path path : overlappingPaths) {
-            Route route = Objects.requireNonNull(path.route);
-            for (int link : route.links) {
-                if (overlapsKbps.get(link) > ledger.getResidualsKbps()[link] && findSharedKbps(path, link) > 0) {
-                    overbooked.add(route);
-                }
+        for (Int2ObjectMap.Entry<Multiset<Route>> entry : overlappingRoutes.int2ObjectEntrySet()) {
+            if (overlapsKbps[entry.getIntKey()] > ledger.getResidualsKbps()[entry.getIntKey()]) {
+                overbooked.addAll(entry.getValue().elementSet());
             }
         }
         for (Route route : Sets.symmetricDifference(overbooked, overbookedRoutes)) {
@@ -132,16 +139,33 @@ final class Reservations {
         overbookedRoutes = overbooked;
     }
 
-    /** Returns whether the path still shares a link. */
-    private static boolean addOverlaps(Path path, Int2LongOpenHashMap overlapsKbps) {
-        boolean isOverlapping = false;
-        for (int link : Objects.requireNonNull(path.route).links) {
-            int sharedKbps = findSharedKbps(path, link);
-            if (sharedKbps > 0) {
-                overlapsKbps.addTo(link, sharedKbps);
-                isOverlapping = true;
+    private void addOverlaps(Path path) {
+        Route route = Objects.requireNonNull(path.route);
+        int[] sharedKbps = new int[route.links.length];
+        for (int index = 0; index < sharedKbps.length; index++) {
+            int link = route.links[index];
+            sharedKbps[index] = findSharedKbps(path, link);
+            if (sharedKbps[index] > 0) {
+                path.overlapsKbps = sharedKbps;
+                overlapsKbps[link] += sharedKbps[index];
+                overlappingRoutes
+                        .computeIfAbsent(link, unused -> LinkedHashMultiset.<Route>create())
+                        .add(route);
             }
         }
-        return isOverlapping;
+    }
+
+    private void removeOverlaps(Path path) {
+        int[] sharedKbps = path.overlapsKbps;
+        path.overlapsKbps = null;
+        for (int index = 0; sharedKbps != null && index < sharedKbps.length; index++) {
+            int link = Objects.requireNonNull(path.route).links[index];
+            overlapsKbps[link] -= sharedKbps[index];
+            if (overlapsKbps[link] == 0) {
+                overlappingRoutes.remove(link);
+            } else if (sharedKbps[index] > 0) {
+                overlappingRoutes.get(link).remove(path.route);
+            }
+        }
     }
 }

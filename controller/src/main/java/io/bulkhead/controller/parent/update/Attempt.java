@@ -40,9 +40,12 @@ public abstract class Attempt {
     @Nullable
     Negotiation negotiation;
 
-    /** Written by a worker, and read after its completion has been handed back. */
+    /** Written by a search on any thread, and read after its task has finished. */
     @Nullable
     Step step;
+
+    /** Of the search that set {@link #step}. */
+    int nodeCount;
 
     /** The round whose answers are awaited, or null. */
     @Nullable
@@ -58,9 +61,6 @@ public abstract class Attempt {
 
     /** The domains of the candidate paths. Each has a hold until the prepare, and the source until the commit. */
     BitSet domains = new BitSet(0);
-
-    /** What this replica's proposal took from its projection. Replicas differ in it, so nothing else may read it. */
-    private int[] announcedLinks = NO_LINKS;
 
     protected Attempt(long flowKey, long reverseKey, int bandwidthKbps) {
         this.flowKey = flowKey;
@@ -94,37 +94,19 @@ public abstract class Attempt {
         heldLinks = NO_LINKS;
     }
 
-    /** Runs on a worker. Returns null if the search will be a full one, as a dry run's is. */
-    int @Nullable [] proposeLinks(TopologyView view, long[] residualsKbps, BoundaryLedger ledger) {
-        withdrawProposal(ledger);
-        int[] links =
-                isDryRun ? null : passAnswers().proposeLinks(view, residualsKbps, ledger.getProjectedResidualsKbps());
-        if (links != null) {
-            announcedLinks = links;
-            ledger.announce(links, bandwidthKbps);
-        }
-        return links;
-    }
-
-    void withdrawProposal(BoundaryLedger ledger) {
-        ledger.announce(announcedLinks, -bandwidthKbps);
-        announcedLinks = NO_LINKS;
-    }
-
-    /** Runs on a worker. */
-    void search(TopologyView view, long[] residualsKbps, int @Nullable [] proposedLinks) {
-        Negotiation running = passAnswers();
-        step = isDryRun || proposedLinks == null
-                ? running.advance(view, residualsKbps)
-                : running.advance(view, residualsKbps, proposedLinks);
-    }
-
-    private Negotiation passAnswers() {
+    /** Runs on any thread. */
+    void search(TopologyView view, long[] residualsKbps) {
         Negotiation running = Objects.requireNonNull(negotiation);
         if (answeredRound != null) {
             answeredRound.passAnswers((answer, domain) -> running.addAnswer(domain, answer));
             answeredRound = null;
         }
-        return running;
+        step = running.advanceBriefly(view, residualsKbps);
+        nodeCount = running.getLastNodeCount();
+    }
+
+    /** Runs on a worker. */
+    void runDeferredSearch() {
+        step = ((Step.Deferred) Objects.requireNonNull(step)).search().get();
     }
 }

@@ -13,13 +13,19 @@ import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.Step;
 import io.bulkhead.routing.TopologyView;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 
-/** Runs {@link Attempt}s over one ledger: searches on workers, holds boundary links, and asks the domains for legs. */
+/**
+ * Runs {@link Attempt}s over one ledger: searches, holds boundary links, and asks the domains for legs.
+ *
+ * <p>Short searches run in parallel within the step. Each task has a copy of the residuals, and the results are admitted in
+ * the order of the tasks, so they are the same on every replica and for any number of threads.
+ */
 public final class Negotiator<T extends Attempt> {
     /** Its methods run on the controller's thread. */
     public interface Listener<T> {
@@ -32,16 +38,25 @@ public final class Negotiator<T extends Attempt> {
         default void onRoundAnswered(T attempt, int lastDomain) {}
     }
 
-    /** A task costs a wake-up and a completion, so tasks grow once there are enough to occupy the workers. */
-    private static final int MIN_SEARCHES_PER_TASK = 16;
+    private static final int SEARCHES_PER_TASK = 32;
 
-    private static final int MAX_SEARCHES_PER_TASK = 64;
-    private static final int PREFERRED_TASK_COUNT = 32;
+    /** More tasks would search older residuals, and choose more links that have become full. */
+    private static final int MAX_RUNNING_TASK_COUNT = 16;
+
+    /** Keeps a step short, whatever the domains answer. Each search counts as at least one node. */
+    private static final int MAX_NODES_PER_STEP = 16_384;
+
+    private static final int DEFERRED_SEARCHES_PER_TASK = 8;
+
+    private record SearchTask<T>(List<T> attempts, Runnable join) {}
 
     private final ParentContext parent;
     private final BoundaryLedger ledger;
     private final Listener<T> listener;
-    private final List<T> searchable = new ArrayList<>();
+    private final ArrayDeque<T> searchable = new ArrayDeque<>();
+    private final List<T> deferred = new ArrayList<>();
+
+    /** Their deferred searches have finished. */
     private final List<T> searched = new ArrayList<>();
 
     public Negotiator(ParentContext parent, BoundaryLedger ledger, Listener<T> listener) {
@@ -83,38 +98,78 @@ public final class Negotiator<T extends Attempt> {
         }
     }
 
-    /** Acts on finished searches, and starts the next. No hold may be released later in this step: see {@link ReserveRounds#beginRound}. */
+    /** Searches, and acts on the results. No hold may be released later in this step: see {@link ReserveRounds#beginRound}. */
     public void advanceAttempts(Supplier<TopologyView> view, long nowNs) {
-        for (T attempt : searched) {
-            Step step = Objects.requireNonNull(attempt.step);
-            if (attempt.isNegotiating() && step instanceof Step.Ask ask) {
-                sendRequests(attempt, ask, nowNs);
-            } else if (attempt.isNegotiating()) {
-                listener.onFinished(attempt, step, nowNs);
-            }
-            attempt.withdrawProposal(ledger);
-        }
+        searched.forEach(attempt -> applyStep(attempt, nowNs));
         searched.clear();
-        searchable.removeIf(attempt -> !attempt.isNegotiating());
         if (!searchable.isEmpty()) {
-            dispatchSearches(view.get());
+            runSearches(view, nowNs);
+            startDeferredSearches();
         }
     }
 
-    private void dispatchSearches(TopologyView view) {
-        long[] residualsKbps = ledger.copyResidualsKbps();
-        int taskSize = Ints.constrainToRange(
-                searchable.size() / PREFERRED_TASK_COUNT, MIN_SEARCHES_PER_TASK, MAX_SEARCHES_PER_TASK);
-        for (List<T> attempts : Lists.partition(List.copyOf(searchable), taskSize)) {
-            new SearchTask<>(attempts, view, residualsKbps, ledger).start(parent.environment(), searched::addAll);
+    /** Returns whether the next step has searches to run. */
+    public boolean hasSearches() {
+        return !searchable.isEmpty();
+    }
+
+    private void runSearches(Supplier<TopologyView> view, long nowNs) {
+        ArrayDeque<SearchTask<T>> tasks = new ArrayDeque<>();
+        int nodeCount = 0;
+        do {
+            while (tasks.size() < MAX_RUNNING_TASK_COUNT && nodeCount < MAX_NODES_PER_STEP && hasSearches()) {
+                tasks.add(startTask(view.get(), tasks.isEmpty()));
+            }
+            SearchTask<T> oldest = tasks.remove();
+            oldest.join().run();
+            for (T attempt : oldest.attempts()) {
+                nodeCount += Math.max(1, attempt.nodeCount);
+                applyStep(attempt, nowNs);
+            }
+        } while (!tasks.isEmpty() || (nodeCount < MAX_NODES_PER_STEP && hasSearches()));
+    }
+
+    /** A task that {@code isJoinedNext} would gain nothing from another thread. */
+    private SearchTask<T> startTask(TopologyView view, boolean isJoinedNext) {
+        List<T> attempts = new ArrayList<>(SEARCHES_PER_TASK);
+        while (attempts.size() < SEARCHES_PER_TASK && hasSearches()) {
+            T attempt = searchable.remove();
+            if (attempt.isNegotiating()) {
+                attempts.add(attempt);
+            }
         }
-        searchable.clear();
+        long[] residualsKbps = ledger.copyResidualsKbps();
+        Runnable searches = () -> attempts.forEach(attempt -> attempt.search(view, residualsKbps));
+        return new SearchTask<>(
+                attempts, isJoinedNext ? searches : parent.environment().forkTask(searches));
+    }
+
+    private void startDeferredSearches() {
+        for (List<T> attempts : Lists.partition(List.copyOf(deferred), DEFERRED_SEARCHES_PER_TASK)) {
+            parent.environment()
+                    .runUrgently(() -> attempts.forEach(Attempt::runDeferredSearch), () -> searched.addAll(attempts));
+        }
+        deferred.clear();
+    }
+
+    private void applyStep(T attempt, long nowNs) {
+        if (!attempt.isNegotiating()) {
+            return;
+        }
+        Step step = Objects.requireNonNull(attempt.step);
+        if (step instanceof Step.Ask ask) {
+            sendRequests(attempt, ask, nowNs);
+        } else if (step instanceof Step.Deferred) {
+            deferred.add(attempt);
+        } else {
+            listener.onFinished(attempt, step, nowNs);
+        }
     }
 
     private void sendRequests(T attempt, Step.Ask ask, long nowNs) {
         if (!attempt.isDryRun && !holdLinks(attempt, ask.directedLinks())) {
             Objects.requireNonNull(attempt.negotiation).recordContention(ledger.getResidualsKbps());
-            searchable.add(attempt);
+            searchable.addFirst(attempt);
             return;
         }
         setDomains(attempt, ask.domains());

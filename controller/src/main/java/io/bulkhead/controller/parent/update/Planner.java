@@ -55,8 +55,10 @@ final class Planner implements Negotiator.Listener<Update> {
         return true;
     }
 
-    void advanceUpdates(long nowNs) {
+    /** Returns whether searches remain for the next step. */
+    boolean advanceUpdates(long nowNs) {
         negotiator.advanceAttempts(context.parent.network()::getView, nowNs);
+        return negotiator.hasSearches();
     }
 
     void releaseHolds(Update update) {

@@ -4,15 +4,23 @@ import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.protocol.ChangeCause;
+import io.bulkhead.routing.Shortage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The flows that wait for an update, in the order in which they get capacity: by urgency, then by priority. */
+/** The flows that wait for an update, in the order in which they get capacity: by urgency, then by priority. Of equal repairs the narrowest is first, which restores the most flows. */
 final class PlanningQueue {
     static final int NOT_QUEUED = -1;
     private static final int PRIORITY_COUNT = FlowSpecs.MAX_PRIORITY + 1;
+
+    /** Each class has twice the bandwidth of the one before, and the last has 32 Mbit/s and more. */
+    private static final int BANDWIDTH_CLASS_COUNT = 16;
+
+    private static final int QUEUES_PER_URGENCY = PRIORITY_COUNT * BANDWIDTH_CLASS_COUNT;
+    private static final int FIRST_RETRY_INDEX = Urgency.RETRIED.ordinal() * QUEUES_PER_URGENCY;
 
     private enum Urgency {
         DISCONNECTED,
@@ -22,6 +30,7 @@ final class PlanningQueue {
     }
 
     private final List<ArrayDeque<Flow>> queues = new ArrayList<>();
+    private final BitSet nonEmptyQueues = new BitSet();
     private int size;
 
     /** Queued flows that {@link #poll} passed over, because another member of their diversity group had an update. */
@@ -32,7 +41,7 @@ final class PlanningQueue {
 
     PlanningQueue(Settings settings) {
         maxTurnWaitNs = settings.deadlineNs() / 4;
-        for (int index = 0; index < Urgency.values().length * PRIORITY_COUNT; index++) {
+        for (int index = 0; index < Urgency.values().length * QUEUES_PER_URGENCY; index++) {
             queues.add(new ArrayDeque<>());
         }
     }
@@ -42,20 +51,29 @@ final class PlanningQueue {
     }
 
     boolean hasRetries() {
-        return queues.subList(Urgency.RETRIED.ordinal() * PRIORITY_COUNT, queues.size()).stream()
-                .anyMatch(queue -> !queue.isEmpty());
+        return nonEmptyQueues.length() > FIRST_RETRY_INDEX;
     }
 
     /** Moves a flow that is queued already. Its old entry stays behind, and {@link #poll} skips it. */
     void add(Flow flow, long nowNs) {
-        int index = getUrgency(flow).ordinal() * PRIORITY_COUNT + FlowSpecs.MAX_PRIORITY - flow.getPriority();
+        int index = computeIndex(flow);
         if (index != FlowTask.of(flow).queueIndex) {
             remove(flow);
             FlowTask.of(flow).queueIndex = index;
             FlowTask.of(flow).queuedNs = nowNs;
             queues.get(index).add(flow);
+            nonEmptyQueues.set(index);
             size++;
         }
+    }
+
+    private static int computeIndex(Flow flow) {
+        int bandwidthClass = flow.getCause() == ChangeCause.PATH_FAILURE
+                ? Shortage.getBandwidthClass(flow.getSpec().getBandwidthKbps())
+                : 0;
+        return getUrgency(flow).ordinal() * QUEUES_PER_URGENCY
+                + (FlowSpecs.MAX_PRIORITY - flow.getPriority()) * BANDWIDTH_CLASS_COUNT
+                + Math.min(bandwidthClass, BANDWIDTH_CLASS_COUNT - 1);
     }
 
     void remove(Flow flow) {
@@ -71,6 +89,7 @@ final class PlanningQueue {
             Flow flow = deferredFlows.get(index);
             if (FlowTask.of(flow).queueIndex != NOT_QUEUED) {
                 queues.get(FlowTask.of(flow).queueIndex).addFirst(flow);
+                nonEmptyQueues.set(FlowTask.of(flow).queueIndex);
             }
         }
         deferredFlows.clear();
@@ -78,8 +97,10 @@ final class PlanningQueue {
 
     @Nullable
     Flow poll(boolean includesRetries, long nowNs) {
-        int queueCount = includesRetries ? queues.size() : Urgency.RETRIED.ordinal() * PRIORITY_COUNT;
-        for (int index = 0; index < queueCount; index++) {
+        int queueCount = includesRetries ? queues.size() : FIRST_RETRY_INDEX;
+        for (int index = nonEmptyQueues.nextSetBit(0);
+                index >= 0 && index < queueCount;
+                index = nonEmptyQueues.nextSetBit(index)) {
             ArrayDeque<Flow> queue = queues.get(index);
             for (Flow flow = queue.poll(); flow != null; flow = queue.poll()) {
                 if (FlowTask.of(flow).queueIndex == index && awaitsTurn(flow, nowNs)) {
@@ -89,6 +110,7 @@ final class PlanningQueue {
                     return flow;
                 }
             }
+            nonEmptyQueues.clear(index);
         }
         return null;
     }

@@ -174,7 +174,7 @@ public final class UpdateEngine {
         pendingFlows.checkFlows(context.parent.deadlines().getCongestionNs(), nowNs);
     }
 
-    /** Takes every flow as far as it can go, and returns whether more updates could start. */
+    /** Takes every flow as far as it can go, and returns whether the next step has more to do. */
     public boolean advanceFlows(boolean mayStartUpdates, long nowNs) {
         if (mayStartUpdates) {
             synchronizer.endWarmUp();
@@ -184,7 +184,7 @@ public final class UpdateEngine {
         context.retries.scheduleDue(context.queue.hasRetries(), nowNs);
         reconciler.reconcileFlows(nowNs);
         boolean hasMore = mayStartUpdates && !failures.isCoalescing(nowNs) && planner.startUpdates(nowNs);
-        planner.advanceUpdates(nowNs);
+        hasMore |= planner.advanceUpdates(nowNs);
         installer.closeBatch();
         return hasMore;
     }
