@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.protocol.Report;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -108,7 +109,27 @@ class LiarRecoveryTest {
     }
 
     @Test
-    void flowAboveItsBoundStaysRefusedAfterFailover() {
+void inspectsPathWhoseCommitWasUnansweredAtTheRelease() {
+ContainmentFixture fixture = createFixture(Liar.DOMAIN, 5_000, 100_000);
+FlowSpec flow = createFlow(1, "a", "e").toBuilder().setMaxLatencyUs(2_000).build();
+Script source = fixture.liar.getScript("a");
+Report.Builder delayed = Report.newBuilder();
+source.reportFilter = report -> {
+delayed.addAllIngresses(report.getIngressesList());
+return report.toBuilder().clearIngresses().build();
+};
+startLie(fixture, "b", Behavior.FALSE_COSTS);
+fixture.putFlow(flow, 200);
+releaseLiar(fixture, "b");
+
+source.sendReport(delayed);
+fixture.runForMs(2_500);
+
+assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.LATENCY_BOUND);
+}
+
+@Test
+void flowAboveItsBoundStaysRefusedAfterFailover() {
         ContainmentFixture fixture = createFixture(Liar.DOMAIN, 5_000, 100_000);
         FlowSpec flow =
                 createFlow(1, "a", "e").toBuilder().setMaxLatencyUs(2_000).build();

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.inspection;
 
+import io.bulkhead.controller.parent.state.PathState;
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
@@ -73,7 +74,8 @@ public final class PathInspector {
     private final BitSet releasedDomains = new BitSet();
     private @Nullable Pass pass;
     private long nextPassNs = Long.MIN_VALUE;
-    private long passCount;
+    private long lastSessionNs;
+private long passCount;
     private BottleneckLoads lastLoads = new BottleneckLoads();
 
     public PathInspector(ParentContext parent, UpdateEngine engine) {
@@ -93,6 +95,7 @@ public final class PathInspector {
     }
 
     public void onSessionOpened(Child child) {
+lastSessionNs = parent.getTimeNs();
         schedulePass(child.number, releasedDomains.get(child.number) ? 0 : ROUTINE_DELAY_NS);
         releasedDomains.clear(child.number);
     }
@@ -162,9 +165,14 @@ public final class PathInspector {
         for (int count = 0;
                 count < MAX_FLOWS_PER_TICK && paths.size() < MAX_PATHS_PER_TICK && current.hasNextFlow();
                 count++) {
-            current.remainingFlows.remove().getPaths().stream()
-                    .filter(current::includesPath)
-                    .forEach(paths::add);
+            for (Path path : current.remainingFlows.remove().copyHeldPaths()) {
+if (current.includesPath(path) && path.getState() == PathState.LIVE) {
+paths.add(path);
+} else if (current.includesPath(path) && path.getState() != PathState.DRAINING && path.createdNs <= lastSessionNs) {
+// It was confirmed in an earlier session, and may yet become live.
+current.domains.stream().forEach(domain -> schedulePass(domain, ROUTINE_DELAY_NS));
+}
+}
         }
         current.openRoundCount++;
         rounds.inspectParts(
