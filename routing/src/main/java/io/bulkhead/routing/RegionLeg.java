@@ -15,12 +15,20 @@ import java.util.List;
  */
 public record RegionLeg(long id, RouteRecord route) {
     private static RegionLeg create(RouteRecord route) {
+        return new RegionLeg(computeId(route), route);
+    }
+
+    /** A prefix that stays in one child region keeps its ID, so it is the same in every tier. */
+    public static long computeId(RouteRecord route) {
+        if (route.getLinksCount() == 0 && route.getPrefixId() != 0) {
+            return route.getPrefixId();
+        }
         Hasher hasher = Hashing.sipHash24().newHasher().putLong(route.getPrefixId());
         for (int index = 0; index < route.getLinksCount(); index++) {
             hasher.putInt(route.getLinks(index)).putLong(route.getLegIds(index));
         }
         long hash = hasher.hash().asLong();
-        return new RegionLeg(hash == 0 ? 1 : hash, route);
+        return hash == 0 ? 1 : hash;
     }
 
     /** Divides all of a route's visits to this region into one leg for each. */

@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.protocol.Report;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -16,6 +15,7 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.Ingress;
+import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
@@ -109,27 +109,28 @@ class LiarRecoveryTest {
     }
 
     @Test
-void inspectsPathWhoseCommitWasUnansweredAtTheRelease() {
-ContainmentFixture fixture = createFixture(Liar.DOMAIN, 5_000, 100_000);
-FlowSpec flow = createFlow(1, "a", "e").toBuilder().setMaxLatencyUs(2_000).build();
-Script source = fixture.liar.getScript("a");
-Report.Builder delayed = Report.newBuilder();
-source.reportFilter = report -> {
-delayed.addAllIngresses(report.getIngressesList());
-return report.toBuilder().clearIngresses().build();
-};
-startLie(fixture, "b", Behavior.FALSE_COSTS);
-fixture.putFlow(flow, 200);
-releaseLiar(fixture, "b");
+    void inspectsPathWhoseCommitWasUnansweredAtTheRelease() {
+        ContainmentFixture fixture = createFixture(Liar.DOMAIN, 5_000, 100_000);
+        FlowSpec flow =
+                createFlow(1, "a", "e").toBuilder().setMaxLatencyUs(2_000).build();
+        Script source = fixture.liar.getScript("a");
+        Report.Builder delayed = Report.newBuilder();
+        source.reportFilter = report -> {
+            delayed.addAllIngresses(report.getIngressesList());
+            return report.toBuilder().clearIngresses().build();
+        };
+        startLie(fixture, "b", Behavior.FALSE_COSTS);
+        fixture.putFlow(flow, 200);
+        releaseLiar(fixture, "b");
 
-source.sendReport(delayed);
-fixture.runForMs(2_500);
+        source.sendReport(delayed);
+        fixture.runForMs(2_500);
 
-assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.LATENCY_BOUND);
-}
+        assertThat(fixture.getRecord(flow).getRefusal().getReason()).isEqualTo(RefusalReason.LATENCY_BOUND);
+    }
 
-@Test
-void flowAboveItsBoundStaysRefusedAfterFailover() {
+    @Test
+    void flowAboveItsBoundStaysRefusedAfterFailover() {
         ContainmentFixture fixture = createFixture(Liar.DOMAIN, 5_000, 100_000);
         FlowSpec flow =
                 createFlow(1, "a", "e").toBuilder().setMaxLatencyUs(2_000).build();

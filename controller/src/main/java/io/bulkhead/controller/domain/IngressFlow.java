@@ -237,7 +237,8 @@ final class IngressFlow {
                     LivePath.newBuilder().setVersion(path.version).setRouteLabel(path.getRouteLabel());
             if (path.isPlacedLocally()) {
                 live.setLatencyUs(path.getLeg().getLatencyUs())
-                        .setLegId(path.getLeg().getId());
+                        .setLegId(path.getLeg().getId())
+                        .setNeedsNoStandby(isWithinOneSwitch());
             }
             status.addPaths(live);
         }

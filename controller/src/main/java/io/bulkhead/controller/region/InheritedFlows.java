@@ -21,6 +21,7 @@ import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.SurveyedFlow;
+import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -273,7 +274,9 @@ final class InheritedFlows implements RouteTable.Listener {
         for (Path path : flow.getPaths()) {
             LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
             if (path.isPlacedHere() || path.isPlacedByChild()) {
-                live.setLatencyUs(path.getRecord().getLatencyUs()).setLegId(path.version);
+                live.setLatencyUs(path.getRecord().getLatencyUs())
+                        .setLegId(computeLegId(path.getRecord()))
+                        .setNeedsNoStandby(path.getRecord().getNeedsNoStandby());
             } else if (path.route != null) {
                 live.setRouteLabel(path.route.label);
             }
@@ -283,6 +286,10 @@ final class InheritedFlows implements RouteTable.Listener {
             status.setRefusal(flow.getRefusal().toBuilder().clearDetail());
         }
         return status;
+    }
+
+    private static long computeLegId(PathRecord path) {
+        return path.getFirstLegId() + (path.hasRoute() ? RegionLeg.computeId(path.getRoute()) : 0);
     }
 
     /** Adds the status of every flow, for a Hello. */

@@ -1,12 +1,12 @@
 package io.bulkhead.controller.parent.inspection;
 
-import io.bulkhead.controller.parent.state.PathState;
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.operations.PathPart;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
+import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Bottleneck;
@@ -75,7 +75,7 @@ public final class PathInspector {
     private @Nullable Pass pass;
     private long nextPassNs = Long.MIN_VALUE;
     private long lastSessionNs;
-private long passCount;
+    private long passCount;
     private BottleneckLoads lastLoads = new BottleneckLoads();
 
     public PathInspector(ParentContext parent, UpdateEngine engine) {
@@ -95,7 +95,7 @@ private long passCount;
     }
 
     public void onSessionOpened(Child child) {
-lastSessionNs = parent.getTimeNs();
+        lastSessionNs = parent.getTimeNs();
         schedulePass(child.number, releasedDomains.get(child.number) ? 0 : ROUTINE_DELAY_NS);
         releasedDomains.clear(child.number);
     }
@@ -166,13 +166,15 @@ lastSessionNs = parent.getTimeNs();
                 count < MAX_FLOWS_PER_TICK && paths.size() < MAX_PATHS_PER_TICK && current.hasNextFlow();
                 count++) {
             for (Path path : current.remainingFlows.remove().copyHeldPaths()) {
-if (current.includesPath(path) && path.getState() == PathState.LIVE) {
-paths.add(path);
-} else if (current.includesPath(path) && path.getState() != PathState.DRAINING && path.createdNs <= lastSessionNs) {
-// It was confirmed in an earlier session, and may yet become live.
-current.domains.stream().forEach(domain -> schedulePass(domain, ROUTINE_DELAY_NS));
-}
-}
+                if (current.includesPath(path) && path.getState() == PathState.LIVE) {
+                    paths.add(path);
+                } else if (current.includesPath(path)
+                        && path.getState() != PathState.DRAINING
+                        && path.createdNs <= lastSessionNs) {
+                    // It was confirmed in an earlier session, and may yet become live.
+                    current.domains.stream().forEach(domain -> schedulePass(domain, ROUTINE_DELAY_NS));
+                }
+            }
         }
         current.openRoundCount++;
         rounds.inspectParts(

@@ -257,9 +257,9 @@ public final class Flow {
         }
         boolean hasEnoughPaths = !isDiverse || livePaths.size() == 2;
         Path active = livePaths.get(0);
-        // A path without latency stays on one switch, where one path is enough.
+
         return (isLocal() && active.isPlacedByChild())
-                ? !isRefusedByDomain && (hasEnoughPaths || active.getRecord().getLatencyUs() == 0)
+                ? !isRefusedByDomain && (hasEnoughPaths || active.getRecord().getNeedsNoStandby())
                 : hasEnoughPaths;
     }
 

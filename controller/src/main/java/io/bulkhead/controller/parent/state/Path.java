@@ -2,6 +2,7 @@ package io.bulkhead.controller.parent.state;
 
 import com.google.common.base.Preconditions;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.RouteRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +112,15 @@ public final class Path {
 
     /** Returns whether {@code other} takes the same links as this path. */
     public boolean hasSameLegs(PathRecord other) {
-        return record.getFirstLegId() == other.getFirstLegId()
-                && (route == null || route.hasSameLegs(other.getRoute()));
+        return haveSameLegs(record, other);
+    }
+
+    /** A region names a path that it has placed by the sum of its first leg ID and its prefix ID. */
+    public static boolean haveSameLegs(PathRecord first, PathRecord second) {
+        RouteRecord firstRoute = first.getRoute();
+        RouteRecord secondRoute = second.getRoute();
+        return first.getFirstLegId() + firstRoute.getPrefixId() == second.getFirstLegId() + secondRoute.getPrefixId()
+                && firstRoute.getLinksList().equals(secondRoute.getLinksList())
+                && firstRoute.getLegIdsList().equals(secondRoute.getLegIdsList());
     }
 }

@@ -220,13 +220,9 @@ public final class PathEditor {
         path.impairment = impairment;
     }
 
-    public void correctRecord(Path path, int latencyUs, Iterable<Integer> sharedSrlgs) {
+    public void correctRecord(Path path, PathRecord corrected) {
         routes.getRiskLoads().addPath(path, -1);
-        path.setRecord(path.getRecord().toBuilder()
-                .setLatencyUs(latencyUs)
-                .clearSharedSrlgs()
-                .addAllSharedSrlgs(sharedSrlgs)
-                .build());
+        path.setRecord(corrected);
         routes.getRiskLoads().addPath(path, 1);
     }
 

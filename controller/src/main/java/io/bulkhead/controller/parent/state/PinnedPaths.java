@@ -25,19 +25,11 @@ public final class PinnedPaths {
         if (!flow.getSpec().getPinned() || flow != flow.owner) {
             flow.pinnedPaths = List.of();
         } else if (!flow.livePaths.isEmpty()
-                && !isPartlyRestoredByChild(flow)
                 && (!flow.isDiverse()
                         || flow.livePaths.stream()
                                 .anyMatch(path -> flow.pinnedPaths.stream().noneMatch(path::hasSameLegs)))) {
             flow.pinnedPaths = flow.livePaths.stream().map(Path::getRecord).toList();
         }
-    }
-
-    /** A region names a path that it has restored by a new leg ID, which must not unpin the other path. */
-    private static boolean isPartlyRestoredByChild(Flow flow) {
-        return flow.livePaths.size() < flow.pinnedPaths.size()
-                && flow.livePaths.get(0).isPlacedByChild()
-                && flow.pinnedPaths.stream().anyMatch(PathRecord::hasRoute);
     }
 
     /** Remembers the paths of its diversity group that {@code path} existed beside. */

@@ -30,7 +30,13 @@ public final class PathValidator {
         }
         SortedSet<Integer> allSrlgs = new TreeSet<>(sharedSrlgs);
         allSrlgs.addAll(record.getSharedSrlgsList());
-        context.paths.correctRecord(path, Math.max(latencyUs, record.getLatencyUs()), allSrlgs);
+        context.paths.correctRecord(
+                path,
+                record.toBuilder()
+                        .setLatencyUs(Math.max(latencyUs, record.getLatencyUs()))
+                        .clearSharedSrlgs()
+                        .addAllSharedSrlgs(allSrlgs)
+                        .build());
         context.log.publishFlow(path.flow);
         for (Path violating : FlowRules.findViolatingPaths(path.direction)) {
             invalidatePath(violating, Validity.NONCOMPLIANT);

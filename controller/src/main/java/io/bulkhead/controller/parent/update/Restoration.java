@@ -18,9 +18,7 @@ record Restoration(PathRecord lostPath, @Nullable Path survivor) {
             return null;
         }
         PathRecord path = lostPaths.get(index);
-        // If both paths count as lost, a live one is a region's own restoration, which this one replaces.
-        update.survivor =
-                lostPaths.size() > 1 ? null : Iterables.getFirst(PinnedPaths.listWholePaths(update.flow), null);
+        update.survivor = Iterables.getFirst(PinnedPaths.listWholePaths(update.flow), null);
         update.isSinglePath = update.survivor == null;
         update.pinnedLegIds = Stream.concat(Stream.of(path.getFirstLegId()), path.getRoute().getLegIdsList().stream())
                 .toList();
@@ -38,21 +36,11 @@ record Restoration(PathRecord lostPath, @Nullable Path survivor) {
     /** A region, or a domain that has forgotten the legs, offers the best that it has. */
     boolean acceptsPaths(List<PathRecord> paths) {
         return paths.stream().anyMatch(this::isLostPath)
-                && paths.stream().allMatch(path -> isLostPath(path) || isSurvivor(path));
-    }
-
-    /** A region does not name the leg of a path that it has placed, so only its latency identifies it. */
-    private boolean isSurvivor(PathRecord path) {
-        return survivor != null
-                && (survivor.hasSameLegs(path)
-                        || (survivor.isPlacedByChild()
-                                && path.getRoute().getLinksCount() == 0
-                                && path.getLatencyUs() == survivor.getRecord().getLatencyUs()));
+                && paths.stream()
+                        .allMatch(path -> isLostPath(path) || (survivor != null && survivor.hasSameLegs(path)));
     }
 
     private boolean isLostPath(PathRecord path) {
-        return path.getFirstLegId() == lostPath.getFirstLegId()
-                && path.getRoute().getPrefixId() == lostPath.getRoute().getPrefixId()
-                && path.getRoute().getLegIdsList().equals(lostPath.getRoute().getLegIdsList());
+        return Path.haveSameLegs(path, lostPath);
     }
 }

@@ -152,18 +152,16 @@ final class Retirer {
                     && direction.isLocal()
                     && live.getRouteLabel() == DataPlane.NO_LABEL
                     && Path.isChildVersion(direction, live.getVersion())) {
-                PathRecord record = PathRecord.newBuilder()
+                PathRecord.Builder record = PathRecord.newBuilder()
                         .setVersion(live.getVersion())
-                        .setBandwidthKbps(direction.getSpec().getBandwidthKbps())
-                        .setLatencyUs(live.getLatencyUs())
-                        .setFirstLegId(live.getLegId())
-                        .build();
-                path = paths.addKnownPath(direction, record, PathState.LIVE, nowNs);
-            } else if (path != null
-                    && path.isPlacedByChild()
-                    && live.getLatencyUs() != path.getRecord().getLatencyUs()) {
-                paths.correctRecord(path, live.getLatencyUs(), List.of());
-                context.log.publishFlow(direction.owner);
+                        .setBandwidthKbps(direction.getSpec().getBandwidthKbps());
+                path = paths.addKnownPath(direction, describeChildPath(record, live), PathState.LIVE, nowNs);
+            } else if (path != null && path.isPlacedByChild()) {
+                PathRecord record = describeChildPath(path.getRecord().toBuilder(), live);
+                if (!record.equals(path.getRecord())) {
+                    paths.correctRecord(path, record);
+                    context.log.publishFlow(direction.owner);
+                }
             }
             if (path != null
                     && isSelectable(path, isAnswer)
@@ -173,6 +171,13 @@ final class Retirer {
             }
         }
         return listedPaths;
+    }
+
+    private static PathRecord describeChildPath(PathRecord.Builder record, LivePath live) {
+        return record.setLatencyUs(live.getLatencyUs())
+                .setFirstLegId(live.getLegId())
+                .setNeedsNoStandby(live.getNeedsNoStandby())
+                .build();
     }
 
     static boolean isSelectable(Path path, boolean isAnswer) {
