@@ -91,6 +91,23 @@ class PlanContainmentTest {
     }
 
     @Test
+    void withheldReadyDoesNotDelayTheCheckOfAnotherDomain() {
+        ChainFixture fixture =
+                createFixture(3, "200/1000000/duct a b", "200 b f", "400 a x f", "200 p h q", "600 p c q");
+        FlowSpec flow = fixture.startFlow("p", "q");
+        fixture.putFlow(fixture.createFlow("a", "f"), 5_000);
+        fixture.liar.getScript("x").reportFilter =
+                report -> report.toBuilder().clearPlans().build();
+
+        fixture.dropPackets(true, fixture.getWire("h")::equals);
+        fixture.runForMs(150);
+        fixture.cutLink("a-b");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "c")))
+                .isLessThan(500);
+    }
+
+    @Test
     void withheldReadyCountsTowardTheDeadlineOfTheNegotiation() {
         ChainFixture fixture = createFixture(3, DETOURS);
         FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "f"), 5_000);

@@ -206,8 +206,11 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         Peer peer = peers.get(connection);
         Session session = peer == null ? null : peer.child.getSession();
         Report report = message.getReport();
-        if (peer != null && session != null && session.connection == connection && report.getPlansCount() > 0) {
-            contingencies.applyUrgentReport(peer.child, session, report, environment.getTimeNs());
+        if (peer != null && session != null && session.connection == connection) {
+            if (report.getPlansCount() > 0) {
+                contingencies.applyUrgentReport(peer.child, session, report, environment.getTimeNs());
+            }
+            reports.handleMeasurements(peer.child, report, environment.getTimeNs());
         }
         runOrDefer(() -> handleMessage(connection, message));
     }

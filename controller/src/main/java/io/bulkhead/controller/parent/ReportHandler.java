@@ -82,6 +82,12 @@ public final class ReportHandler {
         return ignoredClaimCount;
     }
 
+    /** Takes the counters and probes of a report. They change no path, so they need not wait for an activation's end. */
+    void handleMeasurements(Child child, Report report, long nowNs) {
+        secretProbes.handleReport(child, report, nowNs);
+        report.getCountersList().forEach(counters -> monitor.handleCounters(child, counters, nowNs));
+    }
+
     void handleReport(Child child, Session session, Report report, long nowNs) {
         listener.accept(child, report);
         boolean isCurrent = session.isCurrent(report, context.deadlines().getCongestionNs(), nowNs);
@@ -119,7 +125,6 @@ public final class ReportHandler {
             }
         }
         report.getLostHoldsList().forEach(flowKey -> handleLostHold(child, flowKey, nowNs));
-        secretProbes.handleReport(child, report, nowNs);
         monitor.handleReport(child, report, nowNs);
         operations.handleReport(child, report);
         context.changes().onBandwidthsUnblocked(child.number, report.getUnblockedBandwidths());

@@ -6,16 +6,13 @@ import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
-import io.bulkhead.controller.parent.update.FailureHandler;
 import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 
 /**
  * Finds a domain that drops all transit data, and moves its flows in one step. Waiting for each route to lose packets of
@@ -33,7 +30,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
     private final Children children;
     private final RouteTable routes;
     private final TrustRegistry trust;
-    private final FailureHandler failures;
+    private final TransitShutdown shutdown;
     private final RouteChecks checks;
     private final CounterRounds rounds;
     private final Int2ObjectMap<TransitSurvey> surveysByDomain = new Int2ObjectLinkedOpenHashMap<>();
@@ -42,33 +39,24 @@ final class BlackholeDetector implements RouteChecks.Listener {
     private final Int2ObjectMap<BitSet> alternativeCulprits = new Int2ObjectLinkedOpenHashMap<>();
 
     private final BitSet domainsMissingPackets = new BitSet();
-    private final BitSet provenBlackholes = new BitSet();
-
-    /** The routes that may cross a proven blackhole. Updates that were under way at its exclusion still add some. */
-    private List<Route> unscreenedRoutes = new ArrayList<>();
 
     private Int2ObjectMap<List<CounterAnalysis.Witness>> witnessesByDomain = new Int2ObjectOpenHashMap<>();
-    private long shutRouteCount;
 
     BlackholeDetector(
             BoundaryTopology topology,
             Children children,
             RouteTable routes,
             TrustRegistry trust,
-            FailureHandler failures,
+            TransitShutdown shutdown,
             RouteChecks checks,
             CounterRounds rounds) {
         this.topology = topology;
         this.children = children;
         this.routes = routes;
         this.trust = trust;
-        this.failures = failures;
+        this.shutdown = shutdown;
         this.checks = checks;
         this.rounds = rounds;
-    }
-
-    long getShutRouteCount() {
-        return shutRouteCount;
     }
 
     void setWitnesses(Int2ObjectMap<List<CounterAnalysis.Witness>> witnesses) {
@@ -77,12 +65,6 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     Collection<List<CounterAnalysis.Witness>> getWitnessLists() {
         return witnessesByDomain.values();
-    }
-
-    void onRouteAdded(Route route) {
-        if (!provenBlackholes.isEmpty()) {
-            unscreenedRoutes.add(route);
-        }
     }
 
     /** A survey starts at the first sign, since waiting for that route's own check would double the round trips. */
@@ -127,14 +109,24 @@ final class BlackholeDetector implements RouteChecks.Listener {
         }
     }
 
-    void advanceSurveys(long nowNs) {
+    void applyFindings(long nowNs) {
         for (Child child : children.getAll()) {
-            int domain = child.number;
-            TransitSurvey survey = surveysByDomain.get(domain);
+            TransitSurvey survey = surveysByDomain.get(child.number);
             if (survey != null && survey.hasNewFindings) {
                 survey.hasNewFindings = false;
                 applyFindings(child, survey, nowNs);
             }
+        }
+        alternativeCulprits
+                .int2ObjectEntrySet()
+                .removeIf(entry -> withdrawIfExplained(entry.getIntKey(), entry.getValue()));
+        shutdown.shutRoutes(nowNs);
+    }
+
+    void advanceSurveys(long nowNs) {
+        for (Child child : children.getAll()) {
+            int domain = child.number;
+            TransitSurvey survey = surveysByDomain.get(domain);
             // A survey that has seen deliveries cannot prove a blackhole that began after them.
             if (survey != null
                     && nowNs - survey.startNs
@@ -150,25 +142,6 @@ final class BlackholeDetector implements RouteChecks.Listener {
             }
         }
         domainsMissingPackets.clear();
-        alternativeCulprits
-                .int2ObjectEntrySet()
-                .removeIf(entry -> withdrawIfExplained(entry.getIntKey(), entry.getValue()));
-        shutTransitRoutes(nowNs);
-    }
-
-    private void shutTransitRoutes(long nowNs) {
-        List<Route> candidates = unscreenedRoutes;
-        unscreenedRoutes = new ArrayList<>();
-        for (int domain : provenBlackholes.stream().toArray()) {
-            if (trust.isBlackhole(domain)) {
-                forEachTransitRoute(candidates, domain, (route, index) -> {
-                    shutRouteCount++;
-                    failures.failRoute(route, nowNs);
-                });
-            } else {
-                provenBlackholes.clear(domain);
-            }
-        }
     }
 
     private void checkWitnesses(int domain, long nowNs) {
@@ -209,17 +182,18 @@ final class BlackholeDetector implements RouteChecks.Listener {
         if (isLossTotal && (isKnownLiar || hypotheses.justifiesExclusion(findNeighbours(domain)))) {
             trust.exclude(domain, survey.passesProbes, nowNs);
             surveysByDomain.remove(domain);
-            provenBlackholes.set(domain);
-            unscreenedRoutes = new ArrayList<>(routes.getRoutes());
+            shutdown.addBlackhole(domain);
         } else if (survey.losses.size() > survey.evacuatedLossCount + survey.evacuatedLossCount / 2) {
             survey.evacuatedLossCount = survey.losses.size();
-            forEachTransitRoute(List.copyOf(routes.getRoutes()), domain, (route, index) -> {
-                if (hypotheses.implicatesRoute(route.domains)
+            for (Route route : List.copyOf(routes.getRoutes())) {
+                int index = TransitShutdown.findTransitIndex(route, domain);
+                if (index > 0
+                        && hypotheses.implicatesRoute(route.domains)
                         && !checks.hasActiveCheck(route)
                         && !survey.deliveries.containsValue(route.record.getLegIds(index - 1))) {
                     checks.impairRoute(route, index, index);
                 }
-            });
+            }
         }
     }
 
@@ -253,17 +227,5 @@ final class BlackholeDetector implements RouteChecks.Listener {
             trust.clearSilence(domain);
         }
         return trust.isSuspect(domain) || !trust.isSilent(domain);
-    }
-
-    /** Passes each of {@code candidates} that crosses {@code domain}, with the domain's index in it. */
-    private static void forEachTransitRoute(List<Route> candidates, int domain, ObjIntConsumer<Route> consumer) {
-        for (Route route : candidates) {
-            for (int index = 1; index < route.links.length; index++) {
-                if (route.domains[index] == domain && route.isInUse()) {
-                    consumer.accept(route, index);
-                    break;
-                }
-            }
-        }
     }
 }

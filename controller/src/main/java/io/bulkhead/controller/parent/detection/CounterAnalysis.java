@@ -20,7 +20,8 @@ final class CounterAnalysis {
     /** About this many routes through domains without a session are probed in each sweep, since none reports its cuts. */
     private static final int UNREPORTED_PROBES_PER_SWEEP = 3_000;
 
-    private static final int MAX_WITNESS_COUNT = 96;
+    /** A carrier's further witnesses have so few packets that they would only delay the verdict. */
+    private static final int MAX_WITNESS_COUNT = 32;
 
     /** Above the rate of an idle route's probes. */
     private static final double MIN_WITNESS_PACKETS_PER_SECOND = 0.7;

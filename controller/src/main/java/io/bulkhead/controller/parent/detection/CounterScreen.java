@@ -168,11 +168,13 @@ final class CounterScreen {
         long sampleCount = ++cells[pair + SAMPLE_COUNT];
         // The tolerance of a cached count follows a change of the rate only after a sweep.
         boolean isJump = sampleCount > 0 && cells[downstream + TOLERANCE] == 0 && excess >= 3 && 2 * excess > sentCount;
+        boolean isBusy = packetsPerSecond >= BUSY_PACKETS_PER_SECOND;
+        // A flow whose period is that of the sweeps has a packet in flight in several successive ones.
+        long inFlightCount = !isBusy && sentCount > 0 ? 1 : 0;
+        boolean isLasting = Math.min(minDifference - inFlightCount, lastDifference) > cells[pair + MAX_DIFFERENCE];
         boolean isDrift = sampleCount > 2
                 && excess > 0
-                && (cells[pair + HAS_DRIFTED] != 0
-                        || lastDifference > cells[pair + MAX_DIFFERENCE]
-                        || (!hasShownSign && packetsPerSecond >= BUSY_PACKETS_PER_SECOND));
+                && (isLasting || cells[pair + HAS_DRIFTED] != 0 || (isBusy && !hasShownSign));
         if (isJump || sampleCount <= 1) {
             cells[pair + MAX_DIFFERENCE] = maxDifference;
         } else if (sampleCount == 2) {

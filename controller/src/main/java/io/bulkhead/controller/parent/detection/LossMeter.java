@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,9 @@ final class LossMeter {
         long lossFreeCount;
 
         boolean hasSettledPackets;
+
+        /** The downstream observer counts no data, and lacks more packets than are likely to be in flight. */
+        boolean isSilent;
 
         Pair(int fromIndex, int toIndex) {
             this.fromIndex = fromIndex;
@@ -281,6 +285,7 @@ final class LossMeter {
         for (Pair pair : pairs) {
             List<Reading> upstream = readings.get(pair.fromIndex);
             List<Reading> downstream = readings.get(pair.toIndex);
+            pair.isSilent = false;
             if (!upstream.isEmpty() && !downstream.isEmpty()) {
                 Loss steadyLoss = findSteadyLoss(pair, upstream, getLast(downstream), steadyTimeouts);
                 updateUpperBounds(pair, getLast(upstream), downstream);
@@ -294,6 +299,15 @@ final class LossMeter {
             }
         }
         return losses;
+    }
+
+    /** Passes the pairs in which the latest {@link #findLosses} saw a silence, proven or not. */
+    void forEachSilentPair(BiConsumer<Integer, Integer> consumer) {
+        for (Pair pair : pairs) {
+            if (pair.isSilent) {
+                consumer.accept(pair.fromIndex, pair.toIndex);
+            }
+        }
     }
 
     private void updateUpperBounds(Pair pair, Reading sent, List<Reading> downstream) {
@@ -354,11 +368,13 @@ final class LossMeter {
         Reading first = downstream.get(firstIndex);
         Reading last = getLast(downstream);
         long receivedCount = last.packetCount() - first.packetCount();
-        if (countSent(upstream, first.receivedNs(), last.asOfNs()) <= receivedCount) {
+        long missingCount = countSent(upstream, first.receivedNs(), last.asOfNs()) - receivedCount;
+        if (missingCount <= 0) {
             return null;
         }
         long settledNs = findSettledNs(pair, last, timeouts);
         Loss nearlyTotal = measureSilence(pair, Loss.Kind.NEARLY_TOTAL, first, last, settledNs);
+        pair.isSilent = nearlyTotal != null || missingCount >= Loss.MIN_CONFIRMED_COUNT;
         if (nearlyTotal == null) {
             return null;
         }

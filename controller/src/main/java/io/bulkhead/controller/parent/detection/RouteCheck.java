@@ -174,13 +174,15 @@ final class RouteCheck {
         hasMissingPackets = false;
         // A region cannot probe a route that starts outside it.
         boolean canProbe = children.findSession(route.getSourceDomain()) != null;
-        return meter.findLosses(
+        List<Loss> losses = meter.findLosses(
                 (fromIndex, toIndex, endNs) -> {
                     hasMissingPackets = true;
-                    listener.onPacketsMissing(route, fromIndex, toIndex);
+
                     return timeouts.findOverdueNs(fromIndex, toIndex, endNs);
                 },
                 canProbe ? LossMeter.Timeouts.NONE : timeouts);
+        meter.forEachSilentPair((fromIndex, toIndex) -> listener.onPacketsMissing(route, fromIndex, toIndex));
+        return losses;
     }
 
     /** Takes the step that follows an evaluation. */

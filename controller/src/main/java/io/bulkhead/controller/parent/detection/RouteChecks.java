@@ -14,7 +14,9 @@ import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Runs the checks of single routes, and has the flows leave a route whose loss is proven. */
 final class RouteChecks {
@@ -51,7 +53,7 @@ final class RouteChecks {
 
     /** Hears what the checks find about the domains on their routes. */
     interface Listener {
-        /** Packets are missing between two observers, and may still arrive. */
+        /** Several packets are missing between two observers, and may still arrive. */
         void onPacketsMissing(Route route, int fromIndex, int toIndex);
 
         void onLoss(Route route, Loss loss, boolean passesProbes, long nowNs);
@@ -90,6 +92,9 @@ final class RouteChecks {
 
     /** The passive checks that have new counts. */
     private final ObjectLinkedOpenHashSet<RouteCheck> answeredChecks = new ObjectLinkedOpenHashSet<>();
+
+    /** Each takes the time, and may change paths or trust. */
+    private final ArrayDeque<LongConsumer> pendingFindings = new ArrayDeque<>();
 
     private long reviewedNs;
     private long lossyRouteCount;
@@ -209,15 +214,19 @@ final class RouteChecks {
         if (check.isEvaluationDue(nowNs)) {
             List<Loss> losses = check.evaluateReadings(
                     (fromIndex, toIndex, endNs) -> findOverdueNs(check, fromIndex, toIndex, endNs, nowNs), listener);
-            if (check.route.isInUse()) {
-                applyFindings(check, losses, listener, nowNs);
-            }
+            queueFindings(check, losses, listener);
             check.endCycle(nowNs);
         }
         check.advanceMeasurement(nowNs);
         if (!check.isMeasuring()) {
             removeMeasurement(check.route);
-            clearIfRecovered(check);
+            pendingFindings.add(timeNs -> clearIfRecovered(check));
+        }
+    }
+
+    void applyFindings(long nowNs) {
+        while (!pendingFindings.isEmpty()) {
+            pendingFindings.remove().accept(nowNs);
         }
     }
 
@@ -240,7 +249,7 @@ final class RouteChecks {
         return Math.min(overdueNs, endNs - PACKET_TIMEOUT_NS - latencyNs);
     }
 
-    private void applyFindings(RouteCheck check, List<Loss> losses, Listener listener, long nowNs) {
+    private void queueFindings(RouteCheck check, List<Loss> losses, Listener listener) {
         Route route = check.route;
         Loss loss =
                 losses.stream().filter(Loss::isConfirmed).findFirst().orElse(losses.isEmpty() ? null : losses.get(0));
@@ -249,10 +258,19 @@ final class RouteChecks {
                     ? check.hasMissingPackets()
                     : loss.kind() != Loss.Kind.STEADY && index + 1 >= loss.toIndex();
             if (!isSilent && check.meter.hasCountedData(index + 1)) {
-                listener.onDelivery(route, index);
+                int transitIndex = index;
+                pendingFindings.add(nowNs -> listener.onDelivery(route, transitIndex));
             }
         }
-        if (loss == null) {
+        if (loss != null) {
+            boolean passesProbes = check.meter.hasProbeArrived();
+            pendingFindings.add(nowNs -> applyLoss(check, loss, passesProbes, listener, nowNs));
+        }
+    }
+
+    private void applyLoss(RouteCheck check, Loss loss, boolean passesProbes, Listener listener, long nowNs) {
+        Route route = check.route;
+        if (!route.isInUse()) {
             return;
         }
         // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
@@ -264,7 +282,7 @@ final class RouteChecks {
             if (loss.isConfirmed() || !topology.hasRegions()) {
                 attribution.recordLoss(route, loss.fromIndex(), loss.toIndex(), nowNs);
             }
-            listener.onLoss(route, loss, check.meter.hasProbeArrived(), nowNs);
+            listener.onLoss(route, loss, passesProbes, nowNs);
         }
         if (loss.isConfirmed()) {
             check.meter.resetLossFreeCounts();
@@ -284,7 +302,7 @@ final class RouteChecks {
             LossyRoute lossy = new LossyRoute(route, new Impairment(LOSSY_HEALTH, fromIndex, toIndex));
             lossyRoutesByLabel.put(route.label, lossy);
             lossyRouteCount++;
-            route.setHasLoss(true);
+
             failures.impairRoute(route, lossy.impairment);
         }
     }
@@ -319,7 +337,7 @@ final class RouteChecks {
                 : RECOVERY_COUNT_AFTER_TOTAL_LOSS;
         if (check.meter.isLossFree(lossy.impairment.fromIndex(), lossy.impairment.toIndex(), packetCount)) {
             lossyRoutesByLabel.remove(check.route.label);
-            check.route.setHasLoss(false);
+
             if (lossy.impairment.equals(check.route.getImpairment())) {
                 failures.clearImpairment(check.route);
             }

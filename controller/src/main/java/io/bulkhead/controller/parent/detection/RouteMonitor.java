@@ -53,6 +53,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private final CounterAnalysis analysis;
     private final RouteChecks checks;
     private final BlackholeDetector blackholes;
+    private final TransitShutdown shutdown;
     private final Sentinels sentinels;
     private final ReportedImpairments reportedImpairments;
     private final DisputedFailures disputes;
@@ -63,6 +64,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private boolean isSweepOpen;
     private int routeCount;
     private long polledNs;
+    private long sentinelsPolledNs;
     private long sweepStartNs;
     private long sweepEndNs;
     private long workerStartNs;
@@ -84,7 +86,8 @@ public final class RouteMonitor implements RouteTable.Listener {
                 children, topology.getDomainCount(), environment.getLog().getTerm(), nowNs);
         analysis = new CounterAnalysis(topology);
         checks = new RouteChecks(environment, topology, children, rounds, failures, attribution);
-        blackholes = new BlackholeDetector(topology, children, routes, trust, failures, checks, rounds);
+        shutdown = new TransitShutdown(children, routes, trust, failures);
+        blackholes = new BlackholeDetector(topology, children, routes, trust, shutdown, checks, rounds);
         sentinels = new Sentinels(
                 topology,
                 rounds,
@@ -92,13 +95,14 @@ public final class RouteMonitor implements RouteTable.Listener {
         reportedImpairments = new ReportedImpairments(failures);
         disputes = new DisputedFailures(environment, children, failures);
         polledNs = nowNs;
+        sentinelsPolledNs = nowNs;
         sweepStartNs = nowNs;
         sweepEndNs = nowNs;
         workerStartNs = nowNs;
     }
 
     public long getLossyRouteCount() {
-        return checks.getLossyRouteCount() + blackholes.getShutRouteCount();
+        return checks.getLossyRouteCount() + shutdown.getShutRouteCount();
     }
 
     public int getActiveCheckCount() {
@@ -113,7 +117,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     public void onRouteAdded(Route route) {
         batch.routeChanges.add(new CounterAnalysis.RouteChange(route, true));
         unverifiedRoutes.add(route);
-        blackholes.onRouteAdded(route);
+        shutdown.onRouteAdded(route);
         routeCount++;
     }
 
@@ -146,7 +150,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         for (int index = 0; index < report.getReceivedProbesCount(); index++) {
             disputes.onProbeReceived(child, report.getReceivedProbes(index));
         }
-        report.getCountersList().forEach(counters -> handleCounters(child, counters, nowNs));
+
         for (ImpairedRoute impaired : report.getImpairedRoutesList()) {
             Route route = routes.findRoute(impaired.getRouteLabel());
             if (route != null) {
@@ -155,7 +159,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
     }
 
-    private void handleCounters(Child child, RouteCounters counters, long nowNs) {
+    public void handleCounters(Child child, RouteCounters counters, long nowNs) {
         if (!rounds.admitAnswer(child, counters, nowNs)) {
             return;
         }
@@ -196,8 +200,28 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
         analyzeCounters(nowNs);
         checks.advanceChecks(blackholes, nowNs);
+        checks.applyFindings(nowNs);
+        blackholes.applyFindings(nowNs);
+        sendRequests(nowNs);
+    }
+
+    /** Replaces {@link #advanceRound} while the update engine is suspended. Checks go on, and their findings wait. */
+    public void advanceMeasurements(long nowNs) {
+        if (nowNs - sentinelsPolledNs >= POLL_INTERVAL_NS) {
+            pollSentinels(nowNs);
+        }
+        checks.advanceChecks(blackholes, nowNs);
+        sendRequests(nowNs);
+    }
+
+    private void sendRequests(long nowNs) {
         blackholes.advanceSurveys(nowNs);
         rounds.sendRequests(routeCount, nowNs);
+    }
+
+    private void pollSentinels(long nowNs) {
+        sentinelsPolledNs = nowNs;
+        sentinels.pollCounters(blackholes.getWitnessLists());
     }
 
     private void pollCounters(long nowNs) {
@@ -216,7 +240,7 @@ public final class RouteMonitor implements RouteTable.Listener {
                                 routeCount * SWEEP_INTERVAL_PER_ROUTE_NS + POLL_INTERVAL_NS / 2)) {
             startSweep(nowNs);
         }
-        sentinels.pollCounters(blackholes.getWitnessLists());
+        pollSentinels(nowNs);
         // Their counters show where the probes stop.
         unverifiedRoutes.removeIf(route ->
                 (route.isVerified() && route.getProbeWaitNs(nowNs) == 0) || routes.findRoute(route.label) == null);

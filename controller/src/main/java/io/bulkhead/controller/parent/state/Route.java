@@ -117,9 +117,6 @@ public final class Route {
     /** Unless {@link #isReached}: the latest time at which the last domain's counter was 0. */
     private long unreachedNs = Long.MIN_VALUE;
 
-    /** Packets were missing in the last round of counters. */
-    private boolean hasLoss;
-
     /** The index in {@link #domains} of the first that has counted no packet, as of the last round; or -1. */
     private int silentObserverIndex = -1;
 
@@ -309,14 +306,6 @@ public final class Route {
 
     public void setUnreachedNs(long unreachedNs) {
         this.unreachedNs = unreachedNs;
-    }
-
-    public boolean hasLoss() {
-        return hasLoss;
-    }
-
-    public void setHasLoss(boolean hasLoss) {
-        this.hasLoss = hasLoss;
     }
 
     public int getSilentObserverIndex() {
