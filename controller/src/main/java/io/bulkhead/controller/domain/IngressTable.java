@@ -223,7 +223,9 @@ final class IngressTable {
         for (FlowPath path : flow.paths) {
             if (!paths.contains(path)) {
                 resources.retirePath(path);
-                path.activeVersionBeforeMove = flow.paths.get(0).version;
+                // If the active path stays, the switch's active version cannot show that it has missed the move.
+FlowPath active = flow.paths.get(0);
+path.activeVersionBeforeMove = paths.indexOf(active) == 0 ? 0 : active.version;
                 flow.replacedRevision = flow.pathsRevision;
             }
         }
