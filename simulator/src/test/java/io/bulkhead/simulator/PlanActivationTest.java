@@ -24,6 +24,7 @@ import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,21 @@ class PlanActivationTest {
 
         assertReroutedByPlan(fixture);
         fixture.deleteFlows();
+    }
+
+    @Test
+    void activationDoesNotWaitForDomainWhoseSessionHasEnded() {
+        PlanFixture fixture = new PlanFixture(1);
+        fixture.installPlannedFlows();
+        AtomicBoolean isClosed = new AtomicBoolean();
+        fixture.scheduleAction(Step.ACTIVATE, 0, fixture.simulation.cluster().getGroup("c")::closeConnections);
+        fixture.scheduleAction(Step.CLOSE, 0, () -> isClosed.set(true));
+
+        fixture.cutLinks("b");
+        fixture.simulation.scheduler().runFor(150 * MILLISECOND_NS);
+
+        assertThat(isClosed).isTrue();
+        assertAllInstalled(fixture);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -163,5 +164,30 @@ class UpdateEngineTest {
 
     private double countHops(String domain) {
         return fixture.cluster.getGroup(domain).collectMetrics().get("bulkhead_domain_hops");
+    }
+
+    @Test
+    void repeatsDelegationWhoseEpochAnActivationHasBegun() {
+        ContainmentFixture fixture = new ContainmentFixture(ContainmentFixture.createDiamond(100, 1));
+        FlowSpec flow = ContainmentFixture.createFlow(1, "a", "a");
+        fixture.installFlow(flow);
+        long oldRevision = fixture.getRecord(flow).getRevision();
+
+        // The domain begins the epoch with its old request, as after a failover during an activation.
+        ScriptedLiar.Script script = fixture.liar.getScript("a");
+        script.reportFilter = report -> report.toBuilder().clearIngresses().build();
+        script.commandFilter = commands -> {
+            var changed = commands.toBuilder();
+            changed.getIngressesBuilderList()
+                    .forEach(ingress -> ingress.setSpec(flow).setRevision(oldRevision));
+            return changed.build();
+        };
+        fixture.putFlow(flow.toBuilder().setBandwidthKbps(2_000).build(), 200);
+        script.commandFilter = UnaryOperator.identity();
+        script.reportFilter = UnaryOperator.identity();
+        fixture.simulation.cluster().getGroup("a").closeConnections();
+        fixture.runForMs(2_000);
+
+        assertThat(fixture.getRecord(flow).getState()).isEqualTo(FlowState.INSTALLED);
     }
 }

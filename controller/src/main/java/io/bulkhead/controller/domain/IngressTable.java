@@ -224,8 +224,8 @@ final class IngressTable {
             if (!paths.contains(path)) {
                 resources.retirePath(path);
                 // If the active path stays, the switch's active version cannot show that it has missed the move.
-FlowPath active = flow.paths.get(0);
-path.activeVersionBeforeMove = paths.indexOf(active) == 0 ? 0 : active.version;
+                FlowPath active = flow.paths.get(0);
+                path.activeVersionBeforeMove = paths.indexOf(active) == 0 ? 0 : active.version;
                 flow.replacedRevision = flow.pathsRevision;
             }
         }

@@ -212,6 +212,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             }
             reports.handleMeasurements(peer.child, report, environment.getTimeNs());
         }
+        if (peer != null && message.hasHello()) {
+            contingencies.onSessionEnding(peer.child, environment.getTimeNs());
+        }
         runOrDefer(() -> handleMessage(connection, message));
     }
 
@@ -246,12 +249,20 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
 
     @Override
     public void onDisconnected(Connection<ParentMessage> connection) {
+        Peer peer = peers.get(connection);
+        if (peer != null && hasSession(peer.child, connection)) {
+            contingencies.onSessionEnding(peer.child, environment.getTimeNs());
+        }
         runOrDefer(() -> handleDisconnection(connection));
+    }
+
+    private static boolean hasSession(Child child, Connection<ParentMessage> connection) {
+        return child.getSession() != null && child.getSession().connection == connection;
     }
 
     private void handleDisconnection(Connection<ParentMessage> connection) {
         Peer peer = peers.remove(connection);
-        if (peer != null && peer.child.getSession() != null && peer.child.getSession().connection == connection) {
+        if (peer != null && hasSession(peer.child, connection)) {
             endSession(peer.child, "the connection closed");
         }
     }

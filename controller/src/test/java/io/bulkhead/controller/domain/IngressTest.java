@@ -398,18 +398,20 @@ class IngressTest {
         assertThat(domain.getMetric("reserved_kbps")).isEqualTo(200);
     }
 
-@Test
-void newLeaderDoesNotResumeStandbyThatAConfirmedMoveRemoved() {
-List<Long> legIds = domain.reserve(1, 100, SOURCE, EAST, SOURCE, SOUTH);
-domain.apply(createIngress(1, 1, 100).addPaths(createPath(1, legIds.get(0), 100)).addPaths(createPath(2, legIds.get(1), 101)));
-domain.apply(createIngress(1, 2, 100).addPaths(createPath(1, 0, 100)));
-int activeBranch = domain.traceActiveBranch(1);
+    @Test
+    void newLeaderDoesNotResumeStandbyThatAConfirmedMoveRemoved() {
+        List<Long> legIds = domain.reserve(1, 100, SOURCE, EAST, SOURCE, SOUTH);
+        domain.apply(createIngress(1, 1, 100)
+                .addPaths(createPath(1, legIds.get(0), 100))
+                .addPaths(createPath(2, legIds.get(1), 101)));
+        domain.apply(createIngress(1, 2, 100).addPaths(createPath(1, 0, 100)));
+        int activeBranch = domain.traceActiveBranch(1);
 
-domain.failOver();
-domain.setBranchUp(activeBranch, false);
-domain.settle();
-domain.dataPlane.getListener().onActiveVersions(0, LongSet.of(1));
+        domain.failOver();
+        domain.setBranchUp(activeBranch, false);
+        domain.settle();
+        domain.dataPlane.getListener().onActiveVersions(0, LongSet.of(1));
 
-assertThat(domain.dataPlane.ingresses).isEmpty();
-}
+        assertThat(domain.dataPlane.ingresses).isEmpty();
+    }
 }

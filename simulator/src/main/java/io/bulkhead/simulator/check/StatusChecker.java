@@ -81,10 +81,13 @@ final class StatusChecker {
         }
     }
 
-/** A switch that is cut off may keep its entry, if its packets are dropped in its domain or as they enter the next. */
-private static boolean isFenced(Walk walk) {
-return !walk.isComplete() && walk.wires().stream().allMatch(wire -> wire.from().getDomain().equals(walk.ingress().getDomain()));
-}
+    /** A switch that is cut off may keep its entry, if its packets are dropped in its domain or as they enter the next. */
+    private static boolean isFenced(Walk walk) {
+        return !walk.isComplete()
+                && walk.wires().stream()
+                        .allMatch(wire ->
+                                wire.from().getDomain().equals(walk.ingress().getDomain()));
+    }
 
     /** A record does not stay behind the switches while the parent can publish. {@code durationNs} has passed since the last call. */
     void checkDelays(long durationNs) {

@@ -142,6 +142,19 @@ final class Activation {
         }
     }
 
+    /** No Ready can follow, and the domain's next session must not wait for the timeout. */
+    void onSessionLost(int domain, long nowNs) {
+        if (awaitedDomains.get(domain)) {
+            rejectedRoutes.or(entries.findRoutes(link -> topology.getToDomain(link) == domain));
+            onReady(
+                    domain,
+                    Ready.newBuilder()
+                            .addAllRejectedSlots(waitingSlots.stream().boxed().toList())
+                            .build(),
+                    nowNs);
+        }
+    }
+
     /** Sends the Go that is due, and returns false once no more will follow. */
     boolean advanceCommit(PlannedCommits commits, long nowNs) {
         if (hasDueRefusals()) {

@@ -88,6 +88,11 @@ public final class Contingencies {
         }
     }
 
+    /** The end of the child's session is among the inputs that wait for the activation. */
+    public void onSessionEnding(Child child, long nowNs) {
+        trigger.onSessionLost(child.number, nowNs);
+    }
+
     /** Takes the rest of a report. */
     public void handleReport(Child child, Report report, long nowNs) {
         report.getUnusableRoutesList().forEach(label -> commits.removeDormantRoute(label, child.number));

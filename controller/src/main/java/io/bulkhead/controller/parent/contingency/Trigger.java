@@ -97,6 +97,12 @@ final class Trigger {
         }
     }
 
+    void onSessionLost(int domain, long nowNs) {
+        if (state == State.COMMITTING) {
+            Objects.requireNonNull(activation).onSessionLost(domain, nowNs);
+        }
+    }
+
     void advance(long nowNs) {
         if (state == State.COLLECTING) {
             selectPlan(nowNs);

@@ -171,7 +171,7 @@ final class Synchronizer {
     private void synchronizeFlow(Flow direction, @Nullable IngressStatus reported, Session session, long nowNs) {
         IngressStatus status = reported == null ? IngressStatus.getDefaultInstance() : reported;
         FlowTask.of(direction).deferredStatus = null;
-        if (status.getEpoch() < direction.getEpoch()) {
+        if (status.getEpoch() < direction.getEpoch() || mayLackDelegation(direction, status)) {
             context.paths.withdrawCommit(direction);
             context.log.markDirty(direction.owner);
         }
@@ -184,6 +184,14 @@ final class Synchronizer {
             synchronizePath(direction, live, session);
         }
         context.schedule.invalidateFlow(direction.owner);
+    }
+
+    /** A new leader begins the epoch of each activation that it finds prepared, which a lost delegation may have had too. */
+    private static boolean mayLackDelegation(Flow direction, IngressStatus status) {
+        return direction.isDelegated()
+                && direction.isAwaitingIngress()
+                && status.getRevision() != direction.getOfferedRevision()
+                && direction.copyHeldPaths().stream().noneMatch(path -> path.getState() == PathState.OFFERED);
     }
 
     private void synchronizePath(Flow direction, LivePath live, Session session) {
