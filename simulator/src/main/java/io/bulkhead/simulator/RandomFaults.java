@@ -45,6 +45,12 @@ final class RandomFaults {
         if (profile == Profile.FULL) {
             enableFault(0.4, () -> scheduler.drawElement(cluster.getGroups()).slowDown(drawFaultDuration()));
             enableFault(0.2, () -> loseDisks(drawDomain()));
+            List<Group> regions = cluster.getGroups().stream()
+                    .filter(group -> !group.getId().equals(Network.PARENT_GROUP) && !cluster.listDomainIds(group.getId()).contains(group.getId()))
+                    .toList();
+            if (!regions.isEmpty()) {
+                enableFault(0.15, () -> loseDisks(scheduler.drawElement(regions)));
+            }
             enableFault(0.06, this::startLongOutage);
             enableFault(
                     0.25,

@@ -94,7 +94,7 @@ public final class DomainController implements Controller {
         long nowNs = context.environment.getTimeNs();
 
         if (adopter.replaceLoggedState(nowNs)) {
-            parent.getUplink().closeOpenSession("the domain has replaced its logged state of a switch");
+            parent.getUplink().markStateLost("the domain has replaced its logged state of a switch");
         }
         if (applyFailures(nowNs)) {
             parent.sendReport(nowNs, false);

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.protocol.UplinkRecord;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
 import io.bulkhead.controller.uplink.ParentSession;
@@ -46,9 +47,7 @@ final class ParentClient implements Uplink.Child {
     }
 
     void restore(StoreContents store) {
-        for (StoredSession stored : StoreTables.readTable(store, DOMAIN_TABLE_SESSION, StoredSession.parser())) {
-            uplink.restoreParentState(stored.getParentTerm(), stored.getParentLogPosition());
-        }
+        StoreTables.readTable(store, DOMAIN_TABLE_SESSION, UplinkRecord.parser()).forEach(uplink::restoreRecord);
     }
 
     Uplink getUplink() {
@@ -56,12 +55,8 @@ final class ParentClient implements Uplink.Child {
     }
 
     @Override
-    public void writeParentState(long parentTerm, long logPosition) {
-        StoredSession stored = StoredSession.newBuilder()
-                .setParentTerm(parentTerm)
-                .setParentLogPosition(logPosition)
-                .build();
-        context.pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_SESSION, 0, stored));
+    public void writeRecord(UplinkRecord record) {
+        context.pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_SESSION, 0, record));
     }
 
     @Override

@@ -125,6 +125,10 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         }
     }
 
+    private boolean isRegion() {
+        return topology.getInventory().hasOutsideDomain();
+    }
+
     private void markStateLost() {
         counters.markStateLost(environment.getWallTimeMs(), environment.getRandom());
         children.getAll().forEach(child -> records.overrideRejection(child, 0));
@@ -171,7 +175,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         peer.hasSaidHello = true;
         Child child = peer.child;
         boolean showsLoss = !records.isOverridden(child);
-        if (showsLoss && !topology.getInventory().hasOutsideDomain()) {
+        if (showsLoss && !isRegion()) {
             child.setAlarms(List.of(STATE_LOST));
             counters.skipLostKeys(environment.getWallTimeMs());
             return;
@@ -281,6 +285,11 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         peer.hasSaidHello = true;
         long nowNs = environment.getTimeNs();
         endSession(child, "term " + hello.getChildTerm() + " replaces it");
+        if (hello.getHasLostState() && isRegion() && !records.isOverridden(child) && !counters.isRecovering()) {
+            markStateLost();
+            startRecovery();
+            return;
+        }
         if (!engine.recovery.isActive()) {
             openSession(connection, peer, hello, nowNs);
             return;

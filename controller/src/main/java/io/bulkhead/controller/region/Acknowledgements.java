@@ -77,7 +77,9 @@ final class Acknowledgements {
         if (wait == null) {
             wait = new Wait(child, session, new ArrayList<>());
             pending.waits.put(child.number, wait);
-            session.runWhenApplied(() -> pending.waits.remove(child.number));
+            session.getOutbox().setAwaited(true);
+            // The child must also have the log position of these hops, or it could not show that the region has lost them.
+            context.batch().runAfterCommit(() -> session.runWhenApplied(() -> pending.waits.remove(child.number)));
         }
         wait.routes().add(route);
     }

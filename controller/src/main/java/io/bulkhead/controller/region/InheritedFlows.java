@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.protocol.SurveyedPath;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -43,7 +44,7 @@ final class InheritedFlows implements RouteTable.Listener {
     private static final long MIN_PROVISIONAL_KEY = 1L << 61;
 
     /** A child's flow that the region's log lacks. Only the parent's word makes it a request. */
-    private record UnknownFlow(Child child, long childKey) {}
+    private record UnknownFlow(Child child, SurveyedFlow surveyed) {}
 
     private final RegionContext context;
     private final FlowTable flows;
@@ -101,12 +102,13 @@ final class InheritedFlows implements RouteTable.Listener {
         Flow flow = flows.findByKey(flowKey);
         UnknownFlow unknown = unknownFlows.remove(flowKey);
         if (unknown != null) {
-            engine.recovery.discardUnknownFlow(unknown.child(), unknown.childKey());
+            engine.recovery.discardUnknownFlow(unknown.child(), unknown.surveyed());
         } else if (flow == null) {
             report.editAwaited().addRemovedFlows(flowKey);
         } else {
             getInherited(flow).pendingOffer = null;
-            engine.requests.requestDelete(flow);
+getInherited(flow).needsAssignment = false;
+engine.requests.requestDelete(flow);
         }
     }
 
@@ -117,15 +119,15 @@ final class InheritedFlows implements RouteTable.Listener {
             removeFlow(assignment.getProvisionalKey());
         }
         Flow flow = findOrCreateFlow(request, true);
-        if (flow == null || flow.isDeleteRequested()) {
+        if (flow == null) {
             return;
         }
-        adoptRequest(flow, request);
+        if (!flow.isDeleteRequested()) {
+            adoptRequest(flow, request);
+        }
         getInherited(flow).reportedStatus = null;
         getInherited(flow).needsAssignment = false;
-        if (StateRecovery.isUnsurveyed(flow)) {
-            engine.recovery.requestSurvey(context.children().getSource(flow));
-        }
+        engine.recovery.onFlowAssigned(flow, assignment.getPathsRevision());
         engine.invalidateFlow(flow);
     }
 
@@ -303,8 +305,8 @@ final class InheritedFlows implements RouteTable.Listener {
                     hello.addAdoptedFlows(createRequest(flow));
                 }
                 boolean isSettled = isSettled(flow);
-                IngressStatus status =
-                        createStatus(flow).setUnconfirmed(!isSettled).build();
+                SurveyedFlow deferred = engine.recovery.findDeferredFlow(flow);
+                IngressStatus status = deferred != null ? replacePaths(createStatus(flow), deferred) : createStatus(flow).setUnconfirmed(!isSettled).build();
                 getInherited(flow).reportedStatus = status;
                 report.addStatus(status);
             }
@@ -313,12 +315,18 @@ final class InheritedFlows implements RouteTable.Listener {
 
     private void addUnknownFlow(Hello.Builder hello, Child child, SurveyedFlow surveyed) {
         long key = MIN_PROVISIONAL_KEY + unknownFlows.size();
-        unknownFlows.put(key, new UnknownFlow(child, surveyed.getRequest().getFlowKey()));
+        unknownFlows.put(key, new UnknownFlow(child, surveyed));
         hello.addAdoptedFlows(surveyed.getRequest().toBuilder().setFlowKey(key).clearPaths());
-        IngressStatus.Builder status =
-                IngressStatus.newBuilder().setFlowKey(key).setUnconfirmed(true);
-        surveyed.getPathsList().forEach(path -> status.addPathsBuilder().setVersion(path.getVersion()));
-        report.addStatus(status.build());
+        report.addStatus(replacePaths(IngressStatus.newBuilder().setFlowKey(key), surveyed));
+    }
+
+    private IngressStatus replacePaths(IngressStatus.Builder status, SurveyedFlow surveyed) {
+        status.setUnconfirmed(true).clearPaths();
+        for (SurveyedPath path : surveyed.getPathsList()) {
+            boolean isInherited = context.counters().isLabelOfAncestor(path.getRouteLabel());
+            status.addPathsBuilder().setVersion(path.getVersion()).setRouteLabel(isInherited ? path.getRouteLabel() : DataPlane.NO_LABEL);
+        }
+        return status.build();
     }
 
     private static Ingress.Builder createRequest(Flow flow) {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.protocol.UplinkRecord;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
@@ -23,7 +24,6 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.Report;
-import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.DomainCosts;
@@ -66,6 +66,7 @@ public final class Region implements Uplink.Child {
     private final Acknowledgements acknowledgements;
     private final TokenBucket reportLimit;
     private final Uplink uplink;
+private long readChildCountAtHello;
 
     public Region(
             RegionContext context,
@@ -98,8 +99,7 @@ public final class Region implements Uplink.Child {
         reportLimit = new TokenBucket(REPORT_BURST_COUNT, REPORT_INTERVAL_NS);
         uplink = new Uplink(context.environment(), this);
         for (ByteString value : store.getTable(LogBatch.PARENT_TERM_TABLE).values()) {
-            Welcome stored = LogBatch.parseValue(Welcome.parser(), value);
-            uplink.restoreParentState(stored.getParentTerm(), stored.getMaxLogPosition());
+            uplink.restoreRecord(LogBatch.parseValue(UplinkRecord.parser(), value));
         }
         childReports.addListener(this::onChildReport);
         context.engine().recovery.setProgressListener(this::adoptRoutes);
@@ -122,6 +122,9 @@ public final class Region implements Uplink.Child {
     public void applyCommands(long nowNs) {
         interruptions.checkSessions(nowNs);
         planner.checkSessions();
+        if (context.engine().recovery.isReadAwaited() && countReadChildren() > readChildCountAtHello) {
+            uplink.closeOpenSession("the region has read a child that the parent awaits");
+        }
         ParentSession session = uplink.findOpenSession();
         while (session != null && !session.getQueuedCommands().isEmpty()) {
             applyCommands(session, session.getQueuedCommands().remove(), nowNs);
@@ -130,6 +133,9 @@ public final class Region implements Uplink.Child {
 
     private void applyCommands(ParentSession session, Commands commands, long nowNs) {
         commands.getAssignmentsList().forEach(flows::assignFlow);
+        if (commands.hasUnreadKbps()) {
+            context.engine().recovery.setReadAwaited(commands.getUnreadKbps() > 0);
+        }
         losses.applyCommands(commands, nowNs);
         commands.getRemovedFlowsList().forEach(flows::removeFlow);
         if (commands.getRepeatsFailures()) {
@@ -159,6 +165,10 @@ public final class Region implements Uplink.Child {
         if (commands.hasCounterRequest()) {
             relay.requestCounters(commands.getCounterRequest());
         }
+    }
+
+    private long countReadChildren() {
+        return context.children().getAll().stream().filter(Child::hasHadSession).count();
     }
 
     private void setOutsideCosts(CostAdvertisement costs) {
@@ -202,12 +212,8 @@ public final class Region implements Uplink.Child {
     }
 
     @Override
-    public void writeParentState(long parentTerm, long logPosition) {
-        Welcome stored = Welcome.newBuilder()
-                .setParentTerm(parentTerm)
-                .setMaxLogPosition(logPosition)
-                .build();
-        context.batch().put(LogBatch.PARENT_TERM_TABLE, 0, stored);
+    public void writeRecord(UplinkRecord record) {
+        context.batch().put(LogBatch.PARENT_TERM_TABLE, 0, record);
     }
 
     @Override
@@ -226,7 +232,8 @@ public final class Region implements Uplink.Child {
 
     @Override
     public void describeState(Hello.Builder hello, long nowNs) {
-        context.engine().recovery.describeUnread(hello);
+        readChildCountAtHello = countReadChildren();
+context.engine().recovery.describeUnread(hello);
         routes.addHops(hello);
         flows.addStatuses(hello);
         relay.addPorts();
@@ -246,7 +253,7 @@ public final class Region implements Uplink.Child {
     private void adoptRoutes(ChildSurveys surveys) {
         surveys.takeInheritedRoutes()
                 .forEach(route -> routes.adoptRoute(route, context.environment().getTimeNs()));
-        uplink.closeOpenSession("the region has adopted the paths of a child");
+        uplink.markStateLost("the region has adopted the paths of a child");
     }
 
     public void collectMetrics(ObjDoubleConsumer<String> collector) {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import io.bulkhead.controller.parent.update.StateRecovery;
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
@@ -185,6 +186,11 @@ final class RegionPlanner {
 
     /** Waits out the election of an endpoint's child, and an Ingress that would consume the new hold. */
     private boolean canStart(Request request, long nowNs) {
+        StateRecovery recovery = context.engine().recovery;
+        // The prefix of a route that is still lost would pass for a first leg, and its links would not be avoided.
+        if (request.reserve.getRequest().getGroupLegSourcesCount() > 0 && recovery.isActive() && recovery.isReadAwaited()) {
+            return false;
+        }
         Flow flow = context.flows().findByKey(request.reserve.getFlowKey());
         boolean isBlocked = (flow != null && flow.isAwaitingIngress())
                 || isFailingOver(request.resolved.getSourceDomain(), nowNs)

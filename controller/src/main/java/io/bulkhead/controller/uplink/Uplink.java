@@ -1,5 +1,6 @@
 package io.bulkhead.controller.uplink;
 
+import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.uplink.ParentSession.State;
@@ -26,8 +27,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
 
     /** What differs between a domain and a region. */
     public interface Child {
-        /** Adds the arguments of {@link Uplink#restoreParentState} to the next batch. */
-        void writeParentState(long parentTerm, long logPosition);
+        /** Adds {@code record} to the next batch. */
+void writeRecord(UplinkRecord record);
 
         /** Runs {@code action} once all changes so far are durable. */
         void runWhenDurable(Runnable action);
@@ -45,9 +46,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
 
     private final Environment environment;
     private final Child child;
-    private long highestParentTerm;
-    private long logPosition;
-    private long writtenLogPosition;
+    private final UplinkRecord.Builder record = UplinkRecord.newBuilder();
+private boolean isRecordDirty;
     private long writtenAtNs;
     private @Nullable ParentSession session;
 
@@ -56,15 +56,21 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         this.child = child;
     }
 
-    public void restoreParentState(long parentTerm, long parentLogPosition) {
-        highestParentTerm = parentTerm;
-        logPosition = parentLogPosition;
+    public void restoreRecord(UplinkRecord stored) {
+        record.mergeFrom(stored);
     }
 
-    private void writeParentState() {
-        writtenLogPosition = logPosition;
+    /** Ends the session of a child that has replaced a part of its state. */
+    public void markStateLost(String reason) {
+        record.setMayBeStale(true);
+        writeRecord();
+        closeOpenSession(reason);
+    }
+
+    private void writeRecord() {
+        isRecordDirty = false;
         writtenAtNs = environment.getTimeNs();
-        child.writeParentState(highestParentTerm, logPosition);
+        child.writeRecord(record.build());
     }
 
     public @Nullable ParentSession findOpenSession() {
@@ -96,15 +102,15 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
 
     private void startSession(Connection<ChildMessage> connection, Welcome welcome) {
         long parentTerm = welcome.getParentTerm();
-        if (parentTerm < highestParentTerm || welcome.getMaxLogPosition() < logPosition) {
+        if (parentTerm < record.getParentTerm() || welcome.getMaxLogPosition() < record.getLogPosition()) {
             LOGGER.warn(
                     "Rejecting a Welcome with parent_term {} and max_log_position {}; expected at least {} and {}",
                     parentTerm,
                     welcome.getMaxLogPosition(),
-                    highestParentTerm,
-                    logPosition);
+                    record.getParentTerm(),
+                    record.getLogPosition());
             connection.send(ChildMessage.newBuilder()
-                    .setStaleWelcome(StaleWelcome.newBuilder().setHighestParentTerm(highestParentTerm))
+                    .setStaleWelcome(StaleWelcome.newBuilder().setHighestParentTerm(record.getParentTerm()))
                     .build());
             return;
         }
@@ -113,7 +119,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         if (previous != null && !previous.connection.equals(connection)) {
             previous.connection.close("replaced by a session with parent_term " + parentTerm);
         }
-        highestParentTerm = parentTerm;
+        record.setParentTerm(parentTerm);
         session = new ParentSession(connection, welcome);
     }
 
@@ -143,12 +149,13 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     }
 
     private void recordLogPosition(Commands commands) {
-        logPosition = commands.getLogPosition() == 0 ? logPosition : commands.getLogPosition();
-        boolean changesRules =
-                commands.getHopsCount() + commands.getIngressesCount() + commands.getRemovedFlowsCount() > 0;
-        if (logPosition != writtenLogPosition
-                && (changesRules || environment.getTimeNs() - writtenAtNs >= POSITION_LOG_INTERVAL_NS)) {
-            writeParentState();
+        if (commands.getLogPosition() != 0) {
+            record.setLogPosition(commands.getLogPosition()).clearMayBeStale();
+            isRecordDirty = true;
+        }
+        boolean changesRules = commands.getAwaited() || commands.getHopsCount() + commands.getIngressesCount() + commands.getRemovedFlowsCount() > 0;
+        if (isRecordDirty && (changesRules || environment.getTimeNs() - writtenAtNs >= POSITION_LOG_INTERVAL_NS)) {
+            writeRecord();
         }
     }
 
@@ -157,7 +164,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         ParentSession current = session;
         if (current != null && current.state == State.WELCOMED) {
             current.state = State.SYNCHRONIZING;
-            writeParentState();
+            writeRecord();
             child.runWhenDurable(() -> current.state = State.SYNCHRONIZED);
         }
     }
@@ -170,7 +177,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
         current.state = State.OPEN;
         current.reportedAtNs = nowNs;
         Hello.Builder hello = Hello.newBuilder()
-                .setMaxHeapBytes(environment.getMaxHeapBytes())
+                .setHasLostState(record.getMayBeStale()).setMaxHeapBytes(environment.getMaxHeapBytes())
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());
         child.describeState(hello, nowNs);

@@ -45,7 +45,8 @@ public final class Child {
 
     private @Nullable Session session;
 
-    private long sessionLostNs;
+    private boolean hasHadSession;
+private long sessionLostNs;
     private long lastFlowStatusNs;
     private long maxHeapBytes;
     private long activationDelayNs;
@@ -89,6 +90,12 @@ public final class Child {
 
     public void setSession(@Nullable Session session) {
         this.session = session;
+        hasHadSession |= session != null;
+    }
+
+    /** Until this is true, the child may have rules that this leader's log has lost. */
+    public boolean hasHadSession() {
+        return hasHadSession;
     }
 
     public void setSessionLostNs(long sessionLostNs) {

@@ -161,7 +161,8 @@ final class InspectionRounds {
             if (link != PathPart.NO_LINK && !topology.isOuterLink(link >> 1)) {
                 latencyUs += topology.getLatencyUs(link);
                 srlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
-                if (parent.ledger().getReservedKbps(link) > topology.getCapacityKbps(link)) {
+                // A group that has lost state may count both a flow's logged path and its retained hops.
+                if (!parent.counters().isRecovering() && parent.ledger().getReservedKbps(link) > topology.getCapacityKbps(link)) {
                     joined.addBottlenecks(
                             createBottleneck(BoundaryTopology.NO_DOMAIN, link, topology.getCapacityKbps(link)));
                 }

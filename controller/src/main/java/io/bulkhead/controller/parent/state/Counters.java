@@ -50,10 +50,10 @@ public final class Counters {
 
     /** Skips the keys and versions that the lost state may have issued, and moves away from its labels. */
     public void markStateLost(long wallTimeMs, RandomGenerator random) {
-        values.setIsRecovering(true)
+        skipLostKeys(wallTimeMs);
+values.setIsRecovering(true)
                 .setKey(values.getKey() + MAX_LOST_COUNT)
                 .setRouteLabel(random.nextInt(minLabel, maxLabel));
-        skipLostKeys(wallTimeMs);
     }
 
     /** Its effect does not add up, so a child's unproven claim may cause it. */

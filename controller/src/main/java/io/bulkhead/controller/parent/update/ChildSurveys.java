@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
@@ -93,6 +94,13 @@ public final class ChildSurveys {
         topology = context.topology();
     }
 
+    /** Returns the surveys of a group that knows of no loss: only the children that have not accepted its log are unread. */
+    static ChildSurveys fromSessions(ParentContext context) {
+        ChildSurveys surveys = new ChildSurveys(context);
+        context.children().getAll().stream().filter(Child::hasHadSession).forEach(child -> surveys.hellos.put(child.number, Hello.getDefaultInstance()));
+        return surveys;
+    }
+
     void addHello(Child child, Hello hello) {
         hellos.put(child.number, hello);
         indexUnread(child, hello);
@@ -135,7 +143,12 @@ public final class ChildSurveys {
         return getHops(child.number).values().stream().map(SurveyedHop::getHop).toList();
     }
 
-    boolean hasSurvey(int domain) {
+    /** Forgets the hops that the group has removed since their survey. */
+    void retainHops(Child child, Predicate<RetainedHops.Key> isInstalled) {
+        getHops(child.number).values().removeIf(surveyed -> !isInstalled.test(new RetainedHops.Key(child.number, surveyed.getHop())));
+    }
+
+    private boolean hasSurvey(int domain) {
         return hellos.containsKey(domain);
     }
 
@@ -143,10 +156,10 @@ public final class ChildSurveys {
         return hellos.getOrDefault(domain, Hello.getDefaultInstance());
     }
 
-    /** A domain lists what its log has for an unread switch, which may be dead. A region lists nothing for an absent child. */
-    boolean isComplete() {
+/** A domain lists what its log has for an unread switch, which may be dead. A region lists nothing for an absent child. */
+    boolean isComplete(boolean requiresAllSwitches) {
         return context.children().getAll().stream()
-                .allMatch(child -> hasSurvey(child.number) && (!child.isRegion || countUnread(child) == 0));
+                .allMatch(child -> hasSurvey(child.number) && (countUnread(child) == 0 || !(child.isRegion || requiresAllSwitches)));
     }
 
     int countUnread(Child child) {
@@ -172,14 +185,14 @@ public final class ChildSurveys {
     }
 
     /** Returns the hops that lead to an unread port, and those after a child that may have paths which it has not listed. */
-    Set<RetainedHops.Key> findUndecidedHops() {
+    Set<RetainedHops.Key> findUndecidedHops(Predicate<Child> hasPendingFlows) {
         BitSet uncertainChildren = new BitSet();
         for (Child child : context.children().getAll()) {
             uncertainChildren.set(
                     child.number,
                     !hasSurvey(child.number)
                             || countUnread(child) > 0
-                            || !findUnconfirmedKeys(child.number).isEmpty());
+                            || hasPendingFlows.test(child));
         }
         Set<RetainedHops.Key> undecided = new HashSet<>();
         for (Child child : context.children().getAll()) {
@@ -298,10 +311,12 @@ public final class ChildSurveys {
     private void addVisits(Child child, Map<Integer, Visits> visitsByLabel) {
         for (SurveyedFlow flow : listFlows(child)) {
             for (SurveyedPath path : flow.getPathsList()) {
-                RouteRecord prefix = traceRoute(child, path).findRoute();
+                Trace trace = traceRoute(child, path);
+RouteRecord prefix = trace.findRoute();
                 if (prefix != null) {
                     Visits visits = visitsByLabel.computeIfAbsent(prefix.getLabel(), unused -> new Visits());
                     visits.prefix = prefix;
+visits.hopRateKbps = Math.max(visits.hopRateKbps, trace.hops.isEmpty() ? 0 : trace.minRateKbps);
                     visits.pathsKbps += path.getBandwidthKbps();
                 }
             }

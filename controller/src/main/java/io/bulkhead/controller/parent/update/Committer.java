@@ -133,7 +133,7 @@ final class Committer {
     /** Removes a direction from its ingress, which may have any of its paths. Without a session, the next Hello does. */
     void sendRemoval(Flow direction) {
         Session session = context.children.getSource(direction).getSession();
-        if (session != null && !direction.isRemoved()) {
+        if (session != null && !direction.isRemoved() && !StateRecovery.isUnsurveyed(direction)) {
             context.parent
                     .batch()
                     .runAfterCommit(() ->

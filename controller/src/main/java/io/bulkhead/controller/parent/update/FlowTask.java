@@ -54,6 +54,9 @@ final class FlowTask implements Flow.Attachment {
     @Nullable
     Child unsurveyedChild;
 
+    /** Of a direction: see {@link PathValidator#checkPaths}. */
+    boolean needsPathCheck;
+
     /** A direction rejected its commit. The backoff starts when both have answered, since an answer cancels it. */
     boolean needsBackoff;
 

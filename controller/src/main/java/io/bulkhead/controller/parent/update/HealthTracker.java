@@ -87,7 +87,7 @@ final class HealthTracker {
                         && !direction.owner.isCompliant());
         health = selectWorse(
                 health,
-                (isUnknown && direction.getEpoch() > 0) || task.unsurveyedChild != null
+                (isUnknown && direction.getEpoch() > 0) || task.isIngressUnread || task.unsurveyedChild != null
                         ? SOURCE_UNREACHABLE
                         : task.sourceHealth);
         List<Path> paths = direction.getPaths();

@@ -1,5 +1,11 @@
 package io.bulkhead.controller.parent.update;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import java.util.Comparator;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
@@ -13,10 +19,8 @@ import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +35,7 @@ final class PathAdopter {
      * @param deferredFlows those that a later survey may allow to adopt
      * @param maxRevision the highest revision among all its flows
      */
-    record Remainder(List<SurveyedFlow> deferredFlows, List<SurveyedFlow> unknownFlows, long maxRevision) {}
+    record Remainder(Map<Flow, SurveyedFlow> deferredFlows, List<SurveyedFlow> unknownFlows, long maxRevision) {}
 
     private final EngineContext context;
     private final ChildSurveys surveys;
@@ -45,38 +49,44 @@ final class PathAdopter {
     }
 
     Remainder adoptFlows(Child child, long nowNs) {
-        List<SurveyedFlow> deferredFlows = new ArrayList<>();
+        Map<Flow, SurveyedFlow> deferredFlows = new LinkedHashMap<>();
         List<SurveyedFlow> unknownFlows = new ArrayList<>();
         Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
-        Map<EntryMatch, Flow> flowsByMatch = new HashMap<>();
-        absentFlows.stream()
-                .filter(direction -> StateRecovery.isUnsurveyed(direction)
-                        && !needsAssignment(direction)
-                        && !direction.isDeleteRequested())
-                .forEach(direction -> flowsByMatch.put(new EntryMatch(direction), direction));
+        ListMultimap<EntryMatch, Flow> flowsByMatch = Multimaps.index(Iterables.filter(absentFlows, StateRecovery::isUnsurveyed), EntryMatch::new);
         Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
         long maxRevision = 0;
         for (SurveyedFlow surveyed : surveys.listFlows(child)) {
             Ingress request = surveyed.getRequest();
             maxRevision = Math.max(maxRevision, request.getRevision());
             Flow keyed = EntryMatch.findFlow(context.parent.flows(), request);
-            Flow direction = keyed != null ? keyed : flowsByMatch.get(new EntryMatch(request));
+            Flow direction = keyed != null ? keyed : selectFlow(flowsByMatch.get(new EntryMatch(request)), surveyed);
             if (direction == null || !absentFlows.remove(direction)) {
                 unknownFlows.add(surveyed);
             } else if (StateRecovery.isUnsurveyed(direction)
-                    && (unconfirmedKeys.contains(request.getFlowKey()) || !tryAdoptFlow(direction, surveyed, nowNs))) {
-                deferredFlows.add(surveyed);
+                    && !tryAdoptFlow(direction, surveyed, unconfirmedKeys.contains(request.getFlowKey()), nowNs)) {
+                deferredFlows.put(direction, surveyed);
             }
         }
         for (Flow direction : absentFlows) {
             // A region's old log may have a flow that was deleted since, which it must not route again.
-            if (StateRecovery.isUnsurveyed(direction)
-                    && !needsAssignment(direction)
-                    && !(direction.getEpoch() > 0 && surveys.isEndpointUnread(direction.source))) {
+            
+            if (StateRecovery.isUnsurveyed(direction) && !needsAssignment(direction) && !surveys.isEndpointUnread(direction.source)) {
                 resumeFlow(direction);
             }
         }
         return new Remainder(deferredFlows, unknownFlows, maxRevision);
+    }
+
+    /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */
+    private static @Nullable Flow selectFlow(List<Flow> candidates, SurveyedFlow surveyed) {
+        return candidates.stream()
+                .filter(direction -> hasActivePath(direction, surveyed) || !needsAssignment(direction) || !direction.isDeleteRequested())
+                .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed)).thenComparingLong(direction -> direction.key))
+                .orElse(null);
+    }
+
+    private static boolean hasActivePath(Flow direction, SurveyedFlow surveyed) {
+        return surveyed.getPathsCount() > 0 && direction.findHeldPath(surveyed.getPaths(0).getVersion()) != null;
     }
 
     static boolean needsAssignment(Flow direction) {
@@ -88,13 +98,14 @@ final class PathAdopter {
         context.schedule.invalidateFlow(direction.owner);
     }
 
-    /** Returns false if a path leads to an unread port, or if the request is later than the one that a region has. */
-    private boolean tryAdoptFlow(Flow direction, SurveyedFlow surveyed, long nowNs) {
+    /** Returns false if a path is unconfirmed or leads to an unread port, or if the request is later than the one that a region has. */
+    private boolean tryAdoptFlow(Flow direction, SurveyedFlow surveyed, boolean isUnconfirmed, long nowNs) {
         if (direction.isDeleteRequested()) {
-            resumeFlow(direction);
+context.paths.raiseEpoch(direction, 1);
+resumeFlow(direction);
             return true;
         }
-        if (needsAssignment(direction) && surveyed.getRequest().getRevision() != direction.getRevision()) {
+        if (isUnconfirmed || (needsAssignment(direction) && surveyed.getRequest().getRevision() != direction.getRevision())) {
             return false;
         }
         Child source = context.children.getSource(direction);
@@ -111,7 +122,8 @@ final class PathAdopter {
     }
 
     private void adoptPaths(Flow direction, SurveyedFlow surveyed, long nowNs) {
-        List<Path> paths = new ArrayList<>();
+        long revision = resolveRevision(direction, surveyed);
+List<Path> paths = new ArrayList<>();
         for (SurveyedPath listed : surveyed.getPathsList()) {
             Path path = direction.findHeldPath(listed.getVersion());
             // The flow's next status brings the paths that the child placed.
@@ -122,7 +134,7 @@ final class PathAdopter {
                 paths.add(path);
             }
         }
-        if (!paths.equals(direction.getPaths()) || surveyed.getPathsRevision() != direction.getPathsRevision()) {
+        if (!paths.equals(direction.getPaths()) || revision != direction.getPathsRevision()) {
             context.log.publishFlow(direction.owner);
         }
         for (Path path : direction.copyHeldPaths()) {
@@ -131,16 +143,24 @@ final class PathAdopter {
                 context.log.markDirty(direction.owner);
             }
         }
-        context.paths.setLivePaths(direction, paths, surveyed.getPathsRevision());
+        context.paths.setLivePaths(direction, paths, revision);
         // The child may have a later request, so a delegated flow needs its own again.
         context.paths.withdrawCommit(direction);
         context.paths.raiseEpoch(direction, 1);
     }
 
+    /** A child that has lost its own state does not know the revision. A region has it from its parent. */
+    private static long resolveRevision(Flow direction, SurveyedFlow surveyed) {
+        boolean isKnown = direction.getInherited() != null || hasActivePath(direction, surveyed);
+        return surveyed.getRequest().getRevision() == 0 && isKnown ? direction.getPathsRevision() : surveyed.getPathsRevision();
+    }
+
     private @Nullable Path addPath(Flow direction, SurveyedPath listed, long nowNs) {
+        int specKbps = direction.getSpec().getBandwidthKbps();
+        boolean isEstimate = listed.getBandwidthKbps() < specKbps && specKbps - listed.getBandwidthKbps() <= DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS;
         PathRecord.Builder record = PathRecord.newBuilder()
                 .setVersion(listed.getVersion())
-                .setBandwidthKbps(listed.getBandwidthKbps())
+                .setBandwidthKbps(isEstimate ? specKbps : listed.getBandwidthKbps())
                 .setFirstLegId(listed.getFirstLegId());
         RouteRecord route = findRoute(direction, listed);
         if (route != null) {
@@ -148,6 +168,8 @@ final class PathAdopter {
         } else if (listed.getRouteLabel() != DataPlane.NO_LABEL || !direction.isLocal()) {
             return null;
         }
+        // A partner for the path cannot be found before an inspection has supplied its SRLGs.
+        FlowTask.of(direction.owner).pausedUntilNs = nowNs + context.settings.deadlineNs();
         return context.paths.addKnownPath(direction, record.build(), PathState.LIVE, nowNs);
     }
 

@@ -38,7 +38,13 @@ public final class PathValidator {
                         .addAllSharedSrlgs(allSrlgs)
                         .build());
         context.log.publishFlow(path.flow);
-        for (Path violating : FlowRules.findViolatingPaths(path.direction)) {
+        checkPaths(path.direction);
+    }
+
+    /** An update in progress relies on the earlier properties of its survivor, so the check is repeated after it. */
+    void checkPaths(Flow direction) {
+        FlowTask.of(direction).needsPathCheck = direction.isAwaitingIngress() || FlowTask.of(direction.owner).update != null;
+        for (Path violating : FlowRules.findViolatingPaths(direction)) {
             invalidatePath(violating, Validity.NONCOMPLIANT);
         }
     }

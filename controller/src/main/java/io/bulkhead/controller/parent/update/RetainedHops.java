@@ -43,8 +43,12 @@ final class RetainedHops {
         return excess == null ? hop : addRate(excess, hop.getRateKbps());
     }
 
-    /** Returns whether {@code actual} exceeds its known route. */
+    /** Returns whether {@code actual} exceeds its known route. A region's parent knows the rate of an inherited one. */
     boolean retainHop(Key key, Hop actual) {
+        Route route = findRoute(key);
+        if (route != null && route.isInherited) {
+            return false;
+        }
         Hop excess = addRate(actual, -getKnownKbps(key));
         if (excess.getRateKbps() > 0) {
             excessHops.put(key, excess);

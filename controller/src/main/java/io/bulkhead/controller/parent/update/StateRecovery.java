@@ -1,5 +1,8 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.openflow.DataPlane;
+import io.bulkhead.protocol.SurveyedPath;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Iterables;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
@@ -11,7 +14,6 @@ import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.SurveyedFlow;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +39,10 @@ public final class StateRecovery {
         /** The surveyed flows that are not adopted, by the child's key. */
         final Map<Long, SurveyedFlow> pendingFlows = new LinkedHashMap<>();
 
-        /** The keys among them that only a region's parent can know. */
-        final Set<Long> unknownKeys = new LinkedHashSet<>();
+        /** The surveyed flows that a region's log lacks, until its parent assigns or removes them. */
+        final Map<EntryMatch, SurveyedFlow> unknownFlows = new LinkedHashMap<>();
+
+        Map<Flow, SurveyedFlow> deferredFlows = Map.of();
 
         /** The least number of unread ports and endpoints in its Hellos. */
         int minUnreadCount = Integer.MAX_VALUE;
@@ -52,7 +55,8 @@ public final class StateRecovery {
     private final Set<Child> newlySurveyed = new LinkedHashSet<>();
     private Consumer<ChildSurveys> progressListener = unused -> {};
     private @Nullable ChildSurveys surveys;
-    private long nextSurveyNs = Long.MIN_VALUE;
+    private boolean isReadAwaited;
+private long nextSurveyNs = Long.MIN_VALUE;
 
     StateRecovery(EngineContext context) {
         this.context = context;
@@ -66,6 +70,7 @@ public final class StateRecovery {
     /** Requires that no child has a session. */
     public void startRecovery() {
         surveys = new ChildSurveys(context.parent);
+isReadAwaited = isRegion();
         for (Child child : context.children.getAll()) {
             sources.put(child, new Source());
             for (Flow direction : child.ingressFlows) {
@@ -91,6 +96,9 @@ public final class StateRecovery {
     public void applySurveys(long nowNs) {
         ChildSurveys current = Objects.requireNonNull(surveys);
         Map<RetainedHops.Key, Hop> hops = context.retainedHops.releaseHops();
+        for (Child child : Sets.difference(sources.keySet(), newlySurveyed)) {
+            current.retainHops(child, key -> hops.containsKey(key) || context.retainedHops.findRoute(key) != null);
+        }
         Set<Child> progressed = new LinkedHashSet<>();
         for (Child child : newlySurveyed) {
             hops.keySet().removeIf(key -> key.domain() == child.number);
@@ -101,9 +109,10 @@ public final class StateRecovery {
             }
         }
         if (!progressed.isEmpty()) {
-            progressListener.accept(current);
+            isReadAwaited = isRegion();
+progressListener.accept(current);
             sources.values()
-                    .forEach(source -> source.needsSurvey |= source.pendingFlows.size() > source.unknownKeys.size());
+                    .forEach(source -> source.needsSurvey |= !source.deferredFlows.isEmpty());
         }
         PathAdopter adopter = new PathAdopter(context, current);
         newlySurveyed.forEach(child -> adoptFlows(adopter, child, progressed.contains(child), nowNs));
@@ -115,19 +124,18 @@ public final class StateRecovery {
     private void adoptFlows(PathAdopter adopter, Child child, boolean acceptsUnknownFlows, long nowNs) {
         Source source = getSource(child);
         PathAdopter.Remainder remainder = adopter.adoptFlows(child, nowNs);
-        Set<Long> earlierKeys = new HashSet<>(source.unknownKeys);
+        
         source.needsSurvey = false;
         source.pendingFlows.clear();
-        source.unknownKeys.clear();
-        remainder
-                .deferredFlows()
+        source.deferredFlows = remainder.deferredFlows();
+source.deferredFlows.values()
                 .forEach(flow -> source.pendingFlows.put(flow.getRequest().getFlowKey(), flow));
         for (SurveyedFlow flow : remainder.unknownFlows()) {
-            long key = flow.getRequest().getFlowKey();
-            if (context.parent.topology().getInventory().hasOutsideDomain()
-                    && (acceptsUnknownFlows || earlierKeys.contains(key))) {
-                source.pendingFlows.put(key, flow);
-                source.unknownKeys.add(key);
+            EntryMatch match = new EntryMatch(flow.getRequest());
+            if (isRegion()
+                    && (acceptsUnknownFlows || source.unknownFlows.containsKey(match))) {
+                source.pendingFlows.put(flow.getRequest().getFlowKey(), flow);
+source.unknownFlows.put(match, flow);
             }
         }
         if (acceptsUnknownFlows) {
@@ -136,7 +144,7 @@ public final class StateRecovery {
     }
 
     private void retainHops(ChildSurveys current, Map<RetainedHops.Key, Hop> hops, long nowNs) {
-        Set<RetainedHops.Key> undecided = current.findUndecidedHops();
+        Set<RetainedHops.Key> undecided = current.findUndecidedHops(child -> !getSource(child).pendingFlows.isEmpty());
         sources.forEach((child, source) -> source.pendingFlows
                 .values()
                 .forEach(flow ->
@@ -149,6 +157,8 @@ public final class StateRecovery {
             Route route = context.retainedHops.findRoute(key);
             if (session != null && route != null) {
                 context.paths.markChanged(route);
+// Reports about the route were ignored while it was unknown.
+session.getOutbox().setRepeatsFailures(true);
             } else if (session != null) {
                 context.hops.removeUnknownHop(key.domain(), session, hop, nowNs);
             }
@@ -175,19 +185,39 @@ public final class StateRecovery {
         return filtered.build();
     }
 
+    /** Has {@code child} remove the pending paths that end at a missing hop. No reservation covers their packets. */
+    void shutBrokenPaths(Child child, Session session) {
+        if (surveys == null) {
+            return;
+        }
+        for (SurveyedFlow flow : getSource(child).pendingFlows.values()) {
+            for (SurveyedPath path : flow.getPathsList()) {
+                ChildSurveys.Trace trace = surveys.traceRoute(child, path);
+                if (path.getRouteLabel() != DataPlane.NO_LABEL && trace.findRoute() == null && trace.unreadChild == null
+                        && context.parent.routes().findRoute(path.getRouteLabel()) == null) {
+                    session.getOutbox().addFailedRoutes(path.getRouteLabel());
+                }
+            }
+        }
+    }
+
+    /** Returns what the source of {@code direction} has, if that is not adopted yet. */
+    public @Nullable SurveyedFlow findDeferredFlow(Flow direction) {
+        return isActive() ? getSource(context.children.getSource(direction)).deferredFlows.get(direction) : null;
+    }
+
     public void handleReport(Child child, Report report) {
         Source source = sources.get(child);
         if (source != null) {
-            source.needsSurvey |= Stream.concat(
-                            report.getIngressesList().stream().map(IngressStatus::getFlowKey),
-                            report.getRemovedFlowsList().stream())
+            source.needsSurvey |= report.getIngressesList().stream().map(IngressStatus::getFlowKey)
                     .anyMatch(source.pendingFlows::containsKey);
         }
     }
 
-    public void requestSurvey(Child child) {
-        if (isActive()) {
-            getSource(child).needsSurvey = true;
+    public void onFlowAssigned(Flow flow, long pathsRevision) {
+        if (isUnsurveyed(flow)) {
+            context.paths.setLivePaths(flow, flow.getPaths(), pathsRevision);
+            getSource(context.children.getSource(flow)).needsSurvey = true;
         }
     }
 
@@ -198,8 +228,8 @@ public final class StateRecovery {
         }
         nextSurveyNs = nowNs + MIN_SURVEY_INTERVAL_NS;
         List<Child> children = context.children.getAll();
-        children.stream().filter(child -> getSource(child).needsSurvey).forEach(sessionCloser);
-        if (surveys.isComplete()
+        children.stream().filter(this::needsSurvey).forEach(sessionCloser);
+        if (surveys.isComplete(isReadAwaited)
                 && context.retainedHops.getKeys().isEmpty()
                 && children.stream().allMatch(this::isResolved)) {
             surveys = null;
@@ -208,8 +238,26 @@ public final class StateRecovery {
         }
     }
 
+    /** Sets whether a region's parent has hops or flows on the unread switches that the region's Hello lacked. */
+    public void setReadAwaited(boolean isAwaited) {
+        isReadAwaited = isAwaited;
+    }
+
+    public boolean isReadAwaited() {
+        return isReadAwaited;
+    }
+
+    private boolean isRegion() {
+        return context.parent.topology().getInventory().hasOutsideDomain();
+    }
+
+    private boolean needsSurvey(Child child) {
+        return getSource(child).needsSurvey || child.ingressFlows.stream().anyMatch(direction ->
+                direction.isDeleteRequested() && isUnsurveyed(direction) && !PathAdopter.needsAssignment(direction) && !Objects.requireNonNull(surveys).isEndpointUnread(direction.source));
+    }
+
     private boolean isResolved(Child child) {
-        return child.getSession() != null
+        return getSource(child).unknownFlows.isEmpty() && child.getSession() != null
                 && getSource(child).pendingFlows.isEmpty()
                 && child.ingressFlows.stream()
                         .noneMatch(direction -> isUnsurveyed(direction) || PathAdopter.needsAssignment(direction));
@@ -223,7 +271,7 @@ public final class StateRecovery {
     /** Keeps a flow that a region has just added from any update, if its source may have it already. */
     public void onFlowAdded(Flow flow, boolean isAssigned) {
         Child child = context.children.getSource(flow);
-        if (surveys != null && (isAssigned || !surveys.hasSurvey(child.number))) {
+        if (surveys != null && (isAssigned || surveys.isEndpointUnread(flow.source))) {
             FlowTask.of(flow).unsurveyedChild = child;
         }
     }
@@ -232,21 +280,19 @@ public final class StateRecovery {
         Source source = sources.get(child);
         return source == null
                 ? List.of()
-                : source.unknownKeys.stream().map(source.pendingFlows::get).toList();
+                : List.copyOf(source.unknownFlows.values());
     }
 
     /** Has the next synchronization of {@code child} remove one of {@link #listUnknownFlows}. */
-    public void discardUnknownFlow(Child child, long flowKey) {
-        if (isActive() && getSource(child).unknownKeys.remove(flowKey)) {
-            requestSurvey(child);
+    public void discardUnknownFlow(Child child, SurveyedFlow flow) {
+        if (isActive() && getSource(child).unknownFlows.remove(new EntryMatch(flow.getRequest())) != null) {
+            getSource(child).needsSurvey = true;
         }
     }
 
     /** Adds to a region's Hello the ports and endpoints at which it may have hops and flows that it does not list. */
     public void describeUnread(Hello.Builder hello) {
-        if (surveys != null) {
-            surveys.describeUnread(hello, context.retainedHops.getKeys());
-        }
+        (surveys != null ? surveys : ChildSurveys.fromSessions(context.parent)).describeUnread(hello, context.retainedHops.getKeys());
     }
 
     private Source getSource(Child child) {

@@ -59,7 +59,7 @@ public final class UpdateEngine {
         refusals = new Refusals(context, updates);
         installer = new Installer(context, updates, committer, failures, refusals);
         planner = new Planner(context, updates, installer, refusals);
-        retirer = new Retirer(context, failures);
+        retirer = new Retirer(context, failures, validator);
         health = new HealthTracker(context);
         reconciler = new Reconciler(context, updates, committer, retirer, refusals, health);
         synchronizer = new Synchronizer(context, retirer, failures, validator);
@@ -89,6 +89,7 @@ public final class UpdateEngine {
 
     public void onSessionOpened(Child child, Session session, Hello hello, long nowNs) {
         synchronizer.synchronize(child, session, hello, nowNs);
+recovery.shutBrokenPaths(child, session);
         failureReports.repeatQueries(child);
     }
 
