@@ -18,10 +18,8 @@ What falls short today. All reviews named here are model-made.
 
 ## Wrong answers
 
-- A domain with old disks that reads a rebooted switch before any other gives it stale rules, until the parent corrects them:
-  see [Lost state](lost-state.md).
-- A parent or region that loses all disks and has no backup is not handled. After a restore, paths through a child that is absent
-  for 10 s are interrupted.
+- The top group does not notice its own loss in a child that has lost state at the same time, nor in a transit child if it lost only its last 250 ms.
+  Only scripted tests take the top group's disks. See [Lost state](lost-state.md).
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible.
 - Inspection after a liar's release does not detect a lie about interior disjointness.
 
@@ -32,7 +30,7 @@ What falls short today. All reviews named here are model-made.
 - A contract's bandwidth ceiling applies to each leg, not to their sum. An upgraded deployment has no contracts until one
   `network apply`, and shares one OpenFlow authority until `certificate rotate-openflow-authority`.
 - A lying child can depose each region replica once an hour.
-- By reading: during a region's restore, a lying domain could claim the key of a flow that no other domain holds.
+- A lying child can make each new leader of its region survey all children once, which delays that region's updates by up to two deadlines.
 - A lying parent replica's floods toward children are untested.
 
 ## Operations
@@ -82,5 +80,5 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 - The [containment review](containment-review-2.md) had no clean round.
 - Nobody has reviewed the relaxations of the simulator's new checks, the judge's fix for states of one microsecond, or the changed
   expectations for a standby swap and a repaired pinned flow.
-- A parent replica that resigns after a restore raises a false `replica_deposed`. Fragmented datagrams are not handled.
+- Fragmented datagrams are not handled.
 - A domain that rejects or delays an activation can force a cut to be negotiated.

@@ -46,7 +46,8 @@ final class RandomFaults {
             enableFault(0.4, () -> scheduler.drawElement(cluster.getGroups()).slowDown(drawFaultDuration()));
             enableFault(0.2, () -> loseDisks(drawDomain()));
             List<Group> regions = cluster.getGroups().stream()
-                    .filter(group -> !group.getId().equals(Network.PARENT_GROUP) && !cluster.listDomainIds(group.getId()).contains(group.getId()))
+                    .filter(group -> !group.getId().equals(Network.PARENT_GROUP)
+                            && !cluster.listDomainIds(group.getId()).contains(group.getId()))
                     .toList();
             if (!regions.isEmpty()) {
                 enableFault(0.15, () -> loseDisks(scheduler.drawElement(regions)));

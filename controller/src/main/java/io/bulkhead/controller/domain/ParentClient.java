@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.protocol.UplinkRecord;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_SESSION;
 
 import io.bulkhead.controller.uplink.ParentSession;
@@ -10,6 +9,7 @@ import io.bulkhead.protocol.CostAdvertisement;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.TokenBucket;
 import java.util.Objects;
@@ -47,7 +47,8 @@ final class ParentClient implements Uplink.Child {
     }
 
     void restore(StoreContents store) {
-        StoreTables.readTable(store, DOMAIN_TABLE_SESSION, UplinkRecord.parser()).forEach(uplink::restoreRecord);
+        StoreTables.readTable(store, DOMAIN_TABLE_SESSION, UplinkRecord.parser())
+                .forEach(uplink::restoreRecord);
     }
 
     Uplink getUplink() {

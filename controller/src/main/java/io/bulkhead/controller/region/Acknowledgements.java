@@ -78,7 +78,8 @@ final class Acknowledgements {
             wait = new Wait(child, session, new ArrayList<>());
             pending.waits.put(child.number, wait);
             session.getOutbox().setAwaited(true);
-            // The child must also have the log position of these hops, or it could not show that the region has lost them.
+            // The child must also have the log position of these hops, or it could not show that the region has lost
+            // them.
             context.batch().runAfterCommit(() -> session.runWhenApplied(() -> pending.waits.remove(child.number)));
         }
         wait.routes().add(route);

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.protocol.SurveyedPath;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
@@ -22,6 +21,7 @@ import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.SurveyedFlow;
+import io.bulkhead.protocol.SurveyedPath;
 import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -107,8 +107,8 @@ final class InheritedFlows implements RouteTable.Listener {
             report.editAwaited().addRemovedFlows(flowKey);
         } else {
             getInherited(flow).pendingOffer = null;
-getInherited(flow).needsAssignment = false;
-engine.requests.requestDelete(flow);
+            getInherited(flow).needsAssignment = false;
+            engine.requests.requestDelete(flow);
         }
     }
 
@@ -306,7 +306,9 @@ engine.requests.requestDelete(flow);
                 }
                 boolean isSettled = isSettled(flow);
                 SurveyedFlow deferred = engine.recovery.findDeferredFlow(flow);
-                IngressStatus status = deferred != null ? replacePaths(createStatus(flow), deferred) : createStatus(flow).setUnconfirmed(!isSettled).build();
+                IngressStatus status = deferred != null
+                        ? replacePaths(createStatus(flow), deferred)
+                        : createStatus(flow).setUnconfirmed(!isSettled).build();
                 getInherited(flow).reportedStatus = status;
                 report.addStatus(status);
             }
@@ -324,7 +326,9 @@ engine.requests.requestDelete(flow);
         status.setUnconfirmed(true).clearPaths();
         for (SurveyedPath path : surveyed.getPathsList()) {
             boolean isInherited = context.counters().isLabelOfAncestor(path.getRouteLabel());
-            status.addPathsBuilder().setVersion(path.getVersion()).setRouteLabel(isInherited ? path.getRouteLabel() : DataPlane.NO_LABEL);
+            status.addPathsBuilder()
+                    .setVersion(path.getVersion())
+                    .setRouteLabel(isInherited ? path.getRouteLabel() : DataPlane.NO_LABEL);
         }
         return status.build();
     }

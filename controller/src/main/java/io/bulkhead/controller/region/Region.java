@@ -1,6 +1,5 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.protocol.UplinkRecord;
 import com.google.protobuf.ByteString;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.parent.Quarantines;
@@ -24,6 +23,7 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.TokenBucket;
 import io.bulkhead.routing.DomainCosts;
@@ -66,7 +66,7 @@ public final class Region implements Uplink.Child {
     private final Acknowledgements acknowledgements;
     private final TokenBucket reportLimit;
     private final Uplink uplink;
-private long readChildCountAtHello;
+    private long readChildCountAtHello;
 
     public Region(
             RegionContext context,
@@ -233,7 +233,7 @@ private long readChildCountAtHello;
     @Override
     public void describeState(Hello.Builder hello, long nowNs) {
         readChildCountAtHello = countReadChildren();
-context.engine().recovery.describeUnread(hello);
+        context.engine().recovery.describeUnread(hello);
         routes.addHops(hello);
         flows.addStatuses(hello);
         relay.addPorts();

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.region;
 
-import io.bulkhead.controller.parent.update.StateRecovery;
 import com.google.common.collect.Lists;
 import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.parent.child.Child;
@@ -10,6 +9,7 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.uplink.ConditionTable;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
@@ -188,7 +188,9 @@ final class RegionPlanner {
     private boolean canStart(Request request, long nowNs) {
         StateRecovery recovery = context.engine().recovery;
         // The prefix of a route that is still lost would pass for a first leg, and its links would not be avoided.
-        if (request.reserve.getRequest().getGroupLegSourcesCount() > 0 && recovery.isActive() && recovery.isReadAwaited()) {
+        if (request.reserve.getRequest().getGroupLegSourcesCount() > 0
+                && recovery.isActive()
+                && recovery.isReadAwaited()) {
             return false;
         }
         Flow flow = context.flows().findByKey(request.reserve.getFlowKey());

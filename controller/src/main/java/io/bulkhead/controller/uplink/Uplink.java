@@ -1,6 +1,5 @@
 package io.bulkhead.controller.uplink;
 
-import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.PeerHandler;
 import io.bulkhead.controller.uplink.ParentSession.State;
@@ -11,6 +10,7 @@ import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.StaleWelcome;
+import io.bulkhead.protocol.UplinkRecord;
 import io.bulkhead.protocol.Welcome;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +28,7 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
     /** What differs between a domain and a region. */
     public interface Child {
         /** Adds {@code record} to the next batch. */
-void writeRecord(UplinkRecord record);
+        void writeRecord(UplinkRecord record);
 
         /** Runs {@code action} once all changes so far are durable. */
         void runWhenDurable(Runnable action);
@@ -47,7 +47,7 @@ void writeRecord(UplinkRecord record);
     private final Environment environment;
     private final Child child;
     private final UplinkRecord.Builder record = UplinkRecord.newBuilder();
-private boolean isRecordDirty;
+    private boolean isRecordDirty;
     private long writtenAtNs;
     private @Nullable ParentSession session;
 
@@ -153,7 +153,8 @@ private boolean isRecordDirty;
             record.setLogPosition(commands.getLogPosition()).clearMayBeStale();
             isRecordDirty = true;
         }
-        boolean changesRules = commands.getAwaited() || commands.getHopsCount() + commands.getIngressesCount() + commands.getRemovedFlowsCount() > 0;
+        boolean changesRules = commands.getAwaited()
+                || commands.getHopsCount() + commands.getIngressesCount() + commands.getRemovedFlowsCount() > 0;
         if (isRecordDirty && (changesRules || environment.getTimeNs() - writtenAtNs >= POSITION_LOG_INTERVAL_NS)) {
             writeRecord();
         }
@@ -177,7 +178,8 @@ private boolean isRecordDirty;
         current.state = State.OPEN;
         current.reportedAtNs = nowNs;
         Hello.Builder hello = Hello.newBuilder()
-                .setHasLostState(record.getMayBeStale()).setMaxHeapBytes(environment.getMaxHeapBytes())
+                .setHasLostState(record.getMayBeStale())
+                .setMaxHeapBytes(environment.getMaxHeapBytes())
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());
         child.describeState(hello, nowNs);

@@ -46,7 +46,7 @@ public final class Child {
     private @Nullable Session session;
 
     private boolean hasHadSession;
-private long sessionLostNs;
+    private long sessionLostNs;
     private long lastFlowStatusNs;
     private long maxHeapBytes;
     private long activationDelayNs;

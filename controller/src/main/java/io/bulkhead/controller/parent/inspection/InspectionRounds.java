@@ -162,7 +162,8 @@ final class InspectionRounds {
                 latencyUs += topology.getLatencyUs(link);
                 srlgs.addAll(topology.getLink(link >> 1).getSharedSrlgsList());
                 // A group that has lost state may count both a flow's logged path and its retained hops.
-                if (!parent.counters().isRecovering() && parent.ledger().getReservedKbps(link) > topology.getCapacityKbps(link)) {
+                if (!parent.counters().isRecovering()
+                        && parent.ledger().getReservedKbps(link) > topology.getCapacityKbps(link)) {
                     joined.addBottlenecks(
                             createBottleneck(BoundaryTopology.NO_DOMAIN, link, topology.getCapacityKbps(link)));
                 }

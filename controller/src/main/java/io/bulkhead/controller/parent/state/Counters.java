@@ -51,7 +51,7 @@ public final class Counters {
     /** Skips the keys and versions that the lost state may have issued, and moves away from its labels. */
     public void markStateLost(long wallTimeMs, RandomGenerator random) {
         skipLostKeys(wallTimeMs);
-values.setIsRecovering(true)
+        values.setIsRecovering(true)
                 .setKey(values.getKey() + MAX_LOST_COUNT)
                 .setRouteLabel(random.nextInt(minLabel, maxLabel));
     }

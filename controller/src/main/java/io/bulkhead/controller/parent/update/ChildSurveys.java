@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +97,9 @@ public final class ChildSurveys {
     /** Returns the surveys of a group that knows of no loss: only the children that have not accepted its log are unread. */
     static ChildSurveys fromSessions(ParentContext context) {
         ChildSurveys surveys = new ChildSurveys(context);
-        context.children().getAll().stream().filter(Child::hasHadSession).forEach(child -> surveys.hellos.put(child.number, Hello.getDefaultInstance()));
+        context.children().getAll().stream()
+                .filter(Child::hasHadSession)
+                .forEach(child -> surveys.hellos.put(child.number, Hello.getDefaultInstance()));
         return surveys;
     }
 
@@ -145,7 +147,9 @@ public final class ChildSurveys {
 
     /** Forgets the hops that the group has removed since their survey. */
     void retainHops(Child child, Predicate<RetainedHops.Key> isInstalled) {
-        getHops(child.number).values().removeIf(surveyed -> !isInstalled.test(new RetainedHops.Key(child.number, surveyed.getHop())));
+        getHops(child.number)
+                .values()
+                .removeIf(surveyed -> !isInstalled.test(new RetainedHops.Key(child.number, surveyed.getHop())));
     }
 
     private boolean hasSurvey(int domain) {
@@ -156,10 +160,11 @@ public final class ChildSurveys {
         return hellos.getOrDefault(domain, Hello.getDefaultInstance());
     }
 
-/** A domain lists what its log has for an unread switch, which may be dead. A region lists nothing for an absent child. */
+    /** A domain lists what its log has for an unread switch, which may be dead. A region lists nothing for an absent child. */
     boolean isComplete(boolean requiresAllSwitches) {
         return context.children().getAll().stream()
-                .allMatch(child -> hasSurvey(child.number) && (countUnread(child) == 0 || !(child.isRegion || requiresAllSwitches)));
+                .allMatch(child -> hasSurvey(child.number)
+                        && (countUnread(child) == 0 || !(child.isRegion || requiresAllSwitches)));
     }
 
     int countUnread(Child child) {
@@ -189,10 +194,7 @@ public final class ChildSurveys {
         BitSet uncertainChildren = new BitSet();
         for (Child child : context.children().getAll()) {
             uncertainChildren.set(
-                    child.number,
-                    !hasSurvey(child.number)
-                            || countUnread(child) > 0
-                            || hasPendingFlows.test(child));
+                    child.number, !hasSurvey(child.number) || countUnread(child) > 0 || hasPendingFlows.test(child));
         }
         Set<RetainedHops.Key> undecided = new HashSet<>();
         for (Child child : context.children().getAll()) {
@@ -312,11 +314,11 @@ public final class ChildSurveys {
         for (SurveyedFlow flow : listFlows(child)) {
             for (SurveyedPath path : flow.getPathsList()) {
                 Trace trace = traceRoute(child, path);
-RouteRecord prefix = trace.findRoute();
+                RouteRecord prefix = trace.findRoute();
                 if (prefix != null) {
                     Visits visits = visitsByLabel.computeIfAbsent(prefix.getLabel(), unused -> new Visits());
                     visits.prefix = prefix;
-visits.hopRateKbps = Math.max(visits.hopRateKbps, trace.hops.isEmpty() ? 0 : trace.minRateKbps);
+                    visits.hopRateKbps = Math.max(visits.hopRateKbps, trace.hops.isEmpty() ? 0 : trace.minRateKbps);
                     visits.pathsKbps += path.getBandwidthKbps();
                 }
             }

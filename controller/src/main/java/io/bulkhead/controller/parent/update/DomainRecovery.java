@@ -73,10 +73,11 @@ final class DomainRecovery {
 
     private IngressStatus assignFlow(Flow direction, IngressStatus status) {
         // Paths that the parent has given up may be for any earlier revision.
-FlowAssignment.Builder assignment = FlowAssignment.newBuilder()
+        FlowAssignment.Builder assignment = FlowAssignment.newBuilder()
                 .setProvisionalKey(status.getFlowKey())
                 .setRequest(Committer.createRequest(direction, direction.getSpec(), direction.getRevision()))
-                .setPathsRevision(direction.getPaths().isEmpty() && status.getPathsCount() > 0 ? 0 : direction.getPathsRevision())
+                .setPathsRevision(
+                        direction.getPaths().isEmpty() && status.getPathsCount() > 0 ? 0 : direction.getPathsRevision())
                 .addBandwidthsKbps(direction.getSpec().getBandwidthKbps());
         for (Path path : direction.copyHeldPaths()) {
             assignment.addBandwidthsKbps(path.bandwidthKbps);
@@ -111,7 +112,7 @@ FlowAssignment.Builder assignment = FlowAssignment.newBuilder()
                 && (direction.isDelegated() || !direction.copyHeldPaths().isEmpty());
         FlowTask.of(direction).isIngressUnread = isUnread;
         if (isUnread) {
-context.schedule.scheduleFlow(direction.owner);
+            context.schedule.scheduleFlow(direction.owner);
             addUnreadBandwidth(direction.copyHeldPaths().stream()
                     .mapToInt(path -> path.bandwidthKbps)
                     .reduce(direction.getSpec().getBandwidthKbps(), Math::max));

@@ -1,11 +1,8 @@
 package io.bulkhead.controller.parent.update;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import java.util.Comparator;
+import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
@@ -19,8 +16,11 @@ import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,8 @@ final class PathAdopter {
         Map<Flow, SurveyedFlow> deferredFlows = new LinkedHashMap<>();
         List<SurveyedFlow> unknownFlows = new ArrayList<>();
         Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
-        ListMultimap<EntryMatch, Flow> flowsByMatch = Multimaps.index(Iterables.filter(absentFlows, StateRecovery::isUnsurveyed), EntryMatch::new);
+        ListMultimap<EntryMatch, Flow> flowsByMatch =
+                Multimaps.index(Iterables.filter(absentFlows, StateRecovery::isUnsurveyed), EntryMatch::new);
         Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
         long maxRevision = 0;
         for (SurveyedFlow surveyed : surveys.listFlows(child)) {
@@ -69,8 +70,10 @@ final class PathAdopter {
         }
         for (Flow direction : absentFlows) {
             // A region's old log may have a flow that was deleted since, which it must not route again.
-            
-            if (StateRecovery.isUnsurveyed(direction) && !needsAssignment(direction) && !surveys.isEndpointUnread(direction.source)) {
+
+            if (StateRecovery.isUnsurveyed(direction)
+                    && !needsAssignment(direction)
+                    && !surveys.isEndpointUnread(direction.source)) {
                 resumeFlow(direction);
             }
         }
@@ -80,13 +83,17 @@ final class PathAdopter {
     /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */
     private static @Nullable Flow selectFlow(List<Flow> candidates, SurveyedFlow surveyed) {
         return candidates.stream()
-                .filter(direction -> hasActivePath(direction, surveyed) || !needsAssignment(direction) || !direction.isDeleteRequested())
-                .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed)).thenComparingLong(direction -> direction.key))
+                .filter(direction -> hasActivePath(direction, surveyed)
+                        || !needsAssignment(direction)
+                        || !direction.isDeleteRequested())
+                .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed))
+                        .thenComparingLong(direction -> direction.key))
                 .orElse(null);
     }
 
     private static boolean hasActivePath(Flow direction, SurveyedFlow surveyed) {
-        return surveyed.getPathsCount() > 0 && direction.findHeldPath(surveyed.getPaths(0).getVersion()) != null;
+        return surveyed.getPathsCount() > 0
+                && direction.findHeldPath(surveyed.getPaths(0).getVersion()) != null;
     }
 
     static boolean needsAssignment(Flow direction) {
@@ -101,11 +108,12 @@ final class PathAdopter {
     /** Returns false if a path is unconfirmed or leads to an unread port, or if the request is later than the one that a region has. */
     private boolean tryAdoptFlow(Flow direction, SurveyedFlow surveyed, boolean isUnconfirmed, long nowNs) {
         if (direction.isDeleteRequested()) {
-context.paths.raiseEpoch(direction, 1);
-resumeFlow(direction);
+            context.paths.raiseEpoch(direction, 1);
+            resumeFlow(direction);
             return true;
         }
-        if (isUnconfirmed || (needsAssignment(direction) && surveyed.getRequest().getRevision() != direction.getRevision())) {
+        if (isUnconfirmed
+                || (needsAssignment(direction) && surveyed.getRequest().getRevision() != direction.getRevision())) {
             return false;
         }
         Child source = context.children.getSource(direction);
@@ -123,7 +131,7 @@ resumeFlow(direction);
 
     private void adoptPaths(Flow direction, SurveyedFlow surveyed, long nowNs) {
         long revision = resolveRevision(direction, surveyed);
-List<Path> paths = new ArrayList<>();
+        List<Path> paths = new ArrayList<>();
         for (SurveyedPath listed : surveyed.getPathsList()) {
             Path path = direction.findHeldPath(listed.getVersion());
             // The flow's next status brings the paths that the child placed.
@@ -152,12 +160,15 @@ List<Path> paths = new ArrayList<>();
     /** A child that has lost its own state does not know the revision. A region has it from its parent. */
     private static long resolveRevision(Flow direction, SurveyedFlow surveyed) {
         boolean isKnown = direction.getInherited() != null || hasActivePath(direction, surveyed);
-        return surveyed.getRequest().getRevision() == 0 && isKnown ? direction.getPathsRevision() : surveyed.getPathsRevision();
+        return surveyed.getRequest().getRevision() == 0 && isKnown
+                ? direction.getPathsRevision()
+                : surveyed.getPathsRevision();
     }
 
     private @Nullable Path addPath(Flow direction, SurveyedPath listed, long nowNs) {
         int specKbps = direction.getSpec().getBandwidthKbps();
-        boolean isEstimate = listed.getBandwidthKbps() < specKbps && specKbps - listed.getBandwidthKbps() <= DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS;
+        boolean isEstimate = listed.getBandwidthKbps() < specKbps
+                && specKbps - listed.getBandwidthKbps() <= DataPlane.SwitchRules.MAX_RATE_ERROR_KBPS;
         PathRecord.Builder record = PathRecord.newBuilder()
                 .setVersion(listed.getVersion())
                 .setBandwidthKbps(isEstimate ? specKbps : listed.getBandwidthKbps())

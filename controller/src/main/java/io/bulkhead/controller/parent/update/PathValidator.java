@@ -43,7 +43,8 @@ public final class PathValidator {
 
     /** An update in progress relies on the earlier properties of its survivor, so the check is repeated after it. */
     void checkPaths(Flow direction) {
-        FlowTask.of(direction).needsPathCheck = direction.isAwaitingIngress() || FlowTask.of(direction.owner).update != null;
+        FlowTask.of(direction).needsPathCheck =
+                direction.isAwaitingIngress() || FlowTask.of(direction.owner).update != null;
         for (Path violating : FlowRules.findViolatingPaths(direction)) {
             invalidatePath(violating, Validity.NONCOMPLIANT);
         }

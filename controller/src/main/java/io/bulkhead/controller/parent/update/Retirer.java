@@ -21,10 +21,10 @@ final class Retirer {
     private final EngineContext context;
     private final PathEditor paths;
     private final FailureHandler failures;
-private final PathValidator validator;
+    private final PathValidator validator;
 
     Retirer(EngineContext context, FailureHandler failures, PathValidator validator) {
-this.validator = validator;
+        this.validator = validator;
         this.context = context;
         this.failures = failures;
         paths = context.paths;
@@ -96,9 +96,9 @@ this.validator = validator;
                 status, direction.isDelegated() ? livePaths : listedPaths, context.parent.routes());
         FlowTask.of(direction).unknownPathKind = unknownKind;
         if (FlowTask.of(direction).needsPathCheck) {
-validator.checkPaths(direction);
-}
-if (direction.isDelegated() && !direction.isAwaitingIngress()) {
+            validator.checkPaths(direction);
+        }
+        if (direction.isDelegated() && !direction.isAwaitingIngress()) {
             // A domain that keeps a version which the parent has given up sees no need to route the flow.
             boolean isRefused = status.hasRefusal() || unknownKind == UnknownPaths.Kind.INTERIOR;
             isChanged |= isRefused != direction.isRefusedByDomain();

@@ -1,19 +1,19 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.openflow.DataPlane;
-import io.bulkhead.protocol.SurveyedPath;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.Hop;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.SurveyedFlow;
+import io.bulkhead.protocol.SurveyedPath;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,7 +56,7 @@ public final class StateRecovery {
     private Consumer<ChildSurveys> progressListener = unused -> {};
     private @Nullable ChildSurveys surveys;
     private boolean isReadAwaited;
-private long nextSurveyNs = Long.MIN_VALUE;
+    private long nextSurveyNs = Long.MIN_VALUE;
 
     StateRecovery(EngineContext context) {
         this.context = context;
@@ -70,7 +70,7 @@ private long nextSurveyNs = Long.MIN_VALUE;
     /** Requires that no child has a session. */
     public void startRecovery() {
         surveys = new ChildSurveys(context.parent);
-isReadAwaited = isRegion();
+        isReadAwaited = isRegion();
         for (Child child : context.children.getAll()) {
             sources.put(child, new Source());
             for (Flow direction : child.ingressFlows) {
@@ -110,9 +110,8 @@ isReadAwaited = isRegion();
         }
         if (!progressed.isEmpty()) {
             isReadAwaited = isRegion();
-progressListener.accept(current);
-            sources.values()
-                    .forEach(source -> source.needsSurvey |= !source.deferredFlows.isEmpty());
+            progressListener.accept(current);
+            sources.values().forEach(source -> source.needsSurvey |= !source.deferredFlows.isEmpty());
         }
         PathAdopter adopter = new PathAdopter(context, current);
         newlySurveyed.forEach(child -> adoptFlows(adopter, child, progressed.contains(child), nowNs));
@@ -124,18 +123,18 @@ progressListener.accept(current);
     private void adoptFlows(PathAdopter adopter, Child child, boolean acceptsUnknownFlows, long nowNs) {
         Source source = getSource(child);
         PathAdopter.Remainder remainder = adopter.adoptFlows(child, nowNs);
-        
+
         source.needsSurvey = false;
         source.pendingFlows.clear();
         source.deferredFlows = remainder.deferredFlows();
-source.deferredFlows.values()
+        source.deferredFlows
+                .values()
                 .forEach(flow -> source.pendingFlows.put(flow.getRequest().getFlowKey(), flow));
         for (SurveyedFlow flow : remainder.unknownFlows()) {
             EntryMatch match = new EntryMatch(flow.getRequest());
-            if (isRegion()
-                    && (acceptsUnknownFlows || source.unknownFlows.containsKey(match))) {
+            if (isRegion() && (acceptsUnknownFlows || source.unknownFlows.containsKey(match))) {
                 source.pendingFlows.put(flow.getRequest().getFlowKey(), flow);
-source.unknownFlows.put(match, flow);
+                source.unknownFlows.put(match, flow);
             }
         }
         if (acceptsUnknownFlows) {
@@ -144,7 +143,8 @@ source.unknownFlows.put(match, flow);
     }
 
     private void retainHops(ChildSurveys current, Map<RetainedHops.Key, Hop> hops, long nowNs) {
-        Set<RetainedHops.Key> undecided = current.findUndecidedHops(child -> !getSource(child).pendingFlows.isEmpty());
+        Set<RetainedHops.Key> undecided = current.findUndecidedHops(
+                child -> !getSource(child).pendingFlows.isEmpty());
         sources.forEach((child, source) -> source.pendingFlows
                 .values()
                 .forEach(flow ->
@@ -157,8 +157,8 @@ source.unknownFlows.put(match, flow);
             Route route = context.retainedHops.findRoute(key);
             if (session != null && route != null) {
                 context.paths.markChanged(route);
-// Reports about the route were ignored while it was unknown.
-session.getOutbox().setRepeatsFailures(true);
+                // Reports about the route were ignored while it was unknown.
+                session.getOutbox().setRepeatsFailures(true);
             } else if (session != null) {
                 context.hops.removeUnknownHop(key.domain(), session, hop, nowNs);
             }
@@ -193,7 +193,9 @@ session.getOutbox().setRepeatsFailures(true);
         for (SurveyedFlow flow : getSource(child).pendingFlows.values()) {
             for (SurveyedPath path : flow.getPathsList()) {
                 ChildSurveys.Trace trace = surveys.traceRoute(child, path);
-                if (path.getRouteLabel() != DataPlane.NO_LABEL && trace.findRoute() == null && trace.unreadChild == null
+                if (path.getRouteLabel() != DataPlane.NO_LABEL
+                        && trace.findRoute() == null
+                        && trace.unreadChild == null
                         && context.parent.routes().findRoute(path.getRouteLabel()) == null) {
                     session.getOutbox().addFailedRoutes(path.getRouteLabel());
                 }
@@ -203,13 +205,16 @@ session.getOutbox().setRepeatsFailures(true);
 
     /** Returns what the source of {@code direction} has, if that is not adopted yet. */
     public @Nullable SurveyedFlow findDeferredFlow(Flow direction) {
-        return isActive() ? getSource(context.children.getSource(direction)).deferredFlows.get(direction) : null;
+        return isActive()
+                ? getSource(context.children.getSource(direction)).deferredFlows.get(direction)
+                : null;
     }
 
     public void handleReport(Child child, Report report) {
         Source source = sources.get(child);
         if (source != null) {
-            source.needsSurvey |= report.getIngressesList().stream().map(IngressStatus::getFlowKey)
+            source.needsSurvey |= report.getIngressesList().stream()
+                    .map(IngressStatus::getFlowKey)
                     .anyMatch(source.pendingFlows::containsKey);
         }
     }
@@ -252,12 +257,17 @@ session.getOutbox().setRepeatsFailures(true);
     }
 
     private boolean needsSurvey(Child child) {
-        return getSource(child).needsSurvey || child.ingressFlows.stream().anyMatch(direction ->
-                direction.isDeleteRequested() && isUnsurveyed(direction) && !PathAdopter.needsAssignment(direction) && !Objects.requireNonNull(surveys).isEndpointUnread(direction.source));
+        return getSource(child).needsSurvey
+                || child.ingressFlows.stream()
+                        .anyMatch(direction -> direction.isDeleteRequested()
+                                && isUnsurveyed(direction)
+                                && !PathAdopter.needsAssignment(direction)
+                                && !Objects.requireNonNull(surveys).isEndpointUnread(direction.source));
     }
 
     private boolean isResolved(Child child) {
-        return getSource(child).unknownFlows.isEmpty() && child.getSession() != null
+        return getSource(child).unknownFlows.isEmpty()
+                && child.getSession() != null
                 && getSource(child).pendingFlows.isEmpty()
                 && child.ingressFlows.stream()
                         .noneMatch(direction -> isUnsurveyed(direction) || PathAdopter.needsAssignment(direction));
@@ -278,9 +288,7 @@ session.getOutbox().setRepeatsFailures(true);
 
     public List<SurveyedFlow> listUnknownFlows(Child child) {
         Source source = sources.get(child);
-        return source == null
-                ? List.of()
-                : List.copyOf(source.unknownFlows.values());
+        return source == null ? List.of() : List.copyOf(source.unknownFlows.values());
     }
 
     /** Has the next synchronization of {@code child} remove one of {@link #listUnknownFlows}. */
@@ -292,7 +300,8 @@ session.getOutbox().setRepeatsFailures(true);
 
     /** Adds to a region's Hello the ports and endpoints at which it may have hops and flows that it does not list. */
     public void describeUnread(Hello.Builder hello) {
-        (surveys != null ? surveys : ChildSurveys.fromSessions(context.parent)).describeUnread(hello, context.retainedHops.getKeys());
+        (surveys != null ? surveys : ChildSurveys.fromSessions(context.parent))
+                .describeUnread(hello, context.retainedHops.getKeys());
     }
 
     private Source getSource(Child child) {

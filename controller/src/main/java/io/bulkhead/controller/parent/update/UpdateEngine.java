@@ -89,7 +89,7 @@ public final class UpdateEngine {
 
     public void onSessionOpened(Child child, Session session, Hello hello, long nowNs) {
         synchronizer.synchronize(child, session, hello, nowNs);
-recovery.shutBrokenPaths(child, session);
+        recovery.shutBrokenPaths(child, session);
         failureReports.repeatQueries(child);
     }
 
