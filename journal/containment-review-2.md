@@ -81,4 +81,4 @@ plans give that power to `false_ack`, and the simulator's reroute check fails on
 
 While three parent replicas recover, a key that was revoked since their last run can endorse the store. That is a choice of availability, not a limit:
 the group could wait for `force-recovery` instead. By reading, the window is wider than it sounds. A liar can claim to be one of the three, and a
-replica with an old disk applies only the revocations that this disk knew. It is unchanged.
+replica with an old disk applies only the revocations that this disk knew. It was [removed later](known-weaknesses.md).

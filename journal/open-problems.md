@@ -27,11 +27,10 @@ What falls short today. All reviews named here are model-made.
 
 - A liar that withholds rules keeps its dormant entries, which pass probes and drop data. After an activation only counters find
   that, and never on an idle standby.
-- A contract's bandwidth ceiling applies to each leg, not to their sum. An upgraded deployment has no contracts until one
-  `network apply`, and shares one OpenFlow authority until `certificate rotate-openflow-authority`.
-- A lying child can depose each region replica once an hour.
+- A contract's bandwidth ceiling applies to each leg, not to their sum. See [Known weaknesses](known-weaknesses.md).
+- The relay of a region's child is tested with real replicas and a scripted child, but not under load. The simulator only models it.
 - A lying child can make each new leader of its region survey all children once, which delays that region's updates by up to two deadlines.
-- A lying parent replica's floods toward children are untested.
+- `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
 ## Operations
 

@@ -13,8 +13,8 @@ peer only says which process of the replica it heard from before the present one
 
 The last tip may be on one disk, with the replaced key's endorsement. The others can neither prove it nor drop it, since a liar may have
 helped to commit it. Three signatures on every tip would avoid that, but would add a round to each commit; it was not built.
-Accepting revoked keys at every start would let an attacker combine keys stolen years apart. A replica now accepts only the keys that
-were valid when it last ran, and only while three replicas are recovering.
+Accepting revoked keys at every start would let an attacker combine keys stolen years apart. A replica then accepted the keys that
+were valid when it last ran, while three replicas were recovering. [Three signatures](known-weaknesses.md) have since replaced that.
 
 ## Restoring twice
 

@@ -16,6 +16,7 @@ import io.bulkhead.cli.deployment.InitCommand;
 import io.bulkhead.cli.deployment.NetworkCommand;
 import io.bulkhead.cli.deployment.ReplicaCommand;
 import io.bulkhead.cli.deployment.RestoreCommand;
+import io.bulkhead.cli.deployment.UpgradeCommand;
 import io.bulkhead.cli.lab.BenchCommand;
 import io.bulkhead.cli.lab.DemoCommand;
 import io.bulkhead.cli.lab.LabCommand;
@@ -54,6 +55,7 @@ public final class Main {
             ReplicaCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            UpgradeCommand.class,
             SwitchHostCommand.class,
             LabCommand.class,
             BenchCommand.class,

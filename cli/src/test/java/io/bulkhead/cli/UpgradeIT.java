@@ -60,8 +60,12 @@ final class UpgradeIT {
                 servers.start(servers.listServers());
                 servers.waitUntilReady(servers.listServers());
                 installCopy(client, installedFlows.get(0), 6_000);
-                runCommand("certificate", "rotate-openflow-authority", "--directory", directory);
-                runCommand("network", "apply", servers.deployment.getNetworkFile(), "--directory", directory, "--yes");
+                assertThat(runCommand("upgrade", "--directory", directory))
+                        .contains("Group parent has its contracts", "Domain carrier has a new OpenFlow authority");
+                assertThat(runCommand("upgrade", "--directory", directory)).isEmpty();
+                assertThat(runCommand(
+                                "network", "apply", servers.deployment.getNetworkFile(), "--directory", directory))
+                        .contains("No changes.");
                 installCopy(client, installedFlows.get(0), 6_001);
 
                 assertSameFlows(client, release);

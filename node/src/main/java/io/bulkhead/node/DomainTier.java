@@ -49,7 +49,7 @@ final class DomainTier implements Tier {
         switches = new SwitchDriver(inventory, loop);
         if (!credentials.hasOpenFlowCertificate()) {
             LOG.warn(
-                    "Domain {} has no OpenFlow authority, so Open vSwitch accepts any certificate of the network as its controller. Run 'bulkhead certificate rotate-openflow-authority'.",
+                    "Domain {} has no OpenFlow authority, so Open vSwitch accepts any certificate of the network as its controller. Run 'bulkhead upgrade'.",
                     config.group());
         }
         SslContext context = credentials.createOpenFlowContext();

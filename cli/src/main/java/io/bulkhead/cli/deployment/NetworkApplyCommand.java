@@ -62,18 +62,13 @@ final class NetworkApplyCommand implements Callable<Integer> {
             update.getChanges()
                     .forEach((group, changes) -> changes.forEach(change -> output.println(group + ": " + change)));
             update.getNewDomainIds().forEach(domain -> output.println(domain + ": write its directories"));
-            update.listDomainsWithoutContract()
-                    .forEach(domain ->
-                            output.println("Warning: " + domain + " has ports without a contract. Save its latest as "
-                                    + deployment.getContractFile(domain) + ", and apply again."));
+            printMissingContracts(update, deployment, output);
             update.check();
             if (isConfirmed) {
                 update.apply(hosts);
                 NetworkFile.write(network, deployment.getNetworkFile());
                 if (externalInventory != null) {
-                    deployment.writeOwnContract(externalInventory);
-                    output.println("Send " + deployment.getOwnContractFile(externalInventory.getId())
-                            + " to the parent's operator.");
+                    writeOwnContract(externalInventory, deployment, output);
                 }
             }
             if (update.getChanges().isEmpty() && update.getNewDomainIds().isEmpty()) {
@@ -83,6 +78,19 @@ final class NetworkApplyCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    static void printMissingContracts(NetworkUpdate update, Deployment deployment, PrintWriter output) {
+        for (String domain : update.listDomainsWithoutContract()) {
+            output.println("Warning: " + domain + " has ports without a contract. Save its latest as "
+                    + deployment.getContractFile(domain) + ", and repeat this command.");
+        }
+    }
+
+    static void writeOwnContract(DomainInventory inventory, Deployment deployment, PrintWriter output)
+            throws IOException {
+        deployment.writeOwnContract(inventory);
+        output.println("Send " + deployment.getOwnContractFile(inventory.getId()) + " to the parent's operator.");
     }
 
     private void planUpdate(NetworkUpdate update, Deployment deployment, Network network) throws IOException {

@@ -94,11 +94,15 @@ public final class NetworkUpdate implements AutoCloseable {
                 return;
             }
         }
-        DomainInventory previous = DomainInventory.parseFrom(getClient(id).fetchInventory());
+        DomainInventory previous = fetchDomainInventory(id);
         DomainInventory next = InventoryNumbers.renumberDomain(split, previous, boundary);
         Step step = new Step(id, previous, next);
         addChanges(InventoryDiff.compare(previous, next), step);
         steps.add(step);
+    }
+
+    public DomainInventory fetchDomainInventory(String domain) throws IOException {
+        return DomainInventory.parseFrom(getClient(domain).fetchInventory());
     }
 
     /** Returns the changes of each running group that has any. */
