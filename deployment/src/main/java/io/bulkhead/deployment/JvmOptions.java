@@ -20,6 +20,9 @@ public enum JvmOptions {
             "-XX:+AlwaysPreTouch",
             "-XX:+UseG1GC",
             "-XX:ParallelGCThreads=16",
+            // A cut makes much code hot at once. At this niceness the compilers take only the cores that the reroute leaves.
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:CompilerThreadPriority=15",
             // An activation's methods run once for each cut, so the warm-up would not reach the usual thresholds.
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=CompileThresholdScaling,io.bulkhead.controller.parent.contingency.*::*,0.02",
@@ -84,7 +87,7 @@ public enum JvmOptions {
 
     /** Overrides the options that spend memory and CPU time at the start to shorten a reroute storm. */
     private static final List<String> CHEAP_START =
-            List.of("-XX:-AlwaysPreTouch", "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=1");
+            List.of("-XX:-AlwaysPreTouch", "-XX:ThreadPriorityPolicy=0", "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=1");
 
     /**
      * For a small network on a crowded machine. A collector's own threads only compete there, and code that the initial
