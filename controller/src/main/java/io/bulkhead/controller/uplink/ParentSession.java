@@ -13,6 +13,9 @@ public final class ParentSession {
     /** For counters and heartbeats, which no update waits for. */
     public static final long BACKGROUND_REPORT_INTERVAL_NS = 30_000_000;
 
+    /** Lets an acknowledgement and the switches' answers to the same Commands share a report. */
+    private static final long COALESCING_DELAY_NS = 10_000_000;
+
     enum State {
         /** Waits for the domain's switches or the region's children. */
         WELCOMED,
@@ -47,6 +50,8 @@ public final class ParentSession {
     private long appliedSequence;
     private long reportedSequence;
     private boolean isAcknowledgementAwaited;
+    private boolean isBackgroundReportPending;
+    private long pendingSinceNs;
 
     ParentSession(Connection<ChildMessage> connection, Welcome welcome) {
         this.connection = connection;
@@ -81,8 +86,11 @@ public final class ParentSession {
     }
 
     public boolean isBackgroundReportDue(boolean hasEvents, long nowNs) {
-        return getReportAgeNs(nowNs) >= BACKGROUND_REPORT_INTERVAL_NS
-                && (hasEvents || appliedSequence != reportedSequence);
+        if (!isBackgroundReportPending && (hasEvents || appliedSequence != reportedSequence)) {
+            isBackgroundReportPending = true;
+            pendingSinceNs = nowNs;
+        }
+        return isBackgroundReportPending && nowNs - pendingSinceNs >= COALESCING_DELAY_NS && getReportAgeNs(nowNs) >= BACKGROUND_REPORT_INTERVAL_NS;
     }
 
     public long getReportAgeNs(long nowNs) {
@@ -98,6 +106,7 @@ public final class ParentSession {
         reportedSequence = appliedSequence;
         reportedAtNs = nowNs;
         isAcknowledgementAwaited = false;
+        isBackgroundReportPending = false;
         sendEarlyReport(report);
     }
 

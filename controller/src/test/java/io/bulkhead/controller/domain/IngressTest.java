@@ -287,6 +287,7 @@ class IngressTest {
         domain.runFor(DomainSettings.DEFAULTS.maxCleanupIntervalNs());
         domain.apply(Commands.newBuilder()
                 .setCounterRequest(CounterRequest.newBuilder().setRound(7).setIsSweep(true)));
+        domain.runFor(ParentSession.BACKGROUND_REPORT_INTERVAL_NS);
         assertThat(domain.collect(Report::getCountersList)).singleElement().satisfies(counters -> {
             assertThat(counters.getRound()).isEqualTo(7);
             assertThat(counters.getRouteLabelsList()).containsExactly(101);
