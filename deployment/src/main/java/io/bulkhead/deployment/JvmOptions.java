@@ -10,7 +10,6 @@ public enum JvmOptions {
     /**
      * G1, because a full collection of the flow table would pause for longer than an election timeout. The young
      * generation holds all that a reroute storm allocates, and the replica empties it while idle.
-     * Without the trap limits, the compiler would omit the branches that only a failure takes, and recompile in the storm.
      */
     PARENT(
             "-Xms4g",
@@ -20,15 +19,14 @@ public enum JvmOptions {
             "-XX:+AlwaysPreTouch",
             "-XX:+UseG1GC",
             "-XX:ParallelGCThreads=16",
-            // A cut makes much code hot at once. At this niceness the compilers take only the cores that the reroute leaves.
-            "-XX:ThreadPriorityPolicy=1",
-            "-XX:CompilerThreadPriority=15",
+            // A reroute changes most old objects. Concurrent refinement of their cards would take a core meanwhile.
+            "-XX:+IgnoreUnrecognizedVMOptions",
+            "-XX:-G1UseAdaptiveConcRefinement",
+            "-XX:G1ConcRefinementGreenZone=8192",
             // An activation's methods run once for each cut, so the warm-up would not reach the usual thresholds.
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=CompileThresholdScaling,io.bulkhead.controller.parent.contingency.*::*,0.02",
-            "-XX:MaxTenuringThreshold=1",
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0"),
+            "-XX:MaxTenuringThreshold=1"),
     /** As {@link #PARENT}, for the flows and routes of about 20 domains. */
     REGION(
             "-Xms2g",
@@ -36,9 +34,7 @@ public enum JvmOptions {
             "-Xmn1g",
             "-XX:+AlwaysPreTouch",
             "-XX:+UseG1GC",
-            "-XX:MaxTenuringThreshold=1",
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0"),
+            "-XX:MaxTenuringThreshold=1"),
 
     /**
      * A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. The
@@ -61,17 +57,12 @@ public enum JvmOptions {
             "-XX:TieredCompileTaskTimeout=100000",
             "-XX:ReservedCodeCacheSize=96m"),
     GATEWAY("-Xms1g", "-Xmx1g", "-Xmn384m", "-XX:MaxTenuringThreshold=1", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=4"),
-    /**
-     * Frames die young and table entries live long, so survivors are promoted at once. Without the trap limits, the first
-     * link that fails would send the whole forwarding path back to the interpreter.
-     */
+    /** Frames die young and table entries live long, so survivors are promoted at once. */
     SWITCH_HOST(
             "-Xmx4g",
             "-XX:+UseParallelGC",
             "-XX:InitialTenuringThreshold=1",
             "-XX:MaxTenuringThreshold=1",
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0",
             "-Dio.netty.buffer.checkAccessible=false");
 
     private static final List<String> COMMON = List.of(
@@ -84,6 +75,19 @@ public enum JvmOptions {
             // Above what the classes need, or loading them causes a full collection.
             "-XX:MetaspaceSize=128m",
             "-Dio.netty.leakDetection.level=disabled");
+
+    /** For the processes that take part in a reroute and use the optimizing compiler. */
+    private static final List<String> OPTIMIZING = List.of(
+            // Otherwise the compiler omits the branches that only a failure takes, and recompiles in the storm.
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0",
+            // Saves a quarter of the compiler's time, and the code is no slower.
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=1000",
+            "-XX:MaxInlineLevel=6",
+            // A cut makes much code hot at once. At this niceness the compilers take the cores that the reroute leaves.
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:CompilerThreadPriority=10");
 
     /** Overrides the options that spend memory and CPU time at the start to shorten a reroute storm. */
     private static final List<String> CHEAP_START =
@@ -111,6 +115,9 @@ public enum JvmOptions {
 
     public List<String> getOptions() {
         List<String> all = new ArrayList<>(COMMON);
+        if (this != DOMAIN && this != GATEWAY) {
+            all.addAll(OPTIMIZING);
+        }
         all.addAll(List.of(options.split(" ")));
         return all;
     }

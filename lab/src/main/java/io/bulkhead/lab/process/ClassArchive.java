@@ -103,7 +103,8 @@ public final class ClassArchive {
     JavaCommand addOptions(String processName, JavaCommand command) {
         List<String> options = new ArrayList<>(command.jvmOptions());
         if (Files.exists(archive)) {
-            options.add("-XX:SharedArchiveFile=" + archive);
+            // Without relocation, the processes share the archive's pages.
+            options.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
         } else if (!Files.exists(classList)) {
             options.add("-XX:DumpLoadedClassList=" + recordingDirectory.resolve(processName + LIST_SUFFIX));
         }
