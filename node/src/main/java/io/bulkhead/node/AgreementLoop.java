@@ -37,6 +37,7 @@ final class AgreementLoop implements Ordering, Executor {
     private final Executor thread;
     private final Consumer<Throwable> onDeath;
     private final Executor encoder;
+    private final Consumer<HashedInput> verifier;
     private long timerDueNs;
     private boolean isTimerSet;
     private volatile boolean needsPromptStep;
@@ -49,9 +50,11 @@ final class AgreementLoop implements Ordering, Executor {
     /**
      * @param transport has one I/O thread
      * @param encoder serializes the appends, in order
+     * @param verifier runs on the thread that submits an input to the leader, which must check every signature
      * @param onDeath runs when a call or a step throws
      */
-    AgreementLoop(Transport transport, Executor encoder, Consumer<Throwable> onDeath) {
+    AgreementLoop(Transport transport, Executor encoder, Consumer<HashedInput> verifier, Consumer<Throwable> onDeath) {
+ this.verifier = verifier;
         this.transport = transport;
         this.encoder = encoder;
         this.onDeath = onDeath;
@@ -99,6 +102,9 @@ final class AgreementLoop implements Ordering, Executor {
 
     @Override
     public void submit(HashedInput input) {
+        if (status.role() == AgreementStatus.Role.LEADER) {
+            verifier.accept(input);
+        }
         if (!isStopped) {
             calls.add(() -> getAgreement().submit(input));
             if (needsPromptStep) {

@@ -1,6 +1,9 @@
 package io.bulkhead.node;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
+import io.bulkhead.agreement.HashedInput;
 import com.google.protobuf.UnsafeByteOperations;
 import io.bulkhead.agreement.Keyring;
 import io.bulkhead.agreement.wire.SignedInput;
@@ -16,6 +19,11 @@ import java.util.List;
 final class CertificateKeyring implements Keyring {
     /** A replica's own inputs only report lost connections. */
     private static final int MAX_REPLICA_INPUT_BYTES = 1 << 10;
+
+    private static final int MAX_VERIFIED_INPUT_COUNT = 1_024;
+
+    /** The signatures that {@link #verifyInAdvance} has accepted, by the input's digest. */
+    private final Cache<ByteString, ByteString> verifiedSignatures = CacheBuilder.newBuilder().maximumSize(MAX_VERIFIED_INPUT_COUNT).build();
 
     private final List<String> replicaNames;
     private final DigestSigner signer;
@@ -63,7 +71,14 @@ final class CertificateKeyring implements Keyring {
                         && input.getBody().size() > MAX_REPLICA_INPUT_BYTES)
                 && holder.identity().toString().equals(input.getOrigin())
                 && verifier.isCurrent(holder)
-                && holder.hasSigned(digest, input.getSignature());
+                && (input.getSignature().equals(verifiedSignatures.getIfPresent(digest)) || holder.hasSigned(digest, input.getSignature()));
+    }
+
+    /** Makes a later {@link #isAuthentic} of {@code input} cheap. Thread-safe. */
+    void verifyInAdvance(HashedInput input) {
+        if (isAuthentic(input.getInput(), input.getDigest())) {
+            verifiedSignatures.put(input.getDigest(), input.getInput().getSignature());
+        }
     }
 
     private static boolean isOrigin(Identity identity) {

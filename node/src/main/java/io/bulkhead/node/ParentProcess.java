@@ -50,7 +50,8 @@ public final class ParentProcess extends ReplicaProcess {
                 directory.getDataDirectory(), "group=" + config.group() + " replicas=" + String.join(",", names));
         // A thread of its own, so that no flood of inputs delays the votes.
         Transport meshTransport = addResource(new Transport(credentials, 1, "agreement"));
-        AgreementLoop agreement = new AgreementLoop(meshTransport, createThreadPool("encoder", 1), this::fail);
+        CertificateKeyring keyring = new CertificateKeyring(credentials, names);
+ AgreementLoop agreement = new AgreementLoop(meshTransport, createThreadPool("encoder", 1), keyring::verifyInAdvance, this::fail);
         ReplicaMesh mesh = new ReplicaMesh(names, agreement);
         ReplicaEffects effects = addResource(new ReplicaEffects(mesh, disk, agreement, this::fail));
         addResource(agreement::shutDown);
@@ -82,7 +83,7 @@ public final class ParentProcess extends ReplicaProcess {
         agreement.start(new Agreement(
                 names.indexOf(config.name()),
                 disk.getContents(),
-                decorator.wrapKeyring(new CertificateKeyring(credentials, names)),
+                decorator.wrapKeyring(keyring),
                 effects,
                 decorator.wrapApplication(replay),
                 new SecureRandom().nextLong(),

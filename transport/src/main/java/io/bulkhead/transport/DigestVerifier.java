@@ -1,5 +1,6 @@
 package io.bulkhead.transport;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.protobuf.ByteString;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -8,11 +9,10 @@ import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the signatures of {@link DigestSigner}. Its arguments are untrusted, and it never throws. Not thread-safe. */
+/** Checks the signatures of {@link DigestSigner}. Its arguments are untrusted, and it never throws. Thread-safe. */
 public final class DigestVerifier {
     private static final int MAX_CERTIFICATE_BYTES = 1_900;
     private static final int MAX_CACHED_CERTIFICATE_COUNT = 10_000;
@@ -32,7 +32,7 @@ public final class DigestVerifier {
     }
 
     private final Credentials credentials;
-    private final Map<ByteString, Signer> signersByCertificate = new HashMap<>();
+    private final Map<ByteString, Signer> signersByCertificate = new ConcurrentHashMap<>();
 
     public DigestVerifier(Credentials credentials) {
         this.credentials = credentials;
