@@ -19,6 +19,10 @@ public enum JvmOptions {
             "-XX:+AlwaysPreTouch",
             "-XX:+UseG1GC",
             "-XX:ParallelGCThreads=16",
+            // Less inlining saves a quarter of the compiler's time, and the controller is no slower.
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=1000",
+            "-XX:MaxInlineLevel=6",
             // A reroute changes most old objects. Concurrent refinement of their cards would take a core meanwhile.
             "-XX:+IgnoreUnrecognizedVMOptions",
             "-XX:-G1UseAdaptiveConcRefinement",
@@ -81,10 +85,7 @@ public enum JvmOptions {
             // Otherwise the compiler omits the branches that only a failure takes, and recompiles in the storm.
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
-            // Saves a quarter of the compiler's time, and the code is no slower.
-            "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=1000",
-            "-XX:MaxInlineLevel=6",
+            
             // A cut makes much code hot at once. At this niceness the compilers take the cores that the reroute leaves.
             "-XX:ThreadPriorityPolicy=1",
             "-XX:CompilerThreadPriority=10");
