@@ -24,6 +24,7 @@ final class ControllerLoop implements Executor {
     private long idleWaitNs = Controller.MAX_STEP_INTERVAL_NS;
     private volatile boolean isStopped;
     private volatile boolean isBusy;
+ private volatile boolean isUrgent;
     private volatile long batchStartNs;
 
     /**
@@ -64,6 +65,11 @@ final class ControllerLoop implements Executor {
         return isBusy ? System.nanoTime() - batchStartNs : 0;
     }
 
+    /** Returns {@link Controller#isUrgent} as of the last step. Thread-safe. */
+    boolean isUrgent() {
+        return isUrgent;
+    }
+
     private void runLoop() {
         boolean hasWork = false;
         while (!isStopped) {
@@ -76,6 +82,7 @@ final class ControllerLoop implements Executor {
             batch.forEach(this::runInput);
             batch.clear();
             hasWork = stepController();
+ isUrgent = controller != null && controller.isUrgent();
             isBusy = false;
         }
     }

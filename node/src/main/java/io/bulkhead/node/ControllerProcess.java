@@ -108,10 +108,10 @@ public final class ControllerProcess extends ReplicaProcess {
                 .run();
     }
 
-    private static void prepareForStorms(DomainInventory inventory, Transport transport, Executor workers) {
+    private void prepareForStorms(DomainInventory inventory, Transport transport, Executor workers) {
         if (inventory.getSwitchesCount() >= MIN_WARM_UP_SWITCH_COUNT) {
             workers.execute(() -> DomainWarmUp.run(inventory));
-            IdleCollector.start(transport, workers);
+            IdleCollector.start(transport, loop::isUrgent, workers);
         }
     }
 

@@ -92,7 +92,7 @@ public final class ParentProcess extends ReplicaProcess {
         warmUpParent(inventory, executors.workers());
         // Filling the heap costs a small network more than the collection that it avoids.
         if (inventory.getEndpointsCount() >= MIN_WARM_UP_ENDPOINT_COUNT) {
-            IdleCollector.start(transport, executors.workers());
+            IdleCollector.start(transport, replay::isUrgent, executors.workers());
         }
 
         ParentMonitor monitor = new ParentMonitor(config, credentials, agreement, loop, replay, services);

@@ -10,6 +10,7 @@ final class IdleCollectorTest {
 
     private long usedMib;
     private int collectionCount;
+ private boolean isUrgent;
 
     /** Each reading allocates 1 MiB, which stands for the filler. */
     private final IdleCollector collector = new IdleCollector(() -> {
@@ -17,17 +18,27 @@ final class IdleCollectorTest {
             usedMib = 0;
             collectionCount++;
         }
-        return new MemoryUsage(0, usedMib << 20, EDEN_MIB << 20, EDEN_MIB << 20);
-    });
+        return new MemoryUsage(0, usedMib << 20, EDEN_MIB << 20, EDEN_MIB << 20); }, () -> isUrgent, Runnable::run);
 
     @Test
-    void collectsOnlyOnceAllocationHasSlowed() {
+    void collectsOnlyAfterTheReroute() {
         usedMib = 50;
+        isUrgent = true;
         collector.poll();
         assertThat(collectionCount).isZero();
 
+        isUrgent = false;
         collector.poll();
         assertThat(collectionCount).isOne();
+    }
+
+    @Test
+    void collectsWhileBackgroundWorkAllocatesQuickly() {
+        for (int count = 1; count <= 3; count++) {
+            usedMib += 40;
+            collector.poll();
+            assertThat(collectionCount).isEqualTo(count);
+        }
     }
 
     @Test

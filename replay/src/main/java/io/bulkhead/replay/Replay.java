@@ -65,9 +65,11 @@ public final class Replay implements Application {
         return getRunner().isOverloaded();
     }
 
-    @Override
-    public boolean isUrgent() {
-        return getRunner().isUrgent();
+    /** Thread-safe. */
+ @Override
+ public boolean isUrgent() {
+ GenerationRunner current = runner;
+ return current != null && current.isUrgent();
     }
 
     @Override
