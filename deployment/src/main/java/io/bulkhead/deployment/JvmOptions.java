@@ -32,13 +32,7 @@ public enum JvmOptions {
             "-XX:CompileCommand=CompileThresholdScaling,io.bulkhead.controller.parent.contingency.*::*,0.02",
             "-XX:MaxTenuringThreshold=1"),
     /** As {@link #PARENT}, for the flows and routes of about 20 domains. */
-    REGION(
-            "-Xms2g",
-            "-Xmx2g",
-            "-Xmn1g",
-            "-XX:+AlwaysPreTouch",
-            "-XX:+UseG1GC",
-            "-XX:MaxTenuringThreshold=1"),
+    REGION("-Xms2g", "-Xmx2g", "-Xmn1g", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1"),
 
     /**
      * A domain's live data is small, so the serial collector pauses briefly and needs no threads of its own. The
@@ -85,14 +79,17 @@ public enum JvmOptions {
             // Otherwise the compiler omits the branches that only a failure takes, and recompiles in the storm.
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
-            
+
             // A cut makes much code hot at once. At this niceness the compilers take the cores that the reroute leaves.
             "-XX:ThreadPriorityPolicy=1",
             "-XX:CompilerThreadPriority=10");
 
     /** Overrides the options that spend memory and CPU time at the start to shorten a reroute storm. */
-    private static final List<String> CHEAP_START =
-            List.of("-XX:-AlwaysPreTouch", "-XX:ThreadPriorityPolicy=0", "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=1");
+    private static final List<String> CHEAP_START = List.of(
+            "-XX:-AlwaysPreTouch",
+            "-XX:ThreadPriorityPolicy=0",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:CompileThresholdScaling=1");
 
     /**
      * For a small network on a crowded machine. A collector's own threads only compete there, and code that the initial

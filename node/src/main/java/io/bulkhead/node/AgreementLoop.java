@@ -54,7 +54,7 @@ final class AgreementLoop implements Ordering, Executor {
      * @param onDeath runs when a call or a step throws
      */
     AgreementLoop(Transport transport, Executor encoder, Consumer<HashedInput> verifier, Consumer<Throwable> onDeath) {
- this.verifier = verifier;
+        this.verifier = verifier;
         this.transport = transport;
         this.encoder = encoder;
         this.onDeath = onDeath;

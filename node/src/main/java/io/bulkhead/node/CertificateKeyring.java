@@ -3,8 +3,8 @@ package io.bulkhead.node;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
-import io.bulkhead.agreement.HashedInput;
 import com.google.protobuf.UnsafeByteOperations;
+import io.bulkhead.agreement.HashedInput;
 import io.bulkhead.agreement.Keyring;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.transport.Credentials;
@@ -23,7 +23,8 @@ final class CertificateKeyring implements Keyring {
     private static final int MAX_VERIFIED_INPUT_COUNT = 1_024;
 
     /** The signatures that {@link #verifyInAdvance} has accepted, by the input's digest. */
-    private final Cache<ByteString, ByteString> verifiedSignatures = CacheBuilder.newBuilder().maximumSize(MAX_VERIFIED_INPUT_COUNT).build();
+    private final Cache<ByteString, ByteString> verifiedSignatures =
+            CacheBuilder.newBuilder().maximumSize(MAX_VERIFIED_INPUT_COUNT).build();
 
     private final List<String> replicaNames;
     private final DigestSigner signer;
@@ -71,7 +72,8 @@ final class CertificateKeyring implements Keyring {
                         && input.getBody().size() > MAX_REPLICA_INPUT_BYTES)
                 && holder.identity().toString().equals(input.getOrigin())
                 && verifier.isCurrent(holder)
-                && (input.getSignature().equals(verifiedSignatures.getIfPresent(digest)) || holder.hasSigned(digest, input.getSignature()));
+                && (input.getSignature().equals(verifiedSignatures.getIfPresent(digest))
+                        || holder.hasSigned(digest, input.getSignature()));
     }
 
     /** Makes a later {@link #isAuthentic} of {@code input} cheap. Thread-safe. */

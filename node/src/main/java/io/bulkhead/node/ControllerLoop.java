@@ -24,7 +24,7 @@ final class ControllerLoop implements Executor {
     private long idleWaitNs = Controller.MAX_STEP_INTERVAL_NS;
     private volatile boolean isStopped;
     private volatile boolean isBusy;
- private volatile boolean isUrgent;
+    private volatile boolean isUrgent;
     private volatile long batchStartNs;
 
     /**
@@ -82,7 +82,7 @@ final class ControllerLoop implements Executor {
             batch.forEach(this::runInput);
             batch.clear();
             hasWork = stepController();
- isUrgent = controller != null && controller.isUrgent();
+            isUrgent = controller != null && controller.isUrgent();
             isBusy = false;
         }
     }

@@ -22,20 +22,21 @@ final class IdleCollector {
 
     private final Supplier<MemoryUsage> edenUsage;
     private final BooleanSupplier isUrgent;
- private final Executor workers;
- private volatile boolean isFilling;
+    private final Executor workers;
+    private volatile boolean isFilling;
 
     /** Keeps the compiler from removing the allocation. */
     @SuppressWarnings("unused")
     private volatile byte[] filler = new byte[0];
 
     IdleCollector(Supplier<MemoryUsage> edenUsage, BooleanSupplier isUrgent, Executor workers) {
- this.isUrgent = isUrgent; this.workers = workers;
+        this.isUrgent = isUrgent;
+        this.workers = workers;
         this.edenUsage = edenUsage;
     }
 
     /** Does nothing if the JVM's collector has no young generation. {@code isUrgent} must be thread-safe. */
- static void start(Transport transport, BooleanSupplier isUrgent, Executor workers) {
+    static void start(Transport transport, BooleanSupplier isUrgent, Executor workers) {
         ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getName().endsWith(EDEN_POOL_NAME))
                 .findAny()
@@ -55,7 +56,9 @@ final class IdleCollector {
     /** The JVM has no call for a young collection, and a full one would pause for 100 ms. */
     private void fillEden(long initialBytes) {
         long previousBytes = initialBytes;
-        for (long usedBytes; !isUrgent.getAsBoolean() && (usedBytes = edenUsage.get().getUsed()) >= previousBytes; previousBytes = usedBytes) {
+        for (long usedBytes;
+                !isUrgent.getAsBoolean() && (usedBytes = edenUsage.get().getUsed()) >= previousBytes;
+                previousBytes = usedBytes) {
             filler = new byte[FILLER_BYTES];
         }
         isFilling = false;

@@ -51,7 +51,8 @@ public final class ParentProcess extends ReplicaProcess {
         // A thread of its own, so that no flood of inputs delays the votes.
         Transport meshTransport = addResource(new Transport(credentials, 1, "agreement"));
         CertificateKeyring keyring = new CertificateKeyring(credentials, names);
- AgreementLoop agreement = new AgreementLoop(meshTransport, createThreadPool("encoder", 1), keyring::verifyInAdvance, this::fail);
+        AgreementLoop agreement =
+                new AgreementLoop(meshTransport, createThreadPool("encoder", 1), keyring::verifyInAdvance, this::fail);
         ReplicaMesh mesh = new ReplicaMesh(names, agreement);
         ReplicaEffects effects = addResource(new ReplicaEffects(mesh, disk, agreement, this::fail));
         addResource(agreement::shutDown);

@@ -78,6 +78,18 @@ final class CertificateKeyringTest {
     }
 
     @Test
+    void advanceCheckVouchesOnlyForTheSameSignature() throws IOException {
+        SignedInput input = signInput(Role.GATEWAY, "parent");
+        SignedInput forged = input.toBuilder().setSignature(DIGEST).build();
+
+        keyring.verifyInAdvance(new HashedInput(input));
+        keyring.verifyInAdvance(new HashedInput(forged));
+
+        assertThat(isAuthentic(input)).isTrue();
+        assertThat(isAuthentic(forged)).isFalse();
+    }
+
+    @Test
     void rejectsTheInputsOfSwitchesAndOfOtherGroupsAdministrators() throws IOException {
         assertThat(isAuthentic(signInput(Role.SWITCH, "west"))).isFalse();
         assertThat(isAuthentic(signInput(Role.ADMINISTRATOR, "west"))).isFalse();

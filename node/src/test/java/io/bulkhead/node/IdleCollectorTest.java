@@ -10,15 +10,19 @@ final class IdleCollectorTest {
 
     private long usedMib;
     private int collectionCount;
- private boolean isUrgent;
+    private boolean isUrgent;
 
     /** Each reading allocates 1 MiB, which stands for the filler. */
-    private final IdleCollector collector = new IdleCollector(() -> {
-        if (++usedMib == EDEN_MIB) {
-            usedMib = 0;
-            collectionCount++;
-        }
-        return new MemoryUsage(0, usedMib << 20, EDEN_MIB << 20, EDEN_MIB << 20); }, () -> isUrgent, Runnable::run);
+    private final IdleCollector collector = new IdleCollector(
+            () -> {
+                if (++usedMib == EDEN_MIB) {
+                    usedMib = 0;
+                    collectionCount++;
+                }
+                return new MemoryUsage(0, usedMib << 20, EDEN_MIB << 20, EDEN_MIB << 20);
+            },
+            () -> isUrgent,
+            Runnable::run);
 
     @Test
     void collectsOnlyAfterTheReroute() {

@@ -66,10 +66,10 @@ public final class Replay implements Application {
     }
 
     /** Thread-safe. */
- @Override
- public boolean isUrgent() {
- GenerationRunner current = runner;
- return current != null && current.isUrgent();
+    @Override
+    public boolean isUrgent() {
+        GenerationRunner current = runner;
+        return current != null && current.isUrgent();
     }
 
     @Override

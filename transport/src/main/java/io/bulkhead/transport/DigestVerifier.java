@@ -1,6 +1,5 @@
 package io.bulkhead.transport;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.protobuf.ByteString;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -10,6 +9,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the signatures of {@link DigestSigner}. Its arguments are untrusted, and it never throws. Thread-safe. */

@@ -136,6 +136,11 @@ public final class DomainController implements Controller {
         return hasCommands || context.routes.hasNewFailure() || localRouter.hasWork() || hasUntestedConditions;
     }
 
+    @Override
+    public boolean isUrgent() {
+        return context.environment.getTimeNs() - failedAtNs < context.settings.stormDurationNs();
+    }
+
     /** Returns whether the network changed or a route failed. */
     private boolean applyFailures(long nowNs) {
         NetworkState network = context.interior.network;

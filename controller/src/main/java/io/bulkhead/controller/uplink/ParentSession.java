@@ -90,7 +90,9 @@ public final class ParentSession {
             isBackgroundReportPending = true;
             pendingSinceNs = nowNs;
         }
-        return isBackgroundReportPending && nowNs - pendingSinceNs >= COALESCING_DELAY_NS && getReportAgeNs(nowNs) >= BACKGROUND_REPORT_INTERVAL_NS;
+        return isBackgroundReportPending
+                && nowNs - pendingSinceNs >= COALESCING_DELAY_NS
+                && getReportAgeNs(nowNs) >= BACKGROUND_REPORT_INTERVAL_NS;
     }
 
     public long getReportAgeNs(long nowNs) {

@@ -104,7 +104,10 @@ public final class ClassArchive {
         List<String> options = new ArrayList<>(command.jvmOptions());
         if (Files.exists(archive)) {
             // Without relocation, the processes share the archive's pages.
-            options.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
+            options.addAll(List.of(
+                    "-XX:SharedArchiveFile=" + archive,
+                    "-XX:+UnlockDiagnosticVMOptions",
+                    "-XX:ArchiveRelocationMode=0"));
         } else if (!Files.exists(classList)) {
             options.add("-XX:DumpLoadedClassList=" + recordingDirectory.resolve(processName + LIST_SUFFIX));
         }
