@@ -74,7 +74,7 @@ public enum JvmOptions {
             "-XX:MetaspaceSize=128m",
             "-Dio.netty.leakDetection.level=disabled");
 
-    /** For the processes that take part in a reroute and use the optimizing compiler. */
+    /** For the processes that use the optimizing compiler. */
     private static final List<String> OPTIMIZING = List.of(
             // Otherwise the compiler omits the branches that only a failure takes, and recompiles in the storm.
             "-XX:PerMethodTrapLimit=0",
@@ -113,7 +113,7 @@ public enum JvmOptions {
 
     public List<String> getOptions() {
         List<String> all = new ArrayList<>(COMMON);
-        if (this != DOMAIN && this != GATEWAY) {
+        if (this != DOMAIN) {
             all.addAll(OPTIMIZING);
         }
         all.addAll(List.of(options.split(" ")));

@@ -70,15 +70,11 @@ public final class ProcessGroup implements ProcessLauncher, AutoCloseable {
         return process.toHandle();
     }
 
-    /**
-     * In a deployment each process has cores of its own. On a large machine the gateways yield, since no reroute waits for
-     * them. On a small one all processes yield to the switches, which stand for hardware.
-     */
+    /** In a deployment each process has cores of its own. On a small machine all yield to the switches, which stand for hardware. */
     private static int getNiceness(String name) {
-        if (Runtime.getRuntime().availableProcessors() < MIN_LARGE_CORE_COUNT) {
-            return name.startsWith("switch-host-") ? 0 : 10;
-        }
-        return name.startsWith("gateway-") ? 5 : 0;
+        return Runtime.getRuntime().availableProcessors() < MIN_LARGE_CORE_COUNT && !name.startsWith("switch-host-")
+                ? 10
+                : 0;
     }
 
     /** Sends SIGKILL, and returns the processes, which may take a moment to release their ports and files. */
