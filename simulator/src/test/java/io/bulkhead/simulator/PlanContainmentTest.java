@@ -39,7 +39,9 @@ class PlanContainmentTest {
     /** One deadline with its allowance for congestion, and the time of a reroute without a liar. */
     static final long MAX_REROUTE_MS = 1_300;
 
-    /** Flows from a to e and f cross b. Without the duct, the first goes through c, and the second through x or c. */
+    private static final int STAR_LINK_COUNT = 24;
+
+/** Flows from a to e and f cross b. Without the duct, the first goes through c, and the second through x or c. */
     private static final String[] DETOURS = {
         "200/1000000/duct a b", "200 b e", "200 b f", "400 a c e", "400 a x f", "600 c f"
     };
@@ -333,8 +335,36 @@ class PlanContainmentTest {
         assertThat(fixture.getParentMetric("bulkhead_reserve_rounds_total")).isLessThan(40);
     }
 
-    @Test
-    void changingInteriorRisksRebuildFewPlansOfOthers() {
+    /** Returns links of one flow each, which x does not touch, and a flow from x. */
+private static ChainFixture createStar(Consumer<Script> lie) {
+List<String> chains = new ArrayList<>(List.of("200 x e", "400 x c e"));
+IntStream.range(0, STAR_LINK_COUNT).forEach(index -> chains.add("200 a n" + index + "n"));
+ChainFixture fixture = createFixture(8, chains.toArray(String[]::new));
+lie.accept(fixture.liar.getScript("x"));
+fixture.putFlow(fixture.createFlow("x", "e"), 0);
+IntStream.range(0, STAR_LINK_COUNT).forEach(index -> fixture.putFlow(fixture.createFlow("a", "n" + index + "n"), 0));
+return fixture; }
+
+@Test
+void domainThatAnswersNoPlanRequestDoesNotDelayThePlansOfOthers() {
+ChainFixture fixture = createStar(liar -> liar.reportFilter = report -> report.toBuilder().clearPlans().build());
+
+fixture.runForMs(10_000);
+
+assertThat(fixture.getParentMetric("bulkhead_plans")).isGreaterThan(STAR_LINK_COUNT); }
+
+@Test
+void domainThatKeepsFailingItsFlowDoesNotStopThePlanning() {
+List<Integer> labels = new ArrayList<>();
+ChainFixture fixture = createStar(liar -> liar.commandFilter = commands -> { commands.getIngressesList().forEach(ingress -> ingress.getPathsList().forEach(path -> labels.add(path.getRouteLabel()))); return commands; });
+fixture.repeatTask(600, () -> fixture.liar.getScript("x").sendReport(Report.newBuilder().addAllFailedRoutes(labels)));
+
+fixture.runForMs(15_000);
+
+assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isGreaterThan(20);
+assertThat(fixture.getParentMetric("bulkhead_plan_entries_ready")).isGreaterThan(STAR_LINK_COUNT); }
+
+@Test void changingInteriorRisksRebuildFewPlansOfOthers() {
         ChainFixture fixture = createFixture(3, DETOURS);
         fixture.putFlow(fixture.createFlow("x", "f"), 0);
         fixture.putFlow(fixture.createFlow("a", "e"), 5_000);

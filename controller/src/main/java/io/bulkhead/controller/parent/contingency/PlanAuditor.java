@@ -34,7 +34,7 @@ final class PlanAuditor {
         refreshedNs = nowNs;
         for (int index : builders.isEmpty() ? new int[0] : new int[] {0, turn++ % builders.size()}) {
             PlanBuilder builder = Objects.requireNonNull(Iterables.get(builders, index));
-            if (builder.hasStartedAll() && !builder.plan.hasStaleEntries()) {
+            if (builder.countUnstartedEntries() == 0 && !builder.plan.hasStaleEntries()) {
                 builder.plan.invalidateRouteIndexes(builder.plan.findAvoidedRoutes());
                 freeOvercommittedLinks(builder.plan);
                 builder.plan.invalidateOldRefusals(refusalCount, nowNs - MIN_REFUSAL_AGE_NS);

@@ -92,8 +92,9 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         }
     }
 
-    final Plan plan;
-    final RouteVerifier<Entry> verifier;
+    interface RoundListener { void onRoundAnswered(int lastDomain, long durationNs); }
+
+final Plan plan; final RouteVerifier<Entry> verifier;
 
     private final ParentContext parent;
     private final PlannedCommits commits;
@@ -104,7 +105,14 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     private final Function<Flow, @Nullable Entry> plannedEntries;
 
     private final long createdNs;
-    private final ArrayDeque<Entry> queue = new ArrayDeque<>();
+    private final int estimatedEntryCount;
+
+/** The entries that the plan began with, the most urgent first. */
+private final ArrayDeque<Entry> initialEntries = new ArrayDeque<>();
+
+/** The entries of flows that have changed since, or whose earlier entries were invalidated. */
+private final ArrayDeque<Entry> changedEntries = new ArrayDeque<>();
+
     private final Set<EntryAttempt> attempts = new ObjectLinkedOpenHashSet<>();
     private final DelayQueue<Entry> installingEntries = new DelayQueue<>(INSTALL_DELAY_NS);
 
@@ -117,11 +125,13 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     /** By flow key: the negotiations since {@link #countedSinceNs}. */
     private Long2IntOpenHashMap attemptCounts = new Long2IntOpenHashMap();
 
-    private long countedSinceNs;
+    private RoundListener roundListener = (domain, durationNs) -> {};
+private long countedSinceNs;
     private boolean isPopulated;
 
     PlanBuilder(
-            ParentContext parent, PlannedCommits commits, Plan plan, Function<Flow, @Nullable Entry> plannedEntries) {
+            ParentContext parent, PlannedCommits commits, Plan plan, int estimatedEntryCount, Function<Flow, @Nullable Entry> plannedEntries) {
+this.estimatedEntryCount = estimatedEntryCount;
         this.plannedEntries = plannedEntries;
         isTrial = plan.overlay.isTrial;
         this.parent = parent;
@@ -140,7 +150,9 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         return 5 * parent.getSettings().deadlineNs();
     }
 
-    boolean isPopulated() {
+    void setRoundListener(RoundListener roundListener) { this.roundListener = roundListener; }
+
+boolean isPopulated() {
         return isPopulated;
     }
 
@@ -150,8 +162,9 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     /** Returns whether the plan has an entry for every affected flow, and none waits for its first negotiation. */
     boolean hasStartedAll() {
-        return isPopulated && queue.isEmpty();
-    }
+        return isPopulated && initialEntries.isEmpty() && changedEntries.isEmpty(); }
+
+int countUnstartedEntries() { return isPopulated ? initialEntries.size() : estimatedEntryCount; }
 
     /** Finds the affected flows, once the domains have named the broken legs or missed their deadline. */
     void populateIfDue(long nowNs) {
@@ -172,9 +185,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
                 child.ingressFlows.forEach(flow -> addFlow(flow.owner));
             }
         }
-        List<Entry> sorted = queue.stream().sorted(BY_URGENCY).toList();
-        queue.clear();
-        queue.addAll(sorted);
+        changedEntries.stream().sorted(BY_URGENCY).forEach(initialEntries::add); changedEntries.clear();
     }
 
     void addFlow(Flow flow) {
@@ -182,7 +193,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
                 isTrial ? !flow.getPaths().isEmpty() && !flow.isDeleteRequested() : Entry.isPlannable(flow);
         Entry entry = isPopulated && isEligible ? plan.addEntry(flow) : null;
         if (entry != null && (!isTrial || needsTrialNegotiation(entry))) {
-            queue.add(entry);
+            changedEntries.add(entry);
         }
     }
 
@@ -200,8 +211,12 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
                 && !plan.overlay.isFailedDomain(flow.destination.getDomain());
     }
 
-    /** Returns the number of negotiations that it has started. */
-    int startAttempts(int maxCount, long nowNs) {
+    int startInitialAttempts(int maxCount, long nowNs) { return startAttempts(initialEntries, maxCount, nowNs); }
+
+int startChangeAttempts(int maxCount, long nowNs) { return startAttempts(changedEntries, maxCount, nowNs); }
+
+/** Returns the number of negotiations that it has started. */
+private int startAttempts(ArrayDeque<Entry> queue, int maxCount, long nowNs) {
         if (nowNs - countedSinceNs >= getPostponementNs()) {
             countedSinceNs = nowNs;
             attemptCounts = new Long2IntOpenHashMap();
@@ -267,7 +282,9 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     }
 
     @Override
-    public void onFinished(EntryAttempt attempt, Step step, long nowNs) {
+public void onRoundAnswered(EntryAttempt attempt, int lastDomain) { roundListener.onRoundAnswered(lastDomain, parent.getTimeNs() - attempt.getRoundStartNs()); }
+
+@Override public void onFinished(EntryAttempt attempt, Step step, long nowNs) {
         Entry entry = attempt.entry;
         if (!entry.isLive()) {
             endAttempt(attempt);
@@ -398,6 +415,8 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     @Override
     public void onTimeout(Route route, List<Entry> waiters, long nowNs) {
-        waiters.forEach(entry -> postponedEntries.add(entry, nowNs));
+        for (Entry entry : waiters) {
+// Dormant hops share a meter, at which a flood can drop most probes, but not all.
+if (nowNs - entry.plannedNs < getPostponementNs()) { verifier.verifyRoute(route, entry, nowNs); } else { plan.invalidateEntry(entry); } }
     }
 }

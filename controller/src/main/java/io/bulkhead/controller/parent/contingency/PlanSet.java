@@ -11,7 +11,6 @@ import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Risk;
-import io.bulkhead.replication.TokenBucket;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -31,35 +30,29 @@ final class PlanSet implements RouteTable.Listener {
     private static final int FLOWS_PER_AFFECTED_FLOW = 25;
 
     private static final long SELECTION_INTERVAL_NS = 100 * Timing.MS;
-    /** Planning yields while flows change more often than this. An update that a domain stalls causes no change, and takes no CPU time. */
-    private static final long BUSY_CHANGE_INTERVAL_NS = 200_000;
-
-    private static final long MIN_BACKLOG_NS = 50 * Timing.MS;
-    private static final long MAX_BACKLOG_NS = 200 * Timing.MS;
+    
     private static final int MAX_CHANGES_PER_STEP = 1_024;
 
-    /** Planning also yields while most domains answer later than this, since their machines are saturated. */
-    private static final long MAX_LAG_NS = 150 * Timing.MS;
+    
 
     /** The first plan is for the largest risk, and is worth a short delay of operators' requests. */
     private static final int FIRST_PLAN_ATTEMPT_COUNT = 16_384;
 
-    private static final int ATTEMPT_COUNT = 2_048;
-
-    /** The other plans are paced, since a failure that finds the parent saturated waits in its queue. */
-    private static final int PACED_ATTEMPTS_PER_SECOND = 2_000;
-
-    private static final int PACED_ATTEMPTS_PER_STEP = 200;
+    /** The next plan opens before the others have started all their entries, since a domain can delay each opening by a deadline. */
+private static final int BUDGET_PER_UNSTARTED_ENTRY = 16;
 
     /** A message costs far more than a request in it, so only the first plan is built without this pause between steps. */
     private static final long STEP_INTERVAL_NS = 100 * Timing.MS;
+
+/** While plans are built, a longer pause would make bursts that delay real work. */
+private static final long BUILDING_STEP_INTERVAL_NS = 25 * Timing.MS;
 
     final RiskRanking ranking;
 
     private final ParentContext parent;
     private final UpdateEngine engine;
     private final EntryIndex index = new EntryIndex();
-    private final TokenBucket attemptLimit = TokenBucket.withRate(1, PACED_ATTEMPTS_PER_SECOND);
+    private final PlanPacer pacer;
 
     /** By plan ID, in the order of their creation. */
     private final Long2ObjectLinkedOpenHashMap<PlanBuilder> builders = new Long2ObjectLinkedOpenHashMap<>();
@@ -76,8 +69,8 @@ final class PlanSet implements RouteTable.Listener {
     /** The ID of the last first plan whose negotiations had all ended at some time. */
     private long builtPlanId;
 
-    /** Each change of a flow adds to a backlog that drains in real time. */
-    private long busyUntilNs;
+    /** The index of the plan whose changed flows are negotiated first. */
+private int turn;
 
     PlanSet(ParentContext parent, UpdateEngine engine) {
         this.parent = parent;
@@ -85,14 +78,13 @@ final class PlanSet implements RouteTable.Listener {
         ranking = new RiskRanking(parent);
 
         selectedNs = parent.getTimeNs();
-        busyUntilNs = selectedNs;
+        pacer = new PlanPacer(parent, engine.failures);
         nextStepNs = selectedNs;
         nextAttachmentsNs = new long[parent.topology().getDomainCount()];
         Arrays.fill(nextAttachmentsNs, selectedNs);
         parent.routes().addListener(this);
         parent.flows().addChangeListener(flow -> {
-            long nowNs = parent.getTimeNs();
-            busyUntilNs = Math.min(Math.max(busyUntilNs, nowNs) + BUSY_CHANGE_INTERVAL_NS, nowNs + MAX_BACKLOG_NS);
+            pacer.onFlowChanged(flow, parent.getTimeNs());
             if (!builders.isEmpty()) {
                 index.onFlowChanged(flow);
             }
@@ -138,7 +130,7 @@ final class PlanSet implements RouteTable.Listener {
     /** {@link #invalidateEntries} must have run at the start of the step, when the changed flows were logged. */
     void advancePlans(long nowNs) {
         if (nowNs >= nextStepNs || isBuildingFirstPlan()) {
-            nextStepNs = nowNs + STEP_INTERVAL_NS;
+            nextStepNs = nowNs + (countUnstartedEntries() > 0 ? BUILDING_STEP_INTERVAL_NS : STEP_INTERVAL_NS);
             runStep(nowNs);
         }
         builders.values().forEach(builder -> builder.plan.overlay.sendCommands());
@@ -156,7 +148,7 @@ final class PlanSet implements RouteTable.Listener {
     }
 
     private void runStep(long nowNs) {
-        if (busyUntilNs < nowNs + MIN_BACKLOG_NS && parent.deadlines().getMedianLagNs() < MAX_LAG_NS) {
+        if (pacer.mayPlan(nowNs)) {
             attachDomains(nowNs);
             if (removeStaleEntries()) {
                 selectRisks(nowNs);
@@ -200,7 +192,7 @@ final class PlanSet implements RouteTable.Listener {
     /** Opens one plan at a time, and closes those whose risks have become small. */
     private void selectRisks(long nowNs) {
         if (nowNs - selectedNs < SELECTION_INTERVAL_NS
-                || !builders.values().stream().allMatch(PlanBuilder::hasStartedAll)) {
+                || countUnstartedEntries() > RiskRanking.computeEntryBudget(parent) / BUDGET_PER_UNSTARTED_ENTRY) {
             return;
         }
         selectedNs = nowNs;
@@ -210,7 +202,7 @@ final class PlanSet implements RouteTable.Listener {
         Map<Risk, Plan> unselectedPlans = new LinkedHashMap<>();
         builders.values().forEach(builder -> unselectedPlans.put(builder.plan.overlay.risk, builder.plan));
         long budget = RiskRanking.computeEntryBudget(parent);
-        Risk missing = null;
+        RiskRanking.RankedRisk missing = null;
         // The lower threshold keeps a plan from coming and going with a few flows.
         for (RiskRanking.RankedRisk ranked :
                 Iterables.limit(ranking.listCandidates(minFlowCount - minFlowCount / 4), MAX_PLAN_COUNT)) {
@@ -222,7 +214,7 @@ final class PlanSet implements RouteTable.Listener {
             if (plan != null && !plan.needsRebuild(nowNs)) {
                 unselectedPlans.remove(ranked.risk());
             } else if (missing == null && mayOpen(ranked.risk(), nowNs)) {
-                missing = ranked.risk();
+                missing = ranked;
             }
         }
         unselectedPlans.values().forEach(this::closePlan);
@@ -237,11 +229,12 @@ final class PlanSet implements RouteTable.Listener {
                 || parent.children().getChild(risk.getDomain()).planLimit.tryAcquire(nowNs);
     }
 
-    private void openPlan(Risk risk) {
-        Plan plan = new Plan(parent, engine.plannedCommits, index, risk, false);
-        builders.put(plan.id, new PlanBuilder(parent, engine.plannedCommits, plan, flow -> null));
-        plan.attachDomains();
-    }
+private void openPlan(RiskRanking.RankedRisk ranked) { Plan plan = new Plan(parent, engine.plannedCommits, index, ranked.risk(), false);
+PlanBuilder builder = new PlanBuilder(parent, engine.plannedCommits, plan, ranked.flowCount(), flow -> null);
+builder.setRoundListener(pacer::onRoundAnswered);
+builders.put(plan.id, builder); plan.attachDomains(); }
+
+private long countUnstartedEntries() { return builders.values().stream().mapToLong(PlanBuilder::countUnstartedEntries).sum(); }
 
     private void startAttempts(long nowNs) {
         for (int count = 0; count < MAX_CHANGES_PER_STEP; count++) {
@@ -251,22 +244,20 @@ final class PlanSet implements RouteTable.Listener {
             }
             builders.values().forEach(builder -> builder.addFlow(flow));
         }
-        int budget = builders.size() == 1 ? FIRST_PLAN_ATTEMPT_COUNT : ATTEMPT_COUNT;
-        for (PlanBuilder builder : builders.values()) {
-            builder.populateIfDue(nowNs);
-            budget -= builder.getAttemptCount();
-        }
-        budget = parent.routes().hasRoomForPlans()
-                ? Math.min(budget, parent.getSettings().maxStartsPerStep())
-                : 0;
-        for (PlanBuilder builder : builders.values()) {
-            if (builder.plan.id == builders.firstLongKey()) {
-                budget -= builder.startAttempts(budget, nowNs);
-            } else if (attemptLimit.hasToken(nowNs)) {
-                int count = builder.startAttempts(Math.min(budget, PACED_ATTEMPTS_PER_STEP), nowNs);
-                attemptLimit.chargeTokens(count, nowNs);
-                budget -= count;
-            }
-        }
-    }
+        builders.values().forEach(builder -> builder.populateIfDue(nowNs));
+if (builders.isEmpty() || !parent.routes().hasRoomForPlans()) { return; }
+PlanBuilder first = builders.get(builders.firstLongKey());
+first.startInitialAttempts(Math.min(FIRST_PLAN_ATTEMPT_COUNT - first.getAttemptCount(), parent.getSettings().maxStartsPerStep()), nowNs);
+// A domain can cause any number of changes, so they have priority for only half of the allowance.
+int budget = pacer.takeAllowance(nowNs);
+budget -= startChangeAttempts(budget / 2, nowNs);
+for (PlanBuilder builder : builders.values()) { budget -= builder.startInitialAttempts(budget, nowNs); }
+startChangeAttempts(budget, nowNs); }
+
+/** The first plan has half of {@code maxCount}, and all take turns for the rest. Returns the number of negotiations. */
+private int startChangeAttempts(int maxCount, long nowNs) {
+List<PlanBuilder> all = List.copyOf(builders.values());
+int count = all.get(0).startChangeAttempts(maxCount / 2, nowNs);
+for (int visited = 0; visited < all.size() && count < maxCount; visited++) { turn = (turn + 1) % all.size(); count += all.get(turn).startChangeAttempts(maxCount - count, nowNs); }
+return count; }
 }

@@ -39,7 +39,7 @@ final class Trial {
         this.onResult = onResult;
         startNs = parent.getTimeNs();
         plan = new Plan(parent, commits, index, risk, true);
-        builder = new PlanBuilder(parent, commits, plan, plannedEntries);
+        builder = new PlanBuilder(parent, commits, plan, 0, plannedEntries);
         plan.attachDomains();
     }
 
@@ -58,7 +58,8 @@ final class Trial {
             builder.addFlow(flow);
         }
         builder.populateIfDue(nowNs);
-        builder.startAttempts(MAX_ATTEMPT_COUNT - builder.getAttemptCount(), nowNs);
+        builder.startInitialAttempts(MAX_ATTEMPT_COUNT - builder.getAttemptCount(), nowNs);
+builder.startChangeAttempts(MAX_ATTEMPT_COUNT - builder.getAttemptCount(), nowNs);
     }
 
     boolean isComplete() {

@@ -29,7 +29,7 @@ final class Avoidance {
     /** It excludes a domain or link on evidence that will expire. */
     final boolean isTemporary;
 
-    final boolean isCulpritOverdue;
+    private final boolean isCulpritOverdue;
 
     /** A search that admitted every last resort would probably wait for one of them. */
     final boolean hasLateLastResort;
@@ -43,7 +43,7 @@ final class Avoidance {
         FlowTask task = FlowTask.of(flow);
         if (task.history != null) {
             task.history.removeExpired(nowNs);
-            task.history.removeExplained(parent.trust()::isSuspect);
+            task.history.removeExplained(domain -> parent.trust().isSuspect(domain) || implications.isFaulty(domain, nowNs));
             task.history = task.history.isEmpty() || task.history.isObsolete(parent.trust()) ? null : task.history;
         }
         boolean hasExclusions = task.history != null
@@ -105,7 +105,9 @@ final class Avoidance {
         }
     }
 
-    BitSet getAvoidedLinks() {
+    boolean hasCulprit() { return culpritCount > 0; }
+
+BitSet getAvoidedLinks() {
         return excludedLinks;
     }
 

@@ -71,7 +71,7 @@ public final class FailureHandler {
             return;
         }
         if (route.getProbeWaitNs(nowNs)
-                > context.settings.deadlineNs() / 3 + context.parent.deadlines().getMedianLagNs()) {
+                > context.settings.deadlineNs() / 3 + context.parent.deadlines().getMedianLagNs() / 2) {
             implicateDomains(route, fromIndex, toIndex, nowNs);
         }
         for (Path path : route.paths) {
@@ -102,21 +102,15 @@ public final class FailureHandler {
     /** An endpoint's domain cannot be avoided, and would otherwise hold its flows' capacity in one update after another. */
     private void implicateDomains(Route route, int fromIndex, int toIndex, long nowNs) {
         context.implications.recordLoss(route, fromIndex, toIndex, nowNs);
-        int[] domains = Arrays.copyOfRange(route.domains, fromIndex, toIndex + 1);
+        
         for (Path path : route.paths) {
-            if (path.getState() == PathState.PREPARING && hasLeadingEndpoint(path.flow, domains, nowNs)) {
-                FlowTask.of(path.flow).pausedUntilNs = nowNs + FailureHistory.OVERDUE_LIFETIME_NS;
-            }
+            if (path.getState() == PathState.PREPARING && Arrays.stream(route.domains, fromIndex, toIndex + 1).anyMatch(domain -> isFaultyEndpoint(path.flow, domain, nowNs))) {
+                FlowTask.of(path.flow).pausedUntilNs = nowNs + FailureHistory.FAULTY_LIFETIME_NS; }
         }
     }
 
-    private boolean hasLeadingEndpoint(Flow flow, int[] domains, long nowNs) {
-        return Arrays.stream(domains)
-                .filter(flow::hasEndpointIn)
-                .anyMatch(end -> Arrays.stream(domains)
-                        .allMatch(
-                                other -> flow.hasEndpointIn(other) || context.implications.hasLead(end, other, nowNs)));
-    }
+    /** A region can avoid the one of its domains that is at fault. */
+private boolean isFaultyEndpoint(Flow flow, int domain, long nowNs) { return flow.hasEndpointIn(domain) && !context.children.getChild(domain).isRegion && context.implications.isFaulty(domain, nowNs); }
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
     public void failLossyRoute(Route route, int fromIndex, int toIndex, long nowNs) {

@@ -21,7 +21,10 @@ final class FailureHistory {
     private static final long LINK_LIFETIME_NS = 3_000 * Timing.MS;
 
     /** A flow's next wait for an overdue domain would hold capacity that the other flows of the failure can use. */
-    static final long OVERDUE_LIFETIME_NS = 2_000 * Timing.MS;
+    private static final long OVERDUE_LIFETIME_NS = 1_000 * Timing.MS;
+
+/** The same for a domain that is known to be at fault. */
+static final long FAULTY_LIFETIME_NS = 2_000 * Timing.MS;
 
     // Penalties are in thousandths of a deadline.
     static final int DEADLINE_PENALTY = 1_000;
@@ -32,7 +35,8 @@ final class FailureHistory {
     /** A fiber cut can end two attempts through an honest domain, so only the third makes it a last resort. */
     private static final int MIN_INTERRUPTION_PENALTY = LAST_RESORT_PENALTY / 3 + 1;
 
-    private record Penalty(int value, long atNs) {}
+    /** Real cuts can cost a flow any time at an honest domain, so only one that {@code hasTimedOut} can be overdue. */
+private record Penalty(int value, boolean hasTimedOut, long atNs) {}
 
     private final Int2ObjectMap<Penalty> penalties = new Int2ObjectArrayMap<>(2);
     private final Int2LongMap linkFailureTimesNs = new Int2LongArrayMap();
@@ -46,17 +50,18 @@ final class FailureHistory {
     static boolean isOverdue(Flow flow, Child child, boolean isFaulty, long nowNs) {
         FailureHistory history = FlowTask.of(flow).history;
         Penalty penalty = history == null ? null : history.penalties.get(child.number);
-        return penalty != null
-                && penalty.value() >= getAllowedPenalty(child.isRegion) - (isFaulty ? DEADLINE_PENALTY / 2 : 0)
-                && nowNs - penalty.atNs() < OVERDUE_LIFETIME_NS;
+        return penalty != null && (isFaulty || penalty.hasTimedOut()) && penalty.value() >= getAllowedPenalty(child.isRegion) - (isFaulty ? DEADLINE_PENALTY / 2 : 0) && nowNs - penalty.atNs() < (isFaulty ? FAULTY_LIFETIME_NS : OVERDUE_LIFETIME_NS);
     }
 
     /** Charges a whole deadline: the domain missed one, or may have lost packets. */
     static void blameDomain(Flow flow, int domain, long nowNs) {
-        addPenalty(flow, domain, DEADLINE_PENALTY, nowNs);
+        addPenalty(flow, domain, DEADLINE_PENALTY, true, nowNs);
     }
 
-    static void blameDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
+    /** Charges the rest of the deadline, of which the last attempt has cost {@code penalty}. */
+static void recordTimeout(Flow flow, int domain, int penalty, long nowNs) { addPenalty(flow, domain, penalty, true, nowNs); }
+
+static void blameDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
         for (int index = fromIndex; index <= toIndex; index++) {
             blameDomain(flow, route.domains[index], nowNs);
         }
@@ -64,15 +69,16 @@ final class FailureHistory {
 
     /** Charges an attempt that the domain's word has ended, and that had cost {@code penalty}. */
     static void recordInterruption(Flow flow, int domain, int penalty, long nowNs) {
-        addPenalty(flow, domain, Math.max(penalty, MIN_INTERRUPTION_PENALTY), nowNs);
+        addPenalty(flow, domain, Math.max(penalty, MIN_INTERRUPTION_PENALTY), false, nowNs);
     }
 
-    private static void addPenalty(Flow flow, int domain, int penalty, long nowNs) {
+    private static void addPenalty(Flow flow, int domain, int penalty, boolean hasTimedOut, long nowNs) {
         if (penalty > 0 && !flow.hasEndpointIn(domain)) {
             FailureHistory history = FlowTask.of(flow).getOrCreateHistory();
-            // The cap keeps the sum from overflowing while a domain fails without end.
+            Penalty previous = history.penalties.get(domain);
+// The cap keeps the sum from overflowing while a domain fails without end.
             history.penalties.put(
-                    domain, new Penalty(Math.min(history.getPenalty(domain) + penalty, 4 * EXCLUDING_PENALTY), nowNs));
+                    domain, new Penalty(Math.min(history.getPenalty(domain) + penalty, 4 * EXCLUDING_PENALTY), hasTimedOut || (previous != null && previous.hasTimedOut()), nowNs));
         }
     }
 

@@ -17,8 +17,7 @@ import io.bulkhead.routing.Step;
 final class Refusals {
     private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
     private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
-    /** The other flows that wait for an overdue domain are about to release their capacity. */
-    private static final long OVERDUE_POLL_NS = 150 * Timing.MS;
+    
 
     private static final Refusal PINNED_REFUSAL = Refusal.newBuilder()
             .setReason(RefusalReason.PINNED)
@@ -110,11 +109,9 @@ final class Refusals {
         boolean canAlign = reverse != null
                 && !flow.isAligned()
                 && !FlowRules.findCommonPaths(flow, reverse).isEmpty();
-        if (isFinal && !canAlign && !update.avoidance.isTemporary) {
-            retries.awaitChange(flow, refused.shortage(), update.seenVersion, update.retry, nowNs);
-        } else if (update.avoidance.isCulpritOverdue && refused.capacityLimited()) {
-            FlowTask.of(flow).failedUpdateCount++;
-            retries.postpone(flow, nowNs + OVERDUE_POLL_NS);
+        if (update.avoidance.hasCulprit() && !canAlign && refused.capacityLimited()) {
+            // The other flows that have waited for that domain are about to release their capacity.
+retries.awaitChangeBriefly(flow, refused.shortage(), update.seenVersion, nowNs); } else if (isFinal && !canAlign && !update.avoidance.isTemporary) { retries.awaitChange(flow, refused.shortage(), update.seenVersion, update.retry, nowNs);
         } else {
             retries.backOff(flow, nowNs);
         }
@@ -185,17 +182,17 @@ final class Refusals {
         for (Update update : updates.findUpdates(candidate -> hasUsedUpDeadline(candidate, nowNs))) {
             int domain = update.avoidance.findUnavoidableCulprit();
             publishUnavailable(update.flow, children.getChild(domain), "completes no update in time");
-            updates.interruptUpdate(update, domain, nowNs);
-            // Without a backoff, since a diverse flow can now get a single path.
+            FailureHistory.recordTimeout(update.flow, domain, updates.computeFailurePenalty(domain, nowNs - update.startNs, nowNs), nowNs);
+updates.restartUpdate(update, nowNs);
+// Without a backoff, since a diverse flow can now get a single path.
             context.schedule.invalidateFlow(update.flow);
         }
     }
 
-    /** A domain that has ended earlier attempts, and that the flow cannot avoid, has only the rest of its deadline. */
+    /** A domain at which earlier attempts lost their probes, and that the flow cannot avoid, has only the rest of its deadline. */
     private boolean hasUsedUpDeadline(Update update, long nowNs) {
         int domain = update.avoidance.findUnavoidableCulprit();
-        if (domain < 0
-                || !hasTotalLimit(update, domain)
+        if (domain < 0 || !context.implications.isImplicated(domain, nowNs) || !hasTotalLimit(update, domain)
                 || !update.hasDomain(domain)
                 || update.revision != update.flow.getRevision()) {
             return false;
@@ -239,8 +236,7 @@ final class Refusals {
     private int sumPenalties(Update update, int domain) {
         long delayNs =
                 children.getChild(domain).getActivationDelayNs(update.startNs - context.settings.deadlineNs() / 2);
-        int earlierPenalty = update.flow.getState() == FlowState.REFUSED || children.getChild(domain).isRegion
-                ? 0
+        int earlierPenalty = update.flow.getState() == FlowState.REFUSED || children.getChild(domain).isRegion || !context.implications.isImplicated(domain, context.parent.getTimeNs()) ? 0
                 : Math.min(
                         FailureHistory.getPenalty(update.flow, domain),
                         FailureHistory.DEADLINE_PENALTY - FailureHistory.LAST_RESORT_PENALTY);
