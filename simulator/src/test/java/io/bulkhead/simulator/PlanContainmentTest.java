@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.protocol.Reserve;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -200,8 +201,25 @@ class PlanContainmentTest {
                 .isLessThan(MAX_REROUTE_MS);
     }
 
-    @Test
-    void flappingPortDoesNotStopLocalRepairsOfNeighbour() {
+    /** The liar's link to g carries more flows than the duct, and it withholds its Ready. */
+@ParameterizedTest
+@ValueSource(ints = {0, 100, 500})
+void failuresOfTheLiarDoNotHaveAnotherCutNegotiated(int cutDelayMs) {
+ChainFixture fixture = createFixture(8, "200/1000000/duct a b", "200 b e", "400 a c e", "200 a x g", "200 x h",  "200 h g");
+IntStream.range(0, 2).forEach(index -> fixture.putFlow(fixture.createFlow("a", "g"), 0));
+FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 5_000);
+editPlanReports(fixture.liar.getScript("x"), PlanReport.Builder::clearReady);
+List<Reserve> requests = new ArrayList<>();
+fixture.liar.getScript("e").commandFilter = commands -> { requests.addAll(commands.getReservesList()); return commands; };
+
+fixture.cutLink("x-g");
+fixture.runForMs(cutDelayMs);
+fixture.cutLink("a-b");
+
+assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(bystander))).isLessThan(MAX_REROUTE_MS);
+assertThat(requests).noneMatch(request -> request.getPlan() == 0); }
+
+@Test void flappingPortDoesNotStopLocalRepairsOfNeighbour() {
         ChainFixture fixture = createFixture(8, "200 a x", "400 a c x", "900 a a");
         fixture.putFlow(fixture.createFlow("a", "x"), 0);
         FlowSpec local = fixture.putFlow(fixture.createFlow("a", "a"), 5_000);

@@ -78,8 +78,8 @@ final class HopTable {
     /** Apart from the others, which a failure must find quickly. */
     private final Long2ObjectMap<InstalledHop> dormantHops = new Long2ObjectOpenHashMap<>();
 
-    /** The plans whose {@link StoredHopRates} the next records of the dirty hops replace. */
-    private final LongList activatedPlanIds = new LongArrayList();
+    /** The keys of the {@link StoredHopRates} that the next records of the dirty hops replace. */
+    private final LongList activationKeys = new LongArrayList();
 
     /** The hops that share interior capacity with the paths that they are to replace. */
     private final Set<InstalledHop> overbookedHops = new LinkedHashSet<>();
@@ -130,7 +130,7 @@ final class HopTable {
                 store.getTable(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS_VALUE).keySet())) {
             StoredHopRates stored = StoreTables.readRecord(
                     store, DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, planId, StoredHopRates.parser());
-            activatedPlanIds.add(planId);
+            activationKeys.add(planId);
             for (int index = 0; index < stored.getKeysCount(); index++) {
                 InstalledHop installed =
                         findHop((int) (stored.getKeys(index) >>> Integer.SIZE), (int) stored.getKeys(index));
@@ -165,8 +165,10 @@ final class HopTable {
                 record.addKeys(getKey(installed.hop)).addRatesKbps(installed.hop.getRateKbps());
             }
         }
-        activatedPlanIds.add(planId);
-        return StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, planId, record.build());
+        // The records are restored in the order of their keys.
+long key = activationKeys.isEmpty() ? planId : activationKeys.getLong(activationKeys.size() - 1) + 1;
+activationKeys.add(key);
+return StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, key, record.build());
     }
 
     /** Forgets the hops of a switch that is ahead of the log. */
@@ -337,9 +339,9 @@ final class HopTable {
             pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_HOPS, getKey(hop), stored));
         }
 
-        activatedPlanIds.forEach((long planId) ->
+        activationKeys.forEach((long planId) ->
                 pipeline.addWrite(StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, planId, null)));
-        activatedPlanIds.clear();
+        activationKeys.clear();
         pipeline.onConfirmed(() -> {
             changedHops.forEach(this::confirmChange);
             removedHops.forEach(this::confirmRemoval);

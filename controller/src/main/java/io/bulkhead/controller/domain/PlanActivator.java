@@ -1,5 +1,8 @@
 package io.bulkhead.controller.domain;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.TreeSet;
 import com.google.common.collect.Iterables;
 import io.bulkhead.protocol.Activate;
 import io.bulkhead.protocol.PlanCommand;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * flush, and Go reaches the switches ahead of the flows' records. A new leader adopts the activated paths that it finds in use.
  */
 final class PlanActivator {
-    private static final long RECORD_KEY = 0;
+    
 
     /** A flow whose new paths have their capacity, and await Go. */
     private record Prepared(IngressFlow flow, PlannedIngress ingress, List<FlowPath> paths) {}
@@ -44,8 +47,8 @@ final class PlanActivator {
 
     private @Nullable PlanPart activePlan;
 
-    /** The open batch would delete a record that is appended now. */
-    private boolean isDeletingRecord;
+    /** The plans whose records are in the log, and not deleted by the open batch. */
+private final LongList loggedPlanIds = new LongArrayList();
 
     private long commitCount;
 
@@ -61,6 +64,7 @@ final class PlanActivator {
 
     /** The flows must have been restored. */
     void restore(StoreContents store) {
+loggedPlanIds.addAll(new TreeSet<>(store.getTable(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES_VALUE).keySet()));
         for (StoredActivation stored :
                 StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, StoredActivation.parser())) {
             for (PlannedIngress ingress : stored.getIngressesList()) {
@@ -74,11 +78,8 @@ final class PlanActivator {
                     undecided
                             .computeIfAbsent(flow.getIngressSwitch(), unused -> new ArrayList<>())
                             .add(prepareFlow(flow, ingress, legs::get));
-                }
-            }
-            deleteRecordIfUnused();
-        }
-    }
+                } } }
+deleteRecordsIfUnused(); }
 
     /** A standby that an earlier leader added carries no traffic, so only an active path is adopted. */
     void adoptActivePaths(int switchNumber, LongSet activeVersions) {
@@ -99,14 +100,14 @@ final class PlanActivator {
                                     .subList(activeIndex, candidate.paths().size()));
         }
         context.dataPlane.flush(() -> {});
-        deleteRecordIfUnused();
+        deleteRecordsIfUnused();
     }
 
     void activatePlan(PlanPart plan, Activate activate, Consumer<Ready> onReady) {
         Ready.Builder ready = Ready.newBuilder();
         HopActivation hopChanges = new HopActivation(context, hops, resources.getWithdrawnPaths(), activate, ready);
         StoredActivation.Builder record = StoredActivation.newBuilder();
-        boolean isFree = activePlan == null && undecided.isEmpty() && !isDeletingRecord;
+        boolean isFree = activePlan == null && undecided.isEmpty() ;
         for (int index = 0; index < activate.getSlotsCount(); index++) {
             int slot = activate.getSlots(index);
             PlanPart.Entry entry = isFree ? plan.entries.get(slot) : null;
@@ -125,8 +126,9 @@ final class PlanActivator {
         List<Write> writes = new ArrayList<>(List.of(hopChanges.applyChanges(plan.id)));
         if (record.getIngressesCount() > 0) {
             activePlan = plan;
+loggedPlanIds.add(plan.id);
             writes.add(
-                    StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, RECORD_KEY, record.build()));
+                    StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, plan.id, record.build()));
         }
         int[] outstandingCount = {2};
         int lossCount = interior.network.getSwitchLossCount();
@@ -253,17 +255,15 @@ final class PlanActivator {
             activePlan = null;
             prepared.values().forEach(this::releaseFlow);
             prepared.clear();
-            deleteRecordIfUnused();
+            deleteRecordsIfUnused();
         }
     }
 
     /** The open batch has the records of the committed flows, unless an earlier one had. */
-    private void deleteRecordIfUnused() {
+    private void deleteRecordsIfUnused() {
         if (undecided.isEmpty()) {
-            isDeletingRecord = true;
-            context.pipeline.addWrite(
-                    StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, RECORD_KEY, null));
-            context.pipeline.beforeSubmit(() -> isDeletingRecord = false);
+            loggedPlanIds.forEach((long planId) -> context.pipeline.addWrite(StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, planId, null)));
+loggedPlanIds.clear();
         }
     }
 

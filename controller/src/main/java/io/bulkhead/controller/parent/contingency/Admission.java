@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.contingency;
 
+import org.jspecify.annotations.Nullable;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.protocol.Activate;
@@ -34,13 +35,15 @@ final class Admission {
     private final long[] residualsKbps;
     private final long[] freedKbps;
 
-    /** The routes of {@code offeredLabels} keep their entries and their capacity. */
+    /** The routes of {@code offeredLabels} keep their entries and their capacity. So do those that {@code previous} has
+ * changed, if the update engine has not run since: the domains may have raised their hops, and not lowered them.
+ */
     Admission(
             ParentContext parent,
             Plan plan,
             long failedWitnesses,
             IntSet offeredLabels,
-            List<RecentFailures.Failure> earlierFailures) {
+            List<RecentFailures.Failure> earlierFailures, @Nullable Admission previous) {
         this.earlierFailures = earlierFailures;
         topology = parent.topology();
         entries = plan.entries;
@@ -48,7 +51,8 @@ final class Admission {
         changesKbps = new long[entries.routes.size()];
         residualsKbps = parent.ledger().copyResidualsKbps();
         freedKbps = new long[residualsKbps.length];
-        freeBrokenPaths(failedWitnesses, offeredLabels);
+        for (int link = 0; previous != null && link < residualsKbps.length; link++) { residualsKbps[link] = Math.min(residualsKbps[link], previous.residualsKbps[link] - previous.freedKbps[link]); }
+freeBrokenPaths(failedWitnesses, offeredLabels);
         for (RecentFailures.Failure failure : earlierFailures) {
             for (int link : failure.route().links) {
                 freedKbps[link] += failure.rateKbps();

@@ -74,7 +74,7 @@ public final class Contingencies {
             boolean isDamage =
                     report.getState() == PlanReport.State.DAMAGED || report.getState() == PlanReport.State.FAILED;
             if (isDamage && isCredible && overlay.hasAnswered(domain)) {
-                trigger.onDamageReported(domain, nowNs);
+                trigger.onDamageReported(overlay, domain, nowNs);
             }
             overlay.applyReport(domain, report);
             if (isDamage && !(isCredible && isActivating())) {

@@ -4,8 +4,6 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Ready;
-import io.bulkhead.replication.TokenBucket;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns the domains' reports of a failure into the activation of one plan. From the first report until the flows have caught
+ * Turns the domains' reports of a failure into the activation of a plan. From the first report until the flows have caught
  * up with the activation, the update engine is suspended, and the children's other input waits.
  */
 final class Trigger {
@@ -25,8 +23,7 @@ final class Trigger {
     /** The parts of one risk fail together, so a longer pause in the reports means that no more will follow. */
     private static final long REPORT_GAP_NS = 40 * Timing.MS;
 
-    /** A domain can make each of its neighbours report a failure, so all suspensions together get one part in this many of the time. */
-    private static final int TIME_PER_SUSPENDED_TIME = 5;
+    
 
     private enum State {
         IDLE,
@@ -41,15 +38,19 @@ final class Trigger {
     private final PlanSet plans;
     private final RecentFailures recentFailures;
 
-    /** By domain: how often its reports may suspend the engine. */
-    private final TokenBucket[] suspensionLimits;
+    private final SuspensionLimit limit;
 
     private final BitSet reporters = new BitSet();
     private State state = State.IDLE;
     private @Nullable Activation activation;
 
-    /** Each suspension adds a multiple of its duration to a backlog that drains in real time. */
-    private long backlogEndNs;
+    /** The admission of this suspension's first activation, once that has begun. One more can follow it. */
+private @Nullable Admission firstAdmission;
+
+/** The domains of which each could have caused the first activation alone. A cut across many domains has none. */
+private BitSet firstCauses = new BitSet();
+
+private boolean isSecondActivation;
 
     private long firstReportNs;
     private long lastReportNs;
@@ -61,11 +62,7 @@ final class Trigger {
         this.engine = engine;
         this.plans = plans;
         recentFailures = new RecentFailures(parent);
-        suspensionLimits = new TokenBucket[parent.topology().getDomainCount()];
-        Arrays.setAll(
-                suspensionLimits,
-                domain -> new TokenBucket(2, 5 * parent.getSettings().deadlineNs()));
-        backlogEndNs = parent.getTimeNs();
+        limit = new SuspensionLimit(parent.getSettings().deadlineNs(), parent.getTimeNs());
     }
 
     boolean isSuspending() {
@@ -77,16 +74,14 @@ final class Trigger {
     }
 
     /** A domain has lost some or all of its part of a planned risk. */
-    void onDamageReported(int domain, long nowNs) {
+    void onDamageReported(Overlay overlay, int domain, long nowNs) {
         if (state == State.IDLE
-                && backlogEndNs - nowNs < parent.getSettings().deadlineNs()
-                && suspensionLimits[domain].tryAcquire(nowNs)) {
-            state = State.COLLECTING;
-            firstReportNs = nowNs;
-            reporters.clear();
+                && limit.tryAdmit(overlay.findCauses(domain), nowNs)) {
+            beginSuspension(nowNs);
         }
         if (state == State.COLLECTING && !reporters.get(domain)) {
             reporters.set(domain);
+limit.narrowSuspects(overlay.findCauses(domain));
             lastReportNs = nowNs;
         }
     }
@@ -120,25 +115,36 @@ final class Trigger {
         } else if (activation != null && activation.settle(engine, nowNs)) {
             plans.closePlan(activation.plan);
             activation = null;
-            endSuspension(nowNs);
+endActivation(nowNs);
         }
         if (activation != null) {
             activation.plan.overlay.sendCommands();
         }
     }
 
-    private void endSuspension(long nowNs) {
-        state = State.IDLE;
-        backlogEndNs = Math.max(backlogEndNs, firstReportNs) + TIME_PER_SUSPENDED_TIME * (nowNs - firstReportNs);
-    }
+/** A domain must not displace a real cut with a failure of its own, so a plan with another cause follows at once. */
+private void endActivation(long nowNs) {
+Admission admission = isSecondActivation ? null : firstAdmission;
+endSuspension(nowNs);
+if (admission != null && listOtherFailures().stream().anyMatch(plan -> limit.tryAdmit(plan.overlay.findCommonCauses(), nowNs))) { beginSuspension(nowNs); firstAdmission = admission; isSecondActivation = true; } }
+
+private void beginSuspension(long nowNs) { state = State.COLLECTING; firstReportNs = nowNs; lastReportNs = nowNs; reporters.clear(); }
+
+private List<Plan> listOtherFailures() {
+return plans.listDamagedPlans().stream().filter(plan -> plan.overlay.getFailedWitnesses() != 0 && !firstCauses.stream().allMatch(plan.overlay.findCommonCauses()::get)).toList(); }
+
+
+
+private void endSuspension(long nowNs) { state = State.IDLE; firstAdmission = null; isSecondActivation = false; limit.chargeSuspension(firstReportNs, nowNs); }
 
     private void selectPlan(long nowNs) {
-        List<Plan> damaged = plans.listDamagedPlans();
+        List<Plan> damaged = isSecondActivation ? listOtherFailures() : plans.listDamagedPlans();
         Plan largest = damaged.stream()
                 .max(Comparator.comparingInt(plan -> plan.entries.getEntryCount()))
                 .orElse(null);
-        boolean mayGrow =
-                nowNs - lastReportNs < REPORT_GAP_NS + parent.deadlines().getMedianLagNs()
+        // The cut of one link has at most two reporters, and must not wait long for the rest of its SRLG.
+long lagNs = reporters.cardinality() > 2 ? parent.deadlines().getMedianLagNs() : 0;
+boolean mayGrow = nowNs - lastReportNs < REPORT_GAP_NS + lagNs
                         && nowNs - firstReportNs < parent.getSettings().deadlineNs() / 4;
         if (largest != null && !largest.overlay.isWhollyFailed() && mayGrow) {
             return;
@@ -158,13 +164,14 @@ final class Trigger {
                         selected,
                         selected.overlay.getFailedWitnesses(),
                         engine.plannedCommits.collectOfferedLabels(),
-                        recentFailures.listFailures());
-        if (selected == null || admission == null || admission.admittedSlots.isEmpty()) {
+                        recentFailures.listFailures(), firstAdmission);
+        if (selected == null || admission == null || 2 * admission.admittedSlots.cardinality() < parent.getSettings().minPlannedFlowCount()) {
             endSuspension(nowNs);
             return;
         }
         activation = new Activation(parent, selected, admission, nowNs);
         activationCount++;
+if (!isSecondActivation) { firstAdmission = admission; firstCauses = selected.overlay.findCommonCauses(); }
         state = State.COMMITTING;
         LOG.info(
                 "Activating {} of the {} entries of plan {}, {} ms after the first report",
