@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.protocol.Reserve;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Reserve;
 import io.bulkhead.simulator.ScriptedLiar.Script;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.network.FlowKey;
@@ -42,7 +42,7 @@ class PlanContainmentTest {
 
     private static final int STAR_LINK_COUNT = 24;
 
-/** Flows from a to e and f cross b. Without the duct, the first goes through c, and the second through x or c. */
+    /** Flows from a to e and f cross b. Without the duct, the first goes through c, and the second through x or c. */
     private static final String[] DETOURS = {
         "200/1000000/duct a b", "200 b e", "200 b f", "400 a c e", "400 a x f", "600 c f"
     };
@@ -202,24 +202,31 @@ class PlanContainmentTest {
     }
 
     /** The liar's link to g carries more flows than the duct, and it withholds its Ready. */
-@ParameterizedTest
-@ValueSource(ints = {0, 100, 500})
-void failuresOfTheLiarDoNotHaveAnotherCutNegotiated(int cutDelayMs) {
-ChainFixture fixture = createFixture(8, "200/1000000/duct a b", "200 b e", "400 a c e", "200 a x g", "200 x h",  "200 h g");
-IntStream.range(0, 2).forEach(index -> fixture.putFlow(fixture.createFlow("a", "g"), 0));
-FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 5_000);
-editPlanReports(fixture.liar.getScript("x"), PlanReport.Builder::clearReady);
-List<Reserve> requests = new ArrayList<>();
-fixture.liar.getScript("e").commandFilter = commands -> { requests.addAll(commands.getReservesList()); return commands; };
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 500})
+    void failuresOfTheLiarDoNotHaveAnotherCutNegotiated(int cutDelayMs) {
+        ChainFixture fixture =
+                createFixture(8, "200/1000000/duct a b", "200 b e", "400 a c e", "200 a x g", "200 x h", "200 h g");
+        IntStream.range(0, 2).forEach(index -> fixture.putFlow(fixture.createFlow("a", "g"), 0));
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 5_000);
+        editPlanReports(fixture.liar.getScript("x"), PlanReport.Builder::clearReady);
+        List<Reserve> requests = new ArrayList<>();
+        fixture.liar.getScript("e").commandFilter = commands -> {
+            requests.addAll(commands.getReservesList());
+            return commands;
+        };
 
-fixture.cutLink("x-g");
-fixture.runForMs(cutDelayMs);
-fixture.cutLink("a-b");
+        fixture.cutLink("x-g");
+        fixture.runForMs(cutDelayMs);
+        fixture.cutLink("a-b");
 
-assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(bystander))).isLessThan(MAX_REROUTE_MS);
-assertThat(requests).noneMatch(request -> request.getPlan() == 0); }
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(bystander)))
+                .isLessThan(MAX_REROUTE_MS);
+        assertThat(requests).noneMatch(request -> request.getPlan() == 0);
+    }
 
-@Test void flappingPortDoesNotStopLocalRepairsOfNeighbour() {
+    @Test
+    void flappingPortDoesNotStopLocalRepairsOfNeighbour() {
         ChainFixture fixture = createFixture(8, "200 a x", "400 a c x", "900 a a");
         fixture.putFlow(fixture.createFlow("a", "x"), 0);
         FlowSpec local = fixture.putFlow(fixture.createFlow("a", "a"), 5_000);
@@ -354,35 +361,65 @@ assertThat(requests).noneMatch(request -> request.getPlan() == 0); }
     }
 
     /** Returns links of one flow each, which x does not touch, and a flow from x. */
-private static ChainFixture createStar(Consumer<Script> lie) {
-List<String> chains = new ArrayList<>(List.of("200 x e", "400 x c e"));
-IntStream.range(0, STAR_LINK_COUNT).forEach(index -> chains.add("200 a n" + index + "n"));
-ChainFixture fixture = createFixture(8, chains.toArray(String[]::new));
-lie.accept(fixture.liar.getScript("x"));
-fixture.putFlow(fixture.createFlow("x", "e"), 0);
-IntStream.range(0, STAR_LINK_COUNT).forEach(index -> fixture.putFlow(fixture.createFlow("a", "n" + index + "n"), 0));
-return fixture; }
+    private static ChainFixture createStar(Consumer<Script> lie) {
+        List<String> chains = new ArrayList<>(List.of("200 x e", "400 x c e"));
+        IntStream.range(0, STAR_LINK_COUNT).forEach(index -> chains.add("200 a n" + index + "n"));
+        ChainFixture fixture = createFixture(8, chains.toArray(String[]::new));
+        lie.accept(fixture.liar.getScript("x"));
+        fixture.putFlow(fixture.createFlow("x", "e"), 0);
+        IntStream.range(0, STAR_LINK_COUNT)
+                .forEach(index -> fixture.putFlow(fixture.createFlow("a", "n" + index + "n"), 0));
+        return fixture;
+    }
 
-@Test
-void domainThatAnswersNoPlanRequestDoesNotDelayThePlansOfOthers() {
-ChainFixture fixture = createStar(liar -> liar.reportFilter = report -> report.toBuilder().clearPlans().build());
+    @Test
+    void domainThatAnswersNoPlanRequestDoesNotDelayThePlansOfOthers() {
+        ChainFixture fixture = createStar(liar ->
+                liar.reportFilter = report -> report.toBuilder().clearPlans().build());
 
-fixture.runForMs(10_000);
+        fixture.runForMs(10_000);
 
-assertThat(fixture.getParentMetric("bulkhead_plans")).isGreaterThan(STAR_LINK_COUNT); }
+        assertThat(fixture.getParentMetric("bulkhead_plans")).isGreaterThan(STAR_LINK_COUNT);
+    }
 
-@Test
-void domainThatKeepsFailingItsFlowDoesNotStopThePlanning() {
-List<Integer> labels = new ArrayList<>();
-ChainFixture fixture = createStar(liar -> liar.commandFilter = commands -> { commands.getIngressesList().forEach(ingress -> ingress.getPathsList().forEach(path -> labels.add(path.getRouteLabel()))); return commands; });
-fixture.repeatTask(600, () -> fixture.liar.getScript("x").sendReport(Report.newBuilder().addAllFailedRoutes(labels)));
+    @Test
+    void domainThatKeepsFailingItsFlowDoesNotStopThePlanning() {
+        List<Integer> labels = new ArrayList<>();
+        ChainFixture fixture = createStar(liar -> liar.commandFilter = commands -> {
+            commands.getIngressesList()
+                    .forEach(ingress -> ingress.getPathsList().forEach(path -> labels.add(path.getRouteLabel())));
+            return commands;
+        });
+        fixture.repeatTask(
+                600,
+                () -> fixture.liar.getScript("x").sendReport(Report.newBuilder().addAllFailedRoutes(labels)));
 
-fixture.runForMs(15_000);
+        fixture.runForMs(15_000);
 
-assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isGreaterThan(20);
-assertThat(fixture.getParentMetric("bulkhead_plan_entries_ready")).isGreaterThan(STAR_LINK_COUNT); }
+        assertThat(fixture.getParentMetric("bulkhead_failed_routes_total")).isGreaterThan(20);
+        assertThat(fixture.getParentMetric("bulkhead_plan_entries_ready")).isGreaterThan(STAR_LINK_COUNT);
+    }
 
-@Test void changingInteriorRisksRebuildFewPlansOfOthers() {
+    @Test
+    void largestRiskIsPlannedWithinThreeSecondsOfALaterBulkLoad() {
+        ChainFixture fixture = createFixture(3, DETOURS);
+        fixture.putFlow(fixture.createFlow("x", "f"), 0);
+        fixture.putFlow(fixture.createFlow("a", "e"), 3_000);
+        int flowCount = 3_000;
+        for (int index = 1; index < flowCount; index++) {
+            fixture.putFlow(fixture.createFlow("a", "e"), 0);
+        }
+        fixture.measureMsUntil(() -> fixture.getParentMetric("bulkhead_flows_installed") > flowCount);
+        fixture.runForMs(3_000);
+
+        fixture.cutLink("a-b");
+        fixture.runForMs(500);
+
+        assertThat(fixture.getParentMetric("bulkhead_plan_commits_total")).isEqualTo(flowCount);
+    }
+
+    @Test
+    void changingInteriorRisksRebuildFewPlansOfOthers() {
         ChainFixture fixture = createFixture(3, DETOURS);
         fixture.putFlow(fixture.createFlow("x", "f"), 0);
         fixture.putFlow(fixture.createFlow("a", "e"), 5_000);

@@ -166,9 +166,9 @@ final class HopTable {
             }
         }
         // The records are restored in the order of their keys.
-long key = activationKeys.isEmpty() ? planId : activationKeys.getLong(activationKeys.size() - 1) + 1;
-activationKeys.add(key);
-return StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, key, record.build());
+        long key = activationKeys.isEmpty() ? planId : activationKeys.getLong(activationKeys.size() - 1) + 1;
+        activationKeys.add(key);
+        return StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_HOPS, key, record.build());
     }
 
     /** Forgets the hops of a switch that is ahead of the log. */

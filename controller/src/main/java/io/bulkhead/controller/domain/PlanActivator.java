@@ -1,8 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.TreeSet;
 import com.google.common.collect.Iterables;
 import io.bulkhead.protocol.Activate;
 import io.bulkhead.protocol.PlanCommand;
@@ -14,10 +11,13 @@ import io.bulkhead.replication.Write;
 import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * flush, and Go reaches the switches ahead of the flows' records. A new leader adopts the activated paths that it finds in use.
  */
 final class PlanActivator {
-    
 
     /** A flow whose new paths have their capacity, and await Go. */
     private record Prepared(IngressFlow flow, PlannedIngress ingress, List<FlowPath> paths) {}
@@ -48,7 +47,7 @@ final class PlanActivator {
     private @Nullable PlanPart activePlan;
 
     /** The plans whose records are in the log, and not deleted by the open batch. */
-private final LongList loggedPlanIds = new LongArrayList();
+    private final LongList loggedPlanIds = new LongArrayList();
 
     private long commitCount;
 
@@ -64,7 +63,8 @@ private final LongList loggedPlanIds = new LongArrayList();
 
     /** The flows must have been restored. */
     void restore(StoreContents store) {
-loggedPlanIds.addAll(new TreeSet<>(store.getTable(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES_VALUE).keySet()));
+        loggedPlanIds.addAll(new TreeSet<>(store.getTable(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES_VALUE)
+                .keySet()));
         for (StoredActivation stored :
                 StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, StoredActivation.parser())) {
             for (PlannedIngress ingress : stored.getIngressesList()) {
@@ -78,8 +78,11 @@ loggedPlanIds.addAll(new TreeSet<>(store.getTable(DomainTable.DOMAIN_TABLE_ACTIV
                     undecided
                             .computeIfAbsent(flow.getIngressSwitch(), unused -> new ArrayList<>())
                             .add(prepareFlow(flow, ingress, legs::get));
-                } } }
-deleteRecordsIfUnused(); }
+                }
+            }
+        }
+        deleteRecordsIfUnused();
+    }
 
     /** A standby that an earlier leader added carries no traffic, so only an active path is adopted. */
     void adoptActivePaths(int switchNumber, LongSet activeVersions) {
@@ -107,7 +110,7 @@ deleteRecordsIfUnused(); }
         Ready.Builder ready = Ready.newBuilder();
         HopActivation hopChanges = new HopActivation(context, hops, resources.getWithdrawnPaths(), activate, ready);
         StoredActivation.Builder record = StoredActivation.newBuilder();
-        boolean isFree = activePlan == null && undecided.isEmpty() ;
+        boolean isFree = activePlan == null && undecided.isEmpty();
         for (int index = 0; index < activate.getSlotsCount(); index++) {
             int slot = activate.getSlots(index);
             PlanPart.Entry entry = isFree ? plan.entries.get(slot) : null;
@@ -126,9 +129,8 @@ deleteRecordsIfUnused(); }
         List<Write> writes = new ArrayList<>(List.of(hopChanges.applyChanges(plan.id)));
         if (record.getIngressesCount() > 0) {
             activePlan = plan;
-loggedPlanIds.add(plan.id);
-            writes.add(
-                    StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, plan.id, record.build()));
+            loggedPlanIds.add(plan.id);
+            writes.add(StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, plan.id, record.build()));
         }
         int[] outstandingCount = {2};
         int lossCount = interior.network.getSwitchLossCount();
@@ -262,8 +264,9 @@ loggedPlanIds.add(plan.id);
     /** The open batch has the records of the committed flows, unless an earlier one had. */
     private void deleteRecordsIfUnused() {
         if (undecided.isEmpty()) {
-            loggedPlanIds.forEach((long planId) -> context.pipeline.addWrite(StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, planId, null)));
-loggedPlanIds.clear();
+            loggedPlanIds.forEach((long planId) -> context.pipeline.addWrite(
+                    StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, planId, null)));
+            loggedPlanIds.clear();
         }
     }
 

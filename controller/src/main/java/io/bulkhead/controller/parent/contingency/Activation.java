@@ -136,10 +136,12 @@ final class Activation {
         }
         for (int index = 0; index < ready.getRejectedSlotsCount(); index++) {
             int slot = ready.getRejectedSlots(index);
-            if (slot >= 0 && waitingSlots.get(slot) && entries.sourceDomains.getInt(slot) == domain) { waitingSlots.clear(slot);
-if (entries.getEntry(slot).flow.isLocal()) {
-// Its domain repairs it if the activation is late, which is no sign of another failure.
-admission.candidates.clear(slot); }
+            if (slot >= 0 && waitingSlots.get(slot) && entries.sourceDomains.getInt(slot) == domain) {
+                waitingSlots.clear(slot);
+                if (entries.getEntry(slot).flow.isLocal()) {
+                    // Its domain repairs it if the activation is late, which is no sign of another failure.
+                    admission.candidates.clear(slot);
+                }
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.contingency;
 
-import org.jspecify.annotations.Nullable;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.protocol.Activate;
@@ -11,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which entries of a plan fire for the failures reported so far, and fit the real boundary links. It changes nothing. */
 final class Admission {
@@ -36,14 +36,15 @@ final class Admission {
     private final long[] freedKbps;
 
     /** The routes of {@code offeredLabels} keep their entries and their capacity. So do those that {@code previous} has
- * changed, if the update engine has not run since: the domains may have raised their hops, and not lowered them.
- */
+     * changed, if the update engine has not run since: the domains may have raised their hops, and not lowered them.
+     */
     Admission(
             ParentContext parent,
             Plan plan,
             long failedWitnesses,
             IntSet offeredLabels,
-            List<RecentFailures.Failure> earlierFailures, @Nullable Admission previous) {
+            List<RecentFailures.Failure> earlierFailures,
+            @Nullable Admission previous) {
         this.earlierFailures = earlierFailures;
         topology = parent.topology();
         entries = plan.entries;
@@ -51,8 +52,11 @@ final class Admission {
         changesKbps = new long[entries.routes.size()];
         residualsKbps = parent.ledger().copyResidualsKbps();
         freedKbps = new long[residualsKbps.length];
-        for (int link = 0; previous != null && link < residualsKbps.length; link++) { residualsKbps[link] = Math.min(residualsKbps[link], previous.residualsKbps[link] - previous.freedKbps[link]); }
-freeBrokenPaths(failedWitnesses, offeredLabels);
+        for (int link = 0; previous != null && link < residualsKbps.length; link++) {
+            residualsKbps[link] =
+                    Math.min(residualsKbps[link], previous.residualsKbps[link] - previous.freedKbps[link]);
+        }
+        freeBrokenPaths(failedWitnesses, offeredLabels);
         for (RecentFailures.Failure failure : earlierFailures) {
             for (int link : failure.route().links) {
                 freedKbps[link] += failure.rateKbps();

@@ -255,16 +255,29 @@ final class Overlay {
     }
 
     /** Returns the domains of which each can make {@code domain} report damage: itself, and its neighbours across the risk. */
-BitSet findCauses(int domain) { BitSet causes = new BitSet(); causes.set(domain);
-failedLinks.stream().filter(link -> topology.findExit(domain, link) >= 0).forEach(link -> { causes.set(topology.getFromDomain(2 * link)); causes.set(topology.getToDomain(2 * link)); });
-return causes; }
+    BitSet findCauses(int domain) {
+        BitSet causes = new BitSet();
+        causes.set(domain);
+        failedLinks.stream()
+                .filter(link -> topology.findExit(domain, link) >= 0)
+                .forEach(link -> {
+                    causes.set(topology.getFromDomain(2 * link));
+                    causes.set(topology.getToDomain(2 * link));
+                });
+        return causes;
+    }
 
-/** Returns the domains of which each can have caused all reports that a part has failed. */
-BitSet findCommonCauses() { BitSet causes = new BitSet(); causes.set(0, parts.length);
-for (long remaining = failedWitnesses; remaining != 0; remaining &= remaining - 1) { causes.and(findCauses(getFirstWitnessDomain(remaining))); }
-return causes; }
+    /** Returns the domains of which each can have caused all reports that a part has failed. */
+    BitSet findCommonCauses() {
+        BitSet causes = new BitSet();
+        causes.set(0, parts.length);
+        for (long remaining = failedWitnesses; remaining != 0; remaining &= remaining - 1) {
+            causes.and(findCauses(getFirstWitnessDomain(remaining)));
+        }
+        return causes;
+    }
 
-long getFailedWitnesses() {
+    long getFailedWitnesses() {
         return failedWitnesses;
     }
 

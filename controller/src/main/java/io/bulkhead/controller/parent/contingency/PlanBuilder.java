@@ -43,6 +43,8 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     /** For one flow within one postponement. A domain can invalidate each entry that crosses it as soon as it is planned. */
     private static final int MAX_ATTEMPTS_PER_FLOW = 4;
 
+    private static final int MIN_BULK_FLOW_COUNT = 128;
+
     /** Flows with no survivor first, and then by priority and bandwidth, as after a real cut. */
     private static final Comparator<Entry> BY_URGENCY = Comparator.comparingInt(
                     (Entry entry) -> entry.oldPaths.size() - entry.brokenPaths.size())
@@ -92,9 +94,12 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         }
     }
 
-    interface RoundListener { void onRoundAnswered(int lastDomain, long durationNs); }
+    interface RoundListener {
+        void onRoundAnswered(int lastDomain, long durationNs);
+    }
 
-final Plan plan; final RouteVerifier<Entry> verifier;
+    final Plan plan;
+    final RouteVerifier<Entry> verifier;
 
     private final ParentContext parent;
     private final PlannedCommits commits;
@@ -107,11 +112,11 @@ final Plan plan; final RouteVerifier<Entry> verifier;
     private final long createdNs;
     private final int estimatedEntryCount;
 
-/** The entries that the plan began with, the most urgent first. */
-private final ArrayDeque<Entry> initialEntries = new ArrayDeque<>();
+    /** The entries that the plan began with, the most urgent first. */
+    private final ArrayDeque<Entry> initialEntries = new ArrayDeque<>();
 
-/** The entries of flows that have changed since, or whose earlier entries were invalidated. */
-private final ArrayDeque<Entry> changedEntries = new ArrayDeque<>();
+    /** The entries of flows that have changed since, or whose earlier entries were invalidated. */
+    private final ArrayDeque<Entry> changedEntries = new ArrayDeque<>();
 
     private final Set<EntryAttempt> attempts = new ObjectLinkedOpenHashSet<>();
     private final DelayQueue<Entry> installingEntries = new DelayQueue<>(INSTALL_DELAY_NS);
@@ -126,12 +131,16 @@ private final ArrayDeque<Entry> changedEntries = new ArrayDeque<>();
     private Long2IntOpenHashMap attemptCounts = new Long2IntOpenHashMap();
 
     private RoundListener roundListener = (domain, durationNs) -> {};
-private long countedSinceNs;
+    private long countedSinceNs;
     private boolean isPopulated;
 
     PlanBuilder(
-            ParentContext parent, PlannedCommits commits, Plan plan, int estimatedEntryCount, Function<Flow, @Nullable Entry> plannedEntries) {
-this.estimatedEntryCount = estimatedEntryCount;
+            ParentContext parent,
+            PlannedCommits commits,
+            Plan plan,
+            int estimatedEntryCount,
+            Function<Flow, @Nullable Entry> plannedEntries) {
+        this.estimatedEntryCount = estimatedEntryCount;
         this.plannedEntries = plannedEntries;
         isTrial = plan.overlay.isTrial;
         this.parent = parent;
@@ -150,9 +159,11 @@ this.estimatedEntryCount = estimatedEntryCount;
         return 5 * parent.getSettings().deadlineNs();
     }
 
-    void setRoundListener(RoundListener roundListener) { this.roundListener = roundListener; }
+    void setRoundListener(RoundListener roundListener) {
+        this.roundListener = roundListener;
+    }
 
-boolean isPopulated() {
+    boolean isPopulated() {
         return isPopulated;
     }
 
@@ -162,9 +173,17 @@ boolean isPopulated() {
 
     /** Returns whether the plan has an entry for every affected flow, and none waits for its first negotiation. */
     boolean hasStartedAll() {
-        return isPopulated && initialEntries.isEmpty() && changedEntries.isEmpty(); }
+        return isPopulated && initialEntries.isEmpty() && changedEntries.isEmpty();
+    }
 
-int countUnstartedEntries() { return isPopulated ? initialEntries.size() : estimatedEntryCount; }
+    /** After a bulk load, a new plan is built sooner than this one is extended, and gives the capacity to the most urgent flows. */
+    boolean isOutgrown(int flowCount) {
+        return flowCount - estimatedEntryCount > Math.max(MIN_BULK_FLOW_COUNT, estimatedEntryCount / 4);
+    }
+
+    int countUnstartedEntries() {
+        return isPopulated ? initialEntries.size() : estimatedEntryCount;
+    }
 
     /** Finds the affected flows, once the domains have named the broken legs or missed their deadline. */
     void populateIfDue(long nowNs) {
@@ -185,7 +204,8 @@ int countUnstartedEntries() { return isPopulated ? initialEntries.size() : estim
                 child.ingressFlows.forEach(flow -> addFlow(flow.owner));
             }
         }
-        changedEntries.stream().sorted(BY_URGENCY).forEach(initialEntries::add); changedEntries.clear();
+        changedEntries.stream().sorted(BY_URGENCY).forEach(initialEntries::add);
+        changedEntries.clear();
     }
 
     void addFlow(Flow flow) {
@@ -211,12 +231,16 @@ int countUnstartedEntries() { return isPopulated ? initialEntries.size() : estim
                 && !plan.overlay.isFailedDomain(flow.destination.getDomain());
     }
 
-    int startInitialAttempts(int maxCount, long nowNs) { return startAttempts(initialEntries, maxCount, nowNs); }
+    int startInitialAttempts(int maxCount, long nowNs) {
+        return startAttempts(initialEntries, maxCount, nowNs);
+    }
 
-int startChangeAttempts(int maxCount, long nowNs) { return startAttempts(changedEntries, maxCount, nowNs); }
+    int startChangeAttempts(int maxCount, long nowNs) {
+        return startAttempts(changedEntries, maxCount, nowNs);
+    }
 
-/** Returns the number of negotiations that it has started. */
-private int startAttempts(ArrayDeque<Entry> queue, int maxCount, long nowNs) {
+    /** Returns the number of negotiations that it has started. */
+    private int startAttempts(ArrayDeque<Entry> queue, int maxCount, long nowNs) {
         if (nowNs - countedSinceNs >= getPostponementNs()) {
             countedSinceNs = nowNs;
             attemptCounts = new Long2IntOpenHashMap();
@@ -282,9 +306,12 @@ private int startAttempts(ArrayDeque<Entry> queue, int maxCount, long nowNs) {
     }
 
     @Override
-public void onRoundAnswered(EntryAttempt attempt, int lastDomain) { roundListener.onRoundAnswered(lastDomain, parent.getTimeNs() - attempt.getRoundStartNs()); }
+    public void onRoundAnswered(EntryAttempt attempt, int lastDomain) {
+        roundListener.onRoundAnswered(lastDomain, parent.getTimeNs() - attempt.getRoundStartNs());
+    }
 
-@Override public void onFinished(EntryAttempt attempt, Step step, long nowNs) {
+    @Override
+    public void onFinished(EntryAttempt attempt, Step step, long nowNs) {
         Entry entry = attempt.entry;
         if (!entry.isLive()) {
             endAttempt(attempt);
@@ -416,7 +443,12 @@ public void onRoundAnswered(EntryAttempt attempt, int lastDomain) { roundListene
     @Override
     public void onTimeout(Route route, List<Entry> waiters, long nowNs) {
         for (Entry entry : waiters) {
-// Dormant hops share a meter, at which a flood can drop most probes, but not all.
-if (nowNs - entry.plannedNs < getPostponementNs()) { verifier.verifyRoute(route, entry, nowNs); } else { plan.invalidateEntry(entry); } }
+            // Dormant hops share a meter, at which a flood can drop most probes, but not all.
+            if (nowNs - entry.plannedNs < getPostponementNs()) {
+                verifier.verifyRoute(route, entry, nowNs);
+            } else {
+                plan.invalidateEntry(entry);
+            }
+        }
     }
 }

@@ -1,12 +1,12 @@
 package io.bulkhead.controller.parent.contingency;
 
-import io.bulkhead.protocol.ChangeCause;
-import io.bulkhead.model.FlowState;
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.ChangeCause;
 
 /** Gives planning the time that real work leaves. One domain can slow it down, but cannot stop it. */
 final class PlanPacer {
@@ -20,13 +20,13 @@ final class PlanPacer {
     private static final long MAX_YIELD_NS = 5_000 * Timing.MS;
 
     // As a domain's answers slow down from the first of these delays to the second, the rate falls to its lowest.
-private static final long IDLE_DELAY_NS = 80 * Timing.MS;
-private static final long MAX_DELAY_NS = 200 * Timing.MS;
+    private static final long IDLE_DELAY_NS = 80 * Timing.MS;
+    private static final long MAX_DELAY_NS = 200 * Timing.MS;
 
-private static final long DELAY_DECAY_NS = 250 * Timing.MS;
+    private static final long DELAY_DECAY_NS = 250 * Timing.MS;
 
-/** If most domains acknowledge later than this, their machines are saturated. Dormant hops alone wait 120 ms for their batch. */
-private static final long MAX_LAG_NS = 250 * Timing.MS;
+    /** If most domains acknowledge later than this, their machines are saturated. Dormant hops alone wait 120 ms for their batch. */
+    private static final long MAX_LAG_NS = 250 * Timing.MS;
 
     /** The highest rate negotiates the whole budget of entries in this time. */
     private static final int BUDGET_DURATION_SECONDS = 15;
@@ -47,16 +47,16 @@ private static final long MAX_LAG_NS = 250 * Timing.MS;
     private long requestsBusyUntilNs;
 
     /** By domain: how long the rounds of plans wait for it. It rises at once, and decays. */
-private final long[] delaysNs;
+    private final long[] delaysNs;
 
-private long yieldStartNs;
+    private long yieldStartNs;
     private long allowedNs;
-private double allowance;
+    private double allowance;
 
     PlanPacer(ParentContext parent, FailureHandler failures) {
         this.parent = parent;
         this.failures = failures;
-delaysNs = new long[parent.topology().getDomainCount()];
+        delaysNs = new long[parent.topology().getDomainCount()];
         busyUntilNs = parent.getTimeNs();
         requestsBusyUntilNs = busyUntilNs;
         yieldStartNs = busyUntilNs;
@@ -86,22 +86,35 @@ delaysNs = new long[parent.topology().getDomainCount()];
         return nowNs - yieldStartNs > MAX_YIELD_NS;
     }
 
-    
-void onRoundAnswered(int lastDomain, long durationNs) { delaysNs[lastDomain] = Math.max(delaysNs[lastDomain], durationNs); }
+    void onRoundAnswered(int lastDomain, long durationNs) {
+        delaysNs[lastDomain] = Math.max(delaysNs[lastDomain], durationNs);
+    }
 
-/** Returns the number of negotiations that may start now. The slowest domain decides only half of it. */
-int takeAllowance(long nowNs) {
-long durationNs = nowNs - allowedNs; allowedNs = nowNs;
-double decay = StrictMath.exp((double) -durationNs / DELAY_DECAY_NS);
-long highestDelayNs = isStarved(nowNs) ? MAX_DELAY_NS : 0; long secondDelayNs = highestDelayNs;
-for (int domain = 0; domain < delaysNs.length; domain++) { delaysNs[domain] = (long) (delaysNs[domain] * decay);
-secondDelayNs = Longs.constrainToRange(delaysNs[domain], secondDelayNs, highestDelayNs); highestDelayNs = Math.max(highestDelayNs, delaysNs[domain]); }
-long ratePerSecond = (computeRate(highestDelayNs) + computeRate(secondDelayNs)) / 2;
-allowance += ratePerSecond * (double) Math.min(durationNs, MAX_BURST_NS) / (1_000 * Timing.MS);
-int count = (int) allowance; allowance -= count; return count; }
+    /** Returns the number of negotiations that may start now. The slowest domain decides only half of it. */
+    int takeAllowance(long nowNs) {
+        long durationNs = nowNs - allowedNs;
+        allowedNs = nowNs;
+        double decay = StrictMath.exp((double) -durationNs / DELAY_DECAY_NS);
+        long highestDelayNs = isStarved(nowNs) ? MAX_DELAY_NS : 0;
+        long secondDelayNs = highestDelayNs;
+        for (int domain = 0; domain < delaysNs.length; domain++) {
+            delaysNs[domain] = (long) (delaysNs[domain] * decay);
+            secondDelayNs = Longs.constrainToRange(delaysNs[domain], secondDelayNs, highestDelayNs);
+            highestDelayNs = Math.max(highestDelayNs, delaysNs[domain]);
+        }
+        long ratePerSecond = (computeRate(highestDelayNs) + computeRate(secondDelayNs)) / 2;
+        allowance += ratePerSecond * (double) Math.min(durationNs, MAX_BURST_NS) / (1_000 * Timing.MS);
+        int count = (int) allowance;
+        allowance -= count;
+        return count;
+    }
 
     private long computeRate(long delayNs) {
-        long topRate = Math.max(MIN_TOP_RATE_PER_SECOND, RiskRanking.computeEntryBudget(parent) / BUDGET_DURATION_SECONDS);
-        return Longs.constrainToRange(topRate * (MAX_DELAY_NS - delayNs) / (MAX_DELAY_NS - IDLE_DELAY_NS), topRate / TOP_TO_LOWEST_RATE, topRate);
+        long topRate =
+                Math.max(MIN_TOP_RATE_PER_SECOND, RiskRanking.computeEntryBudget(parent) / BUDGET_DURATION_SECONDS);
+        return Longs.constrainToRange(
+                topRate * (MAX_DELAY_NS - delayNs) / (MAX_DELAY_NS - IDLE_DELAY_NS),
+                topRate / TOP_TO_LOWEST_RATE,
+                topRate);
     }
 }

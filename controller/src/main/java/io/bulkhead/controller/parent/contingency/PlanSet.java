@@ -30,22 +30,23 @@ final class PlanSet implements RouteTable.Listener {
     private static final int FLOWS_PER_AFFECTED_FLOW = 25;
 
     private static final long SELECTION_INTERVAL_NS = 100 * Timing.MS;
-    
+
     private static final int MAX_CHANGES_PER_STEP = 1_024;
 
-    
+    /** Each changed flow is looked up in each plan. */
+    private static final int MAX_LOOKUPS_PER_STEP = 16_384;
 
-    /** The first plan is for the largest risk, and is worth a short delay of operators' requests. */
-    private static final int FIRST_PLAN_ATTEMPT_COUNT = 16_384;
+    /** The plan of the largest risk is not paced, since it is worth a short delay of operators' requests. */
+    private static final int LARGEST_PLAN_ATTEMPT_COUNT = 16_384;
 
     /** The next plan opens before the others have started all their entries, since a domain can delay each opening by a deadline. */
-private static final int BUDGET_PER_UNSTARTED_ENTRY = 16;
+    private static final int BUDGET_PER_UNSTARTED_ENTRY = 16;
 
-    /** A message costs far more than a request in it, so only the first plan is built without this pause between steps. */
+    /** A message costs far more than a request in it, so only the largest plan is built without this pause between steps. */
     private static final long STEP_INTERVAL_NS = 100 * Timing.MS;
 
-/** While plans are built, a longer pause would make bursts that delay real work. */
-private static final long BUILDING_STEP_INTERVAL_NS = 25 * Timing.MS;
+    /** While plans are built, a longer pause would make bursts that delay real work. */
+    private static final long BUILDING_STEP_INTERVAL_NS = 25 * Timing.MS;
 
     final RiskRanking ranking;
 
@@ -66,11 +67,14 @@ private static final long BUILDING_STEP_INTERVAL_NS = 25 * Timing.MS;
     private long selectedNs;
     private long nextStepNs;
 
-    /** The ID of the last first plan whose negotiations had all ended at some time. */
+    /** The ID of the last largest plan whose negotiations had all ended at some time. */
     private long builtPlanId;
 
+    /** The plan of the largest risk, as of the last selection. */
+    private long largestPlanId;
+
     /** The index of the plan whose changed flows are negotiated first. */
-private int turn;
+    private int turn;
 
     PlanSet(ParentContext parent, UpdateEngine engine) {
         this.parent = parent;
@@ -129,22 +133,19 @@ private int turn;
 
     /** {@link #invalidateEntries} must have run at the start of the step, when the changed flows were logged. */
     void advancePlans(long nowNs) {
-        if (nowNs >= nextStepNs || isBuildingFirstPlan()) {
+        if (nowNs >= nextStepNs || isBuildingLargestPlan()) {
             nextStepNs = nowNs + (countUnstartedEntries() > 0 ? BUILDING_STEP_INTERVAL_NS : STEP_INTERVAL_NS);
             runStep(nowNs);
         }
         builders.values().forEach(builder -> builder.plan.overlay.sendCommands());
     }
 
-    private boolean isBuildingFirstPlan() {
-        if (builders.isEmpty()) {
-            return false;
+    private boolean isBuildingLargestPlan() {
+        PlanBuilder largest = builders.get(largestPlanId);
+        if (largest == null || (largest.hasStartedAll() && largest.getAttemptCount() == 0)) {
+            builtPlanId = largestPlanId;
         }
-        PlanBuilder first = builders.get(builders.firstLongKey());
-        if (first.hasStartedAll() && first.getAttemptCount() == 0) {
-            builtPlanId = first.plan.id;
-        }
-        return builtPlanId != first.plan.id;
+        return builtPlanId != largestPlanId;
     }
 
     private void runStep(long nowNs) {
@@ -191,35 +192,44 @@ private int turn;
 
     /** Opens one plan at a time, and closes those whose risks have become small. */
     private void selectRisks(long nowNs) {
-        if (nowNs - selectedNs < SELECTION_INTERVAL_NS
-                || countUnstartedEntries() > RiskRanking.computeEntryBudget(parent) / BUDGET_PER_UNSTARTED_ENTRY) {
+        if (nowNs - selectedNs < SELECTION_INTERVAL_NS) {
             return;
         }
         selectedNs = nowNs;
         Settings settings = parent.getSettings();
         int flowCount = RiskRanking.countFlows(parent);
         int minFlowCount = Math.max(settings.minPlannedFlowCount(), flowCount / FLOWS_PER_AFFECTED_FLOW);
-        Map<Risk, Plan> unselectedPlans = new LinkedHashMap<>();
-        builders.values().forEach(builder -> unselectedPlans.put(builder.plan.overlay.risk, builder.plan));
+        Map<Risk, PlanBuilder> unselectedPlans = new LinkedHashMap<>();
+        builders.values().forEach(builder -> unselectedPlans.put(builder.plan.overlay.risk, builder));
         long budget = RiskRanking.computeEntryBudget(parent);
+        boolean hasBacklog = countUnstartedEntries() > budget / BUDGET_PER_UNSTARTED_ENTRY;
+        Risk largest = null;
         RiskRanking.RankedRisk missing = null;
         // The lower threshold keeps a plan from coming and going with a few flows.
         for (RiskRanking.RankedRisk ranked :
                 Iterables.limit(ranking.listCandidates(minFlowCount - minFlowCount / 4), MAX_PLAN_COUNT)) {
-            Plan plan = unselectedPlans.get(ranked.risk());
-            if (ranked.flowCount() > budget || (plan == null && ranked.flowCount() < minFlowCount)) {
+            PlanBuilder builder = unselectedPlans.get(ranked.risk());
+            if (ranked.flowCount() > budget || (builder == null && ranked.flowCount() < minFlowCount)) {
                 continue;
             }
             budget -= ranked.flowCount();
-            if (plan != null && !plan.needsRebuild(nowNs)) {
+            largest = largest == null ? ranked.risk() : largest;
+            if (builder != null && !builder.plan.needsRebuild(nowNs) && !builder.isOutgrown(ranked.flowCount())) {
                 unselectedPlans.remove(ranked.risk());
-            } else if (missing == null && mayOpen(ranked.risk(), nowNs)) {
+            } else if (missing == null
+                    && (!hasBacklog || ranked.risk().equals(largest))
+                    && mayOpen(ranked.risk(), nowNs)) {
                 missing = ranked;
             }
         }
-        unselectedPlans.values().forEach(this::closePlan);
+        unselectedPlans.values().forEach(builder -> closePlan(builder.plan));
         if (missing != null) {
             openPlan(missing);
+        }
+        for (PlanBuilder builder : builders.values()) {
+            if (builder.plan.overlay.risk.equals(largest)) {
+                largestPlanId = builder.plan.id;
+            }
         }
     }
 
@@ -229,35 +239,62 @@ private int turn;
                 || parent.children().getChild(risk.getDomain()).planLimit.tryAcquire(nowNs);
     }
 
-private void openPlan(RiskRanking.RankedRisk ranked) { Plan plan = new Plan(parent, engine.plannedCommits, index, ranked.risk(), false);
-PlanBuilder builder = new PlanBuilder(parent, engine.plannedCommits, plan, ranked.flowCount(), flow -> null);
-builder.setRoundListener(pacer::onRoundAnswered);
-builders.put(plan.id, builder); plan.attachDomains(); }
+    private void openPlan(RiskRanking.RankedRisk ranked) {
+        Plan plan = new Plan(parent, engine.plannedCommits, index, ranked.risk(), false);
+        PlanBuilder builder = new PlanBuilder(parent, engine.plannedCommits, plan, ranked.flowCount(), flow -> null);
+        builder.setRoundListener(pacer::onRoundAnswered);
+        builders.put(plan.id, builder);
+        plan.attachDomains();
+    }
 
-private long countUnstartedEntries() { return builders.values().stream().mapToLong(PlanBuilder::countUnstartedEntries).sum(); }
+    private long countUnstartedEntries() {
+        return builders.values().stream()
+                .mapToLong(PlanBuilder::countUnstartedEntries)
+                .sum();
+    }
 
     private void startAttempts(long nowNs) {
-        for (int count = 0; count < MAX_CHANGES_PER_STEP; count++) {
+        int maxCount = MAX_LOOKUPS_PER_STEP / Math.max(1, builders.size());
+        for (int count = 0; count < maxCount; count++) {
             Flow flow = index.pollUnplannedFlow();
             if (flow == null) {
                 break;
             }
             builders.values().forEach(builder -> builder.addFlow(flow));
+            nextStepNs = count + 1 < maxCount ? nextStepNs : nowNs;
         }
         builders.values().forEach(builder -> builder.populateIfDue(nowNs));
-if (builders.isEmpty() || !parent.routes().hasRoomForPlans()) { return; }
-PlanBuilder first = builders.get(builders.firstLongKey());
-first.startInitialAttempts(Math.min(FIRST_PLAN_ATTEMPT_COUNT - first.getAttemptCount(), parent.getSettings().maxStartsPerStep()), nowNs);
-// A domain can cause any number of changes, so they have priority for only half of the allowance.
-int budget = pacer.takeAllowance(nowNs);
-budget -= startChangeAttempts(budget / 2, nowNs);
-for (PlanBuilder builder : builders.values()) { budget -= builder.startInitialAttempts(budget, nowNs); }
-startChangeAttempts(budget, nowNs); }
+        if (builders.isEmpty() || !parent.routes().hasRoomForPlans()) {
+            return;
+        }
+        PlanBuilder largest = builders.getOrDefault(largestPlanId, builders.get(builders.firstLongKey()));
+        largest.startInitialAttempts(
+                Math.min(
+                        LARGEST_PLAN_ATTEMPT_COUNT - largest.getAttemptCount(),
+                        parent.getSettings().maxStartsPerStep()),
+                nowNs);
+        // A domain can cause any number of changes, so they have priority for only a part of the allowance.
+        int budget = pacer.takeAllowance(nowNs);
+        budget -= largest.startChangeAttempts(budget / 2, nowNs);
+        if (largest.countUnstartedEntries() > 0) {
+            // The other plans yield to it, but do not stop, since a domain can hold up its negotiations.
+            budget /= 4;
+        }
+        budget -= startChangeAttempts(budget / 2, nowNs);
+        for (PlanBuilder builder : builders.values()) {
+            budget -= builder.startInitialAttempts(budget, nowNs);
+        }
+        startChangeAttempts(budget, nowNs);
+    }
 
-/** The first plan has half of {@code maxCount}, and all take turns for the rest. Returns the number of negotiations. */
-private int startChangeAttempts(int maxCount, long nowNs) {
-List<PlanBuilder> all = List.copyOf(builders.values());
-int count = all.get(0).startChangeAttempts(maxCount / 2, nowNs);
-for (int visited = 0; visited < all.size() && count < maxCount; visited++) { turn = (turn + 1) % all.size(); count += all.get(turn).startChangeAttempts(maxCount - count, nowNs); }
-return count; }
+    /** The plans take turns. Returns the number of negotiations. */
+    private int startChangeAttempts(int maxCount, long nowNs) {
+        List<PlanBuilder> all = List.copyOf(builders.values());
+        int count = 0;
+        for (int visited = 0; visited < all.size() && count < maxCount; visited++) {
+            turn = (turn + 1) % all.size();
+            count += all.get(turn).startChangeAttempts(maxCount - count, nowNs);
+        }
+        return count;
+    }
 }

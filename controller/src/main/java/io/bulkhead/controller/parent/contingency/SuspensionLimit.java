@@ -35,14 +35,12 @@ final class SuspensionLimit {
             return true;
         }
         // A link implicates both its ends, so a second failure may be needed to tell which.
-if (!suspects.stream().allMatch(causes::get) && usedNs < deadlineNs * 2 / 3) {
+        if (!suspects.stream().allMatch(causes::get) && usedNs < deadlineNs * 2 / 3) {
             narrowSuspects(causes);
             return true;
         }
         return false;
     }
-
-
 
     /** Takes a further report of the admitted failure. */
     void narrowSuspects(BitSet causes) {
@@ -50,6 +48,7 @@ if (!suspects.stream().allMatch(causes::get) && usedNs < deadlineNs * 2 / 3) {
     }
 
     void chargeSuspension(long startNs, long nowNs) {
-        backlogEndNs = Math.max(backlogEndNs, startNs) + TIME_PER_SUSPENDED_TIME * Math.max(nowNs - startNs, MIN_CHARGE_NS);
+        backlogEndNs =
+                Math.max(backlogEndNs, startNs) + TIME_PER_SUSPENDED_TIME * Math.max(nowNs - startNs, MIN_CHARGE_NS);
     }
 }

@@ -59,7 +59,7 @@ final class Trial {
         }
         builder.populateIfDue(nowNs);
         builder.startInitialAttempts(MAX_ATTEMPT_COUNT - builder.getAttemptCount(), nowNs);
-builder.startChangeAttempts(MAX_ATTEMPT_COUNT - builder.getAttemptCount(), nowNs);
+        builder.startChangeAttempts(MAX_ATTEMPT_COUNT - builder.getAttemptCount(), nowNs);
     }
 
     boolean isComplete() {

@@ -23,8 +23,6 @@ final class Trigger {
     /** The parts of one risk fail together, so a longer pause in the reports means that no more will follow. */
     private static final long REPORT_GAP_NS = 40 * Timing.MS;
 
-    
-
     private enum State {
         IDLE,
         /** Waits for the reports that tell one risk from the others that share a link with it. */
@@ -45,12 +43,12 @@ final class Trigger {
     private @Nullable Activation activation;
 
     /** The admission of this suspension's first activation, once that has begun. One more can follow it. */
-private @Nullable Admission firstAdmission;
+    private @Nullable Admission firstAdmission;
 
-/** The domains of which each could have caused the first activation alone. A cut across many domains has none. */
-private BitSet firstCauses = new BitSet();
+    /** The domains of which each could have caused the first activation alone. A cut across many domains has none. */
+    private BitSet firstCauses = new BitSet();
 
-private boolean isSecondActivation;
+    private boolean isSecondActivation;
 
     private long firstReportNs;
     private long lastReportNs;
@@ -75,13 +73,12 @@ private boolean isSecondActivation;
 
     /** A domain has lost some or all of its part of a planned risk. */
     void onDamageReported(Overlay overlay, int domain, long nowNs) {
-        if (state == State.IDLE
-                && limit.tryAdmit(overlay.findCauses(domain), nowNs)) {
+        if (state == State.IDLE && limit.tryAdmit(overlay.findCauses(domain), nowNs)) {
             beginSuspension(nowNs);
         }
         if (state == State.COLLECTING && !reporters.get(domain)) {
             reporters.set(domain);
-limit.narrowSuspects(overlay.findCauses(domain));
+            limit.narrowSuspects(overlay.findCauses(domain));
             lastReportNs = nowNs;
         }
     }
@@ -115,27 +112,46 @@ limit.narrowSuspects(overlay.findCauses(domain));
         } else if (activation != null && activation.settle(engine, nowNs)) {
             plans.closePlan(activation.plan);
             activation = null;
-endActivation(nowNs);
+            endActivation(nowNs);
         }
         if (activation != null) {
             activation.plan.overlay.sendCommands();
         }
     }
 
-/** A domain must not displace a real cut with a failure of its own, so a plan with another cause follows at once. */
-private void endActivation(long nowNs) {
-Admission admission = isSecondActivation ? null : firstAdmission;
-endSuspension(nowNs);
-if (admission != null && listOtherFailures().stream().anyMatch(plan -> limit.tryAdmit(plan.overlay.findCommonCauses(), nowNs))) { beginSuspension(nowNs); firstAdmission = admission; isSecondActivation = true; } }
+    /** A domain must not displace a real cut with a failure of its own, so a plan with another cause follows at once. */
+    private void endActivation(long nowNs) {
+        Admission admission = isSecondActivation ? null : firstAdmission;
+        endSuspension(nowNs);
+        if (admission != null
+                && listOtherFailures().stream()
+                        .anyMatch(plan -> limit.tryAdmit(plan.overlay.findCommonCauses(), nowNs))) {
+            beginSuspension(nowNs);
+            firstAdmission = admission;
+            isSecondActivation = true;
+        }
+    }
 
-private void beginSuspension(long nowNs) { state = State.COLLECTING; firstReportNs = nowNs; lastReportNs = nowNs; reporters.clear(); }
+    private void beginSuspension(long nowNs) {
+        state = State.COLLECTING;
+        firstReportNs = nowNs;
+        lastReportNs = nowNs;
+        reporters.clear();
+    }
 
-private List<Plan> listOtherFailures() {
-return plans.listDamagedPlans().stream().filter(plan -> plan.overlay.getFailedWitnesses() != 0 && !firstCauses.stream().allMatch(plan.overlay.findCommonCauses()::get)).toList(); }
+    private List<Plan> listOtherFailures() {
+        return plans.listDamagedPlans().stream()
+                .filter(plan -> plan.overlay.getFailedWitnesses() != 0
+                        && !firstCauses.stream().allMatch(plan.overlay.findCommonCauses()::get))
+                .toList();
+    }
 
-
-
-private void endSuspension(long nowNs) { state = State.IDLE; firstAdmission = null; isSecondActivation = false; limit.chargeSuspension(firstReportNs, nowNs); }
+    private void endSuspension(long nowNs) {
+        state = State.IDLE;
+        firstAdmission = null;
+        isSecondActivation = false;
+        limit.chargeSuspension(firstReportNs, nowNs);
+    }
 
     private void selectPlan(long nowNs) {
         List<Plan> damaged = isSecondActivation ? listOtherFailures() : plans.listDamagedPlans();
@@ -143,9 +159,9 @@ private void endSuspension(long nowNs) { state = State.IDLE; firstAdmission = nu
                 .max(Comparator.comparingInt(plan -> plan.entries.getEntryCount()))
                 .orElse(null);
         // The cut of one link has at most two reporters, and must not wait long for the rest of its SRLG.
-long lagNs = reporters.cardinality() > 2 ? parent.deadlines().getMedianLagNs() : 0;
-boolean mayGrow = nowNs - lastReportNs < REPORT_GAP_NS + lagNs
-                        && nowNs - firstReportNs < parent.getSettings().deadlineNs() / 4;
+        long lagNs = reporters.cardinality() > 2 ? parent.deadlines().getMedianLagNs() : 0;
+        boolean mayGrow = nowNs - lastReportNs < REPORT_GAP_NS + lagNs
+                && nowNs - firstReportNs < parent.getSettings().deadlineNs() / 4;
         if (largest != null && !largest.overlay.isWhollyFailed() && mayGrow) {
             return;
         }
@@ -164,14 +180,21 @@ boolean mayGrow = nowNs - lastReportNs < REPORT_GAP_NS + lagNs
                         selected,
                         selected.overlay.getFailedWitnesses(),
                         engine.plannedCommits.collectOfferedLabels(),
-                        recentFailures.listFailures(), firstAdmission);
-        if (selected == null || admission == null || 2 * admission.admittedSlots.cardinality() < parent.getSettings().minPlannedFlowCount()) {
+                        recentFailures.listFailures(),
+                        firstAdmission);
+        if (selected == null
+                || admission == null
+                || 2 * admission.admittedSlots.cardinality()
+                        < parent.getSettings().minPlannedFlowCount()) {
             endSuspension(nowNs);
             return;
         }
         activation = new Activation(parent, selected, admission, nowNs);
         activationCount++;
-if (!isSecondActivation) { firstAdmission = admission; firstCauses = selected.overlay.findCommonCauses(); }
+        if (!isSecondActivation) {
+            firstAdmission = admission;
+            firstCauses = selected.overlay.findCommonCauses();
+        }
         state = State.COMMITTING;
         LOG.info(
                 "Activating {} of the {} entries of plan {}, {} ms after the first report",

@@ -43,7 +43,8 @@ final class Avoidance {
         FlowTask task = FlowTask.of(flow);
         if (task.history != null) {
             task.history.removeExpired(nowNs);
-            task.history.removeExplained(domain -> parent.trust().isSuspect(domain) || implications.isFaulty(domain, nowNs));
+            task.history.removeExplained(
+                    domain -> parent.trust().isSuspect(domain) || implications.isFaulty(domain, nowNs));
             task.history = task.history.isEmpty() || task.history.isObsolete(parent.trust()) ? null : task.history;
         }
         boolean hasExclusions = task.history != null
@@ -105,9 +106,11 @@ final class Avoidance {
         }
     }
 
-    boolean hasCulprit() { return culpritCount > 0; }
+    boolean hasCulprit() {
+        return culpritCount > 0;
+    }
 
-BitSet getAvoidedLinks() {
+    BitSet getAvoidedLinks() {
         return excludedLinks;
     }
 

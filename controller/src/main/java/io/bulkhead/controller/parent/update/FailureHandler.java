@@ -102,15 +102,22 @@ public final class FailureHandler {
     /** An endpoint's domain cannot be avoided, and would otherwise hold its flows' capacity in one update after another. */
     private void implicateDomains(Route route, int fromIndex, int toIndex, long nowNs) {
         context.implications.recordLoss(route, fromIndex, toIndex, nowNs);
-        
+
         for (Path path : route.paths) {
-            if (path.getState() == PathState.PREPARING && Arrays.stream(route.domains, fromIndex, toIndex + 1).anyMatch(domain -> isFaultyEndpoint(path.flow, domain, nowNs))) {
-                FlowTask.of(path.flow).pausedUntilNs = nowNs + FailureHistory.FAULTY_LIFETIME_NS; }
+            if (path.getState() == PathState.PREPARING
+                    && Arrays.stream(route.domains, fromIndex, toIndex + 1)
+                            .anyMatch(domain -> isFaultyEndpoint(path.flow, domain, nowNs))) {
+                FlowTask.of(path.flow).pausedUntilNs = nowNs + FailureHistory.FAULTY_LIFETIME_NS;
+            }
         }
     }
 
     /** A region can avoid the one of its domains that is at fault. */
-private boolean isFaultyEndpoint(Flow flow, int domain, long nowNs) { return flow.hasEndpointIn(domain) && !context.children.getChild(domain).isRegion && context.implications.isFaulty(domain, nowNs); }
+    private boolean isFaultyEndpoint(Flow flow, int domain, long nowNs) {
+        return flow.hasEndpointIn(domain)
+                && !context.children.getChild(domain).isRegion
+                && context.implications.isFaulty(domain, nowNs);
+    }
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */
     public void failLossyRoute(Route route, int fromIndex, int toIndex, long nowNs) {

@@ -23,8 +23,8 @@ final class FailureHistory {
     /** A flow's next wait for an overdue domain would hold capacity that the other flows of the failure can use. */
     private static final long OVERDUE_LIFETIME_NS = 1_000 * Timing.MS;
 
-/** The same for a domain that is known to be at fault. */
-static final long FAULTY_LIFETIME_NS = 2_000 * Timing.MS;
+    /** The same for a domain that is known to be at fault. */
+    static final long FAULTY_LIFETIME_NS = 2_000 * Timing.MS;
 
     // Penalties are in thousandths of a deadline.
     static final int DEADLINE_PENALTY = 1_000;
@@ -36,7 +36,7 @@ static final long FAULTY_LIFETIME_NS = 2_000 * Timing.MS;
     private static final int MIN_INTERRUPTION_PENALTY = LAST_RESORT_PENALTY / 3 + 1;
 
     /** Real cuts can cost a flow any time at an honest domain, so only one that {@code hasTimedOut} can be overdue. */
-private record Penalty(int value, boolean hasTimedOut, long atNs) {}
+    private record Penalty(int value, boolean hasTimedOut, long atNs) {}
 
     private final Int2ObjectMap<Penalty> penalties = new Int2ObjectArrayMap<>(2);
     private final Int2LongMap linkFailureTimesNs = new Int2LongArrayMap();
@@ -50,7 +50,10 @@ private record Penalty(int value, boolean hasTimedOut, long atNs) {}
     static boolean isOverdue(Flow flow, Child child, boolean isFaulty, long nowNs) {
         FailureHistory history = FlowTask.of(flow).history;
         Penalty penalty = history == null ? null : history.penalties.get(child.number);
-        return penalty != null && (isFaulty || penalty.hasTimedOut()) && penalty.value() >= getAllowedPenalty(child.isRegion) - (isFaulty ? DEADLINE_PENALTY / 2 : 0) && nowNs - penalty.atNs() < (isFaulty ? FAULTY_LIFETIME_NS : OVERDUE_LIFETIME_NS);
+        return penalty != null
+                && (isFaulty || penalty.hasTimedOut())
+                && penalty.value() >= getAllowedPenalty(child.isRegion) - (isFaulty ? DEADLINE_PENALTY / 2 : 0)
+                && nowNs - penalty.atNs() < (isFaulty ? FAULTY_LIFETIME_NS : OVERDUE_LIFETIME_NS);
     }
 
     /** Charges a whole deadline: the domain missed one, or may have lost packets. */
@@ -59,9 +62,11 @@ private record Penalty(int value, boolean hasTimedOut, long atNs) {}
     }
 
     /** Charges the rest of the deadline, of which the last attempt has cost {@code penalty}. */
-static void recordTimeout(Flow flow, int domain, int penalty, long nowNs) { addPenalty(flow, domain, penalty, true, nowNs); }
+    static void recordTimeout(Flow flow, int domain, int penalty, long nowNs) {
+        addPenalty(flow, domain, penalty, true, nowNs);
+    }
 
-static void blameDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
+    static void blameDomains(Flow flow, Route route, int fromIndex, int toIndex, long nowNs) {
         for (int index = fromIndex; index <= toIndex; index++) {
             blameDomain(flow, route.domains[index], nowNs);
         }
@@ -76,9 +81,13 @@ static void blameDomains(Flow flow, Route route, int fromIndex, int toIndex, lon
         if (penalty > 0 && !flow.hasEndpointIn(domain)) {
             FailureHistory history = FlowTask.of(flow).getOrCreateHistory();
             Penalty previous = history.penalties.get(domain);
-// The cap keeps the sum from overflowing while a domain fails without end.
+            // The cap keeps the sum from overflowing while a domain fails without end.
             history.penalties.put(
-                    domain, new Penalty(Math.min(history.getPenalty(domain) + penalty, 4 * EXCLUDING_PENALTY), hasTimedOut || (previous != null && previous.hasTimedOut()), nowNs));
+                    domain,
+                    new Penalty(
+                            Math.min(history.getPenalty(domain) + penalty, 4 * EXCLUDING_PENALTY),
+                            hasTimedOut || (previous != null && previous.hasTimedOut()),
+                            nowNs));
         }
     }
 

@@ -17,7 +17,6 @@ import io.bulkhead.routing.Step;
 final class Refusals {
     private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
     private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
-    
 
     private static final Refusal PINNED_REFUSAL = Refusal.newBuilder()
             .setReason(RefusalReason.PINNED)
@@ -111,7 +110,9 @@ final class Refusals {
                 && !FlowRules.findCommonPaths(flow, reverse).isEmpty();
         if (update.avoidance.hasCulprit() && !canAlign && refused.capacityLimited()) {
             // The other flows that have waited for that domain are about to release their capacity.
-retries.awaitChangeBriefly(flow, refused.shortage(), update.seenVersion, nowNs); } else if (isFinal && !canAlign && !update.avoidance.isTemporary) { retries.awaitChange(flow, refused.shortage(), update.seenVersion, update.retry, nowNs);
+            retries.awaitChangeBriefly(flow, refused.shortage(), update.seenVersion, nowNs);
+        } else if (isFinal && !canAlign && !update.avoidance.isTemporary) {
+            retries.awaitChange(flow, refused.shortage(), update.seenVersion, update.retry, nowNs);
         } else {
             retries.backOff(flow, nowNs);
         }
@@ -182,9 +183,10 @@ retries.awaitChangeBriefly(flow, refused.shortage(), update.seenVersion, nowNs);
         for (Update update : updates.findUpdates(candidate -> hasUsedUpDeadline(candidate, nowNs))) {
             int domain = update.avoidance.findUnavoidableCulprit();
             publishUnavailable(update.flow, children.getChild(domain), "completes no update in time");
-            FailureHistory.recordTimeout(update.flow, domain, updates.computeFailurePenalty(domain, nowNs - update.startNs, nowNs), nowNs);
-updates.restartUpdate(update, nowNs);
-// Without a backoff, since a diverse flow can now get a single path.
+            FailureHistory.recordTimeout(
+                    update.flow, domain, updates.computeFailurePenalty(domain, nowNs - update.startNs, nowNs), nowNs);
+            updates.restartUpdate(update, nowNs);
+            // Without a backoff, since a diverse flow can now get a single path.
             context.schedule.invalidateFlow(update.flow);
         }
     }
@@ -192,7 +194,9 @@ updates.restartUpdate(update, nowNs);
     /** A domain at which earlier attempts lost their probes, and that the flow cannot avoid, has only the rest of its deadline. */
     private boolean hasUsedUpDeadline(Update update, long nowNs) {
         int domain = update.avoidance.findUnavoidableCulprit();
-        if (domain < 0 || !context.implications.isImplicated(domain, nowNs) || !hasTotalLimit(update, domain)
+        if (domain < 0
+                || !context.implications.isImplicated(domain, nowNs)
+                || !hasTotalLimit(update, domain)
                 || !update.hasDomain(domain)
                 || update.revision != update.flow.getRevision()) {
             return false;
@@ -236,7 +240,10 @@ updates.restartUpdate(update, nowNs);
     private int sumPenalties(Update update, int domain) {
         long delayNs =
                 children.getChild(domain).getActivationDelayNs(update.startNs - context.settings.deadlineNs() / 2);
-        int earlierPenalty = update.flow.getState() == FlowState.REFUSED || children.getChild(domain).isRegion || !context.implications.isImplicated(domain, context.parent.getTimeNs()) ? 0
+        int earlierPenalty = update.flow.getState() == FlowState.REFUSED
+                        || children.getChild(domain).isRegion
+                        || !context.implications.isImplicated(domain, context.parent.getTimeNs())
+                ? 0
                 : Math.min(
                         FailureHistory.getPenalty(update.flow, domain),
                         FailureHistory.DEADLINE_PENALTY - FailureHistory.LAST_RESORT_PENALTY);

@@ -123,10 +123,15 @@ final class RetryQueue {
     }
 
     /** Has the flow reconciled at a change that may relieve {@code shortage}, or else after the longest backoff. */
-void awaitChangeBriefly(Flow flow, Shortage shortage, long seenVersion, long nowNs) { Retry retry = new Retry(flow, shortage, seenVersion);
-retry.dueNs = nowNs + addJitter(Math.min(countFailure(flow), PROVEN_DELAY_NS)); retry.expiryNs = nowNs + addJitter(MAX_DELAY_NS); FlowTask.of(flow).retry = retry; enqueue(retry); }
+    void awaitChangeBriefly(Flow flow, Shortage shortage, long seenVersion, long nowNs) {
+        Retry retry = new Retry(flow, shortage, seenVersion);
+        retry.dueNs = nowNs + addJitter(Math.min(countFailure(flow), PROVEN_DELAY_NS));
+        retry.expiryNs = nowNs + addJitter(MAX_DELAY_NS);
+        FlowTask.of(flow).retry = retry;
+        enqueue(retry);
+    }
 
-private List<VersionedProof> mergeProofs(VersionedProof latest, @Nullable Retry failedRetry) {
+    private List<VersionedProof> mergeProofs(VersionedProof latest, @Nullable Retry failedRetry) {
         List<VersionedProof> proofs = new ArrayList<>(List.of(latest));
         if (failedRetry != null && failedRetry.cause != RetryCauses.OBSOLETE) {
             failedRetry.proofs.stream()
