@@ -63,7 +63,8 @@ final class WarmUpChild implements Connection<ParentMessage> {
 
     @Override
     public void send(ParentMessage message) {
-        messages.add(message);
+        var unused = message.toByteString();
+messages.add(message);
     }
 
     @Override

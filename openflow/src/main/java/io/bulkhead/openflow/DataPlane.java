@@ -82,6 +82,9 @@ public interface DataPlane {
      */
     void setGeneration(long generation);
 
+    /** Lets the next {@link #setGeneration} ignore the changes so far, and leave them to the one after it. */
+    default void postponeGeneration() {}
+
     /** Makes a switch count as changed for the next {@link #setGeneration}, although its rules may be the same. */
     void markChanged(int switchNumber);
 
@@ -116,6 +119,11 @@ public interface DataPlane {
     /** Sets a flow's entries. Traffic moves in one step, and only after the meter exists. */
     void putIngress(
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby);
+
+    /** Encodes the entries, and changes nothing. The result has the effect of {@link #putIngress}. */
+    default Runnable prepareIngress(FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        return () -> putIngress(match, queueClass, rateKbps, active, standby);
+    }
 
     void removeIngress(FlowMatch match);
 

@@ -121,7 +121,7 @@ public final class DomainController implements Controller {
             context.routes.repeatNotifications();
         }
         if (plans.isActivationExpected(nowNs) && !context.pipeline.isExpedited()) {
-            return hasCommands || context.routes.hasNewFailure();
+            return plans.activator.encodeEntries() || hasCommands || context.routes.hasNewFailure();
         }
         if (nowNs - cleanedAtNs >= context.settings.cleanupIntervalNs()) {
             cleanUp(nowNs, hasCommands);
@@ -228,7 +228,7 @@ public final class DomainController implements Controller {
             collector.accept("bulkhead_domain_rejected_offers_total{reason=\"" + label + "\"}", (double)
                     updater.getRejectedCount(reason));
         }
-        collector.accept("bulkhead_domain_planned_commits_total", (double) plans.getCommitCount());
+        collector.accept("bulkhead_domain_planned_commits_total", (double) plans.activator.getCommitCount());
         collector.accept("bulkhead_domain_local_searches_total", (double) localRouter.getSearchCount());
         collector.accept("bulkhead_domain_failed_routes_total", (double) context.routes.getFailureCount());
         collector.accept("bulkhead_domain_switchovers_total", (double) failures.getSwitchoverCount());

@@ -347,18 +347,16 @@ final class IngressTable {
     }
 
     private void putEntries(IngressFlow flow) {
-        List<FlowPath> paths = flow.programmedPaths;
-        if (paths.isEmpty()) {
-            return;
+        if (!flow.programmedPaths.isEmpty()) {
+            prepareEntries(flow, flow.programmedPaths, flow.programmedQueueClass).run();
         }
+    }
+
+    /** Returns the call that gives the data plane the entries of {@code paths}. */
+    Runnable prepareEntries(IngressFlow flow, List<FlowPath> paths, int queueClass) {
         FlowPath active = paths.get(0);
         FlowPath last = paths.get(paths.size() - 1);
-        dataPlane.putIngress(
-                flow.match,
-                flow.programmedQueueClass,
-                Math.min(active.bandwidthKbps, last.bandwidthKbps),
-                createEntry(flow, active),
-                paths.size() == 1 ? null : createEntry(flow, last));
+        return dataPlane.prepareIngress(flow.match, queueClass, Math.min(active.bandwidthKbps, last.bandwidthKbps), createEntry(flow, active), paths.size() == 1 ? null : createEntry(flow, last));
     }
 
     private IngressEntry createEntry(IngressFlow flow, FlowPath path) {

@@ -22,6 +22,9 @@ final class ParentClient implements Uplink.Child {
 
     private static final int PROBE_REPORT_BURST_COUNT = 3;
 
+    /** The parent defers ordinary reports during an activation, but must still check their signatures. */
+    private static final long ACTIVATION_REPORT_INTERVAL_NS = 150_000_000;
+
     private final DomainContext context;
     private final HopTable hops;
     private final IngressTable flows;
@@ -116,11 +119,18 @@ final class ParentClient implements Uplink.Child {
 
     /** {@code hasMoreCommands} says that the next step follows at once, with more to report. */
     void sendReport(long nowNs, boolean hasMoreCommands) {
+        ParentSession session = uplink.findOpenSession();
+        if (session != null && !isNetworkChanged && plans.isActivationExpected(nowNs)) {
+            if (plans.hasUrgentReport()) {
+                sendPlanReports();
+            }
+            if (session.getReportAgeNs(nowNs) < ACTIVATION_REPORT_INTERVAL_NS) {
+                return;
+            }
+        }
         if (!isNetworkChanged || !isSessionOpen()) {
             findings.refreshIfDue(nowNs);
-        }
-        ParentSession session = uplink.findOpenSession();
-        if (session == null) {
+        } if (session == null) {
             // Hello has all that is still true of these events.
             context.reports.clear();
             uplink.sendHelloIfDue(nowNs);

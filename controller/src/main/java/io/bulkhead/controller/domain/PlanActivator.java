@@ -1,10 +1,10 @@
 package io.bulkhead.controller.domain;
 
-import com.google.common.collect.Iterables;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import io.bulkhead.protocol.Activate;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlannedIngress;
-import io.bulkhead.protocol.PlannedPath;
 import io.bulkhead.protocol.Ready;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,28 +27,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanActivator {
 
-    /** A flow whose new paths have their capacity, and await Go. */
-    private record Prepared(IngressFlow flow, PlannedIngress ingress, List<FlowPath> paths) {}
+    
 
     private final DomainContext context;
     private final Interior interior;
     private final HopTable hops;
     private final IngressTable flows;
     private final PathResources resources;
-    private final IngressUpdater updater;
+    private final ActivatedIngresses activated;
 
-    /** By slot. */
-    private final Int2ObjectMap<Prepared> prepared = new Int2ObjectOpenHashMap<>();
-
-    /** By ingress switch, until it has been read: the flows that an earlier leader may have committed. */
-    private final Int2ObjectMap<List<Prepared>> undecided = new Int2ObjectOpenHashMap<>();
+    /** The flows that an earlier leader may have committed, until their ingress switches have been read. */
+    private final ActivatedIngresses undecided;
 
     private @Nullable PlanPart activePlan;
 
     /** The plans whose records are in the log, and not deleted by the open batch. */
     private final LongList loggedPlanIds = new LongArrayList();
 
-    private long commitCount;
+    
 
     PlanActivator(
             DomainContext context, HopTable hops, IngressTable flows, PathResources resources, IngressUpdater updater) {
@@ -57,7 +52,8 @@ final class PlanActivator {
         this.hops = hops;
         this.flows = flows;
         this.resources = resources;
-        this.updater = updater;
+        activated = new ActivatedIngresses(context, flows, resources, updater);
+undecided = new ActivatedIngresses(context, flows, resources, updater);
         interior = context.interior;
     }
 
@@ -75,38 +71,25 @@ final class PlanActivator {
                         .toList();
                 if (flow != null && flow.epoch + 1 == ingress.getEpoch() && legs.size() == ingress.getPathsCount()) {
                     flow.undecidedEpoch = ingress.getEpoch();
-                    undecided
-                            .computeIfAbsent(flow.getIngressSwitch(), unused -> new ArrayList<>())
-                            .add(prepareFlow(flow, ingress, legs::get));
+                    undecided.addFlow(flow, ingress, legs::get);
                 }
             }
         }
         deleteRecordsIfUnused();
     }
 
-    /** A standby that an earlier leader added carries no traffic, so only an active path is adopted. */
+
+
     void adoptActivePaths(int switchNumber, LongSet activeVersions) {
-        List<Prepared> candidates = undecided.remove(switchNumber);
-        if (candidates == null) {
-            return;
+        if (undecided.adoptActivePaths(switchNumber, activeVersions)) {
+            deleteRecordsIfUnused();
         }
-        for (Prepared candidate : candidates) {
-            candidate.flow().undecidedEpoch = 0;
-            int activeIndex = Iterables.indexOf(candidate.paths(), path -> activeVersions.contains(path.version));
-            // The paths before the active one have failed.
-            finishFlow(
-                    candidate,
-                    activeIndex < 0
-                            ? List.of()
-                            : candidate
-                                    .paths()
-                                    .subList(activeIndex, candidate.paths().size()));
-        }
-        context.dataPlane.flush(() -> {});
-        deleteRecordsIfUnused();
     }
 
     void activatePlan(PlanPart plan, Activate activate, Consumer<Ready> onReady) {
+        // A new leader adopts switchovers anyway, so Ready need not wait for their switches.
+        context.dataPlane.postponeGeneration();
+        List<PlanPart.Entry> admitted = new ArrayList<>(activate.getSlotsCount());
         Ready.Builder ready = Ready.newBuilder();
         HopActivation hopChanges = new HopActivation(context, hops, resources.getWithdrawnPaths(), activate, ready);
         StoredActivation.Builder record = StoredActivation.newBuilder();
@@ -115,12 +98,7 @@ final class PlanActivator {
             int slot = activate.getSlots(index);
             PlanPart.Entry entry = isFree ? plan.entries.get(slot) : null;
             if (entry != null && isApplicable(entry) && admitFirstLegs(entry, hopChanges)) {
-                prepared.put(
-                        slot,
-                        prepareFlow(
-                                entry.flow(),
-                                entry.ingress(),
-                                leg -> entry.legs().get(leg).leg));
+                admitted.add(entry);
                 record.addIngresses(entry.ingress());
             } else {
                 ready.addRejectedSlots(slot);
@@ -152,8 +130,16 @@ final class PlanActivator {
         context.generations.appendGeneration(writes, generation -> {
             context.dataPlane.setGeneration(generation);
             context.dataPlane.flush(onDone);
-        });
-        context.dataPlane.flush(onDone);
+        }); context.dataPlane.flush(onDone);
+        admitted.forEach(this::stagePaths);
+    }
+
+    /** The paths take over the reservations of {@link #admitFirstLegs}, while the log and the switches work. */
+    private void stagePaths(PlanPart.Entry entry) {
+        activated.addFlow(entry.flow(), entry.ingress(), index -> entry.legs().get(index).leg);
+        for (int index = 0; index < entry.legs().size(); index++) {
+            interior.release(entry.legs().get(index).leg, entry.flow().getSpec().getBandwidthKbps());
+        }
     }
 
     /**
@@ -192,71 +178,37 @@ final class PlanActivator {
             if (!capacity.canAdmit(installed, bandwidthKbps)
                     || (installed.leg.hasExitPort()
                             && context.routes.isKnownFailed(
-                                    entry.ingress().getPaths(index).getRouteLabel(), installed.leg))) {
-                return false;
-            }
+                                    entry.ingress().getPaths(index).getRouteLabel(), installed.leg))) { return false; } }
+        for (int index = 0; index < entry.legs().size(); index++) {
+            interior.reserve(entry.legs().get(index).leg, bandwidthKbps);
         }
         return true;
     }
 
-    private Prepared prepareFlow(IngressFlow flow, PlannedIngress ingress, IntFunction<Leg> legs) {
-        List<FlowPath> paths = new ArrayList<>(ingress.getPathsCount());
-        for (int index = 0; index < ingress.getPathsCount(); index++) {
-            PlannedPath path = ingress.getPaths(index);
-            paths.add(resources.createPath(
-                    flow,
-                    path.getVersion(),
-                    legs.apply(index),
-                    path.getRouteLabel(),
-                    flow.getSpec().getBandwidthKbps()));
-        }
-        flow.stagedCount++;
-        return new Prepared(flow, ingress, paths);
+
+
+    /** Returns whether more entries are to be encoded before Go. */
+    boolean encodeEntries() {
+        return activated.encodeEntries();
     }
 
     void commitSlots(PlanCommand command) {
+        IntSet slots = new IntOpenHashSet(command.getGoSlotsCount());
         for (int index = 0; index < command.getGoSlotsCount(); index++) {
-            Prepared update = prepared.remove(command.getGoSlots(index));
-            if (update == null) {
-                continue;
-            }
-            List<FlowPath> paths =
-                    new ArrayList<>(update.ingress().getKeepsSurvivor() ? update.flow().paths : List.of());
-            boolean isIntact = true;
-            for (FlowPath path : update.paths()) {
-                isIntact &= updater.canAdopt(update.flow(), path);
-                paths.add(path);
-            }
-            finishFlow(update, isIntact ? paths : List.of());
+            slots.add(command.getGoSlots(index));
         }
-        context.dataPlane.flush(() -> {});
+        activated.commitSlots(slots::contains);
     }
 
-    /** Begins the entry's epoch, with {@code paths} unless that is empty. The flow's status then answers the commit. */
-    private void finishFlow(Prepared update, List<FlowPath> paths) {
-        IngressFlow flow = update.flow();
-        if (!flow.isRemoved && flow.receivedEpoch < update.ingress().getEpoch()) {
-            flow.receivedEpoch = update.ingress().getEpoch();
-            flow.epoch = flow.receivedEpoch;
-            if (!paths.isEmpty()) {
-                commitCount++;
-                flows.commitAheadOfLog(
-                        flow, List.copyOf(paths), update.ingress().getRevision());
-            }
-        }
-        releaseFlow(update);
-    }
 
-    private void releaseFlow(Prepared update) {
-        updater.endStagedUpdate(update.flow(), update.paths());
-    }
+
+
 
     /** Takes back the ingresses of {@code plan} that had no Go. */
     void endActivation(PlanPart plan) {
         if (activePlan == plan) {
             activePlan = null;
-            prepared.values().forEach(this::releaseFlow);
-            prepared.clear();
+            activated.releaseFlows();
             deleteRecordsIfUnused();
         }
     }
@@ -271,6 +223,6 @@ final class PlanActivator {
     }
 
     long getCommitCount() {
-        return commitCount;
+        return activated.getCommitCount();
     }
 }

@@ -24,11 +24,12 @@ final class PlanTable {
     private static final long REVIEW_INTERVAL_NS = 500_000_000;
 
     final RiskCatalog risks;
+final PlanActivator activator;
 
     private final DomainContext context;
     private final HopTable hops;
     private final IngressTable flows;
-    private final PlanActivator activator;
+    
 
     private final Long2ObjectMap<PlanPart> plans = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -209,7 +210,5 @@ final class PlanTable {
         }
     }
 
-    long getCommitCount() {
-        return activator.getCommitCount();
-    }
+
 }

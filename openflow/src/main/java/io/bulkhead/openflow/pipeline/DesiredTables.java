@@ -48,6 +48,19 @@ public final class DesiredTables {
     private static final long INGRESS_KEYS = 1L << 63;
     private static final long STANDBY_BIT = 1;
 
+    /** The encoded entries and meter of one flow. */
+    public static final class IngressRules {
+        private final long key;
+        private final Rule active;
+        private final @Nullable Rule standby;
+
+        private IngressRules(long key, Rule active, @Nullable Rule standby) {
+            this.key = key;
+            this.active = active;
+            this.standby = standby;
+        }
+    }
+
     private final SwitchLayout layout;
     private final Pipeline pipeline;
     private final StagedRules rules = new StagedRules();
@@ -157,12 +170,19 @@ public final class DesiredTables {
         rules.stage(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel), null);
     }
 
+/** Changes nothing. */
+    public IngressRules compileIngress(FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        return new IngressRules(getIngressKey(match), createIngressRule(match, queueClass, active, Meters.createIngressMeter(rateKbps)), standby == null ? null : createIngressRule(match, queueClass, standby, null));
+    }
+
+    public void putIngress(FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        putIngress(compileIngress(match, queueClass, rateKbps, active, standby));
+    }
+
     /** The active entry is written first, so that a new flow never starts on its standby. */
-    public void putIngress(
-            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-        long key = getIngressKey(match);
-        rules.stage(key, createIngressRule(match, queueClass, active, Meters.createIngressMeter(rateKbps)));
-        rules.stage(key | STANDBY_BIT, standby == null ? null : createIngressRule(match, queueClass, standby, null));
+    public void putIngress(IngressRules ingress) {
+        rules.stage(ingress.key, ingress.active);
+        rules.stage(ingress.key | STANDBY_BIT, ingress.standby);
     }
 
     /** The standby entry is deleted first, so that the flow does not move to it. */

@@ -49,7 +49,8 @@ final class DomainDataPlane implements DataPlane {
     /** The switches whose confirmation of the generation the next flush awaits. */
     private final IntSet switchesConfirmingGeneration = new IntOpenHashSet();
 
-    private final AuditSchedule audits = new AuditSchedule();
+    private final IntSet postponedSwitches = new IntLinkedOpenHashSet();
+private final AuditSchedule audits = new AuditSchedule();
     private final FlushQueue flushes;
 
     /** The flush that {@link #start} stands for. Being first, it holds back all others. */
@@ -103,6 +104,14 @@ final class DomainDataPlane implements DataPlane {
         switchesConfirmingGeneration.addAll(switchesAwaitingGeneration);
         changedSwitches.addAll(switchesAwaitingGeneration);
         switchesAwaitingGeneration.clear();
+        switchesAwaitingGeneration.addAll(postponedSwitches);
+        postponedSwitches.clear();
+    }
+
+    @Override
+    public void postponeGeneration() {
+        postponedSwitches.addAll(switchesAwaitingGeneration);
+        switchesAwaitingGeneration.clear();
     }
 
     @Override
@@ -155,12 +164,18 @@ final class DomainDataPlane implements DataPlane {
     @Override
     public void putIngress(
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-        editIngressTables(match).putIngress(match, queueClass, rateKbps, active, standby);
+        editTables(getIngressSwitch(match)).putIngress(match, queueClass, rateKbps, active, standby);
     }
 
     @Override
-    public void removeIngress(FlowMatch match) {
-        editIngressTables(match).removeIngress(match);
+    public Runnable prepareIngress(FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        int switchNumber = getIngressSwitch(match);
+        DesiredTables.IngressRules rules = tablesBySwitch.get(switchNumber).compileIngress(match, queueClass, rateKbps, active, standby);
+        return () -> editTables(switchNumber).putIngress(rules);
+    }
+
+    @Override public void removeIngress(FlowMatch match) {
+        editTables(getIngressSwitch(match)).removeIngress(match);
     }
 
     @Override
@@ -290,10 +305,10 @@ final class DomainDataPlane implements DataPlane {
         return managedSwitch != null && managedSwitch.sendFrame(port.getSwitchPort(), frame);
     }
 
-    private DesiredTables editIngressTables(FlowMatch match) {
+    private int getIngressSwitch(FlowMatch match) {
         AccessPort source = endpoints.get(match.sourceEndpoint());
         checkArgument(source != null, "endpoint %s is not in this domain", match.sourceEndpoint());
-        return editTables(source.getSwitchNumber());
+        return source.getSwitchNumber();
     }
 
     private DesiredTables editBoundaryTables(int boundaryPort) {
