@@ -6,7 +6,6 @@ import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.Report;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.List;
 
 /** The channels to the neighbouring domains, one for each boundary port. */
 final class Neighbours {
@@ -36,15 +35,15 @@ final class Neighbours {
         }
     }
 
-    /** Returns the labels of the routes that the frame claims to be broken. */
-    List<Integer> receiveFrame(int port, byte[] payload) {
+    /** Returns an empty message for a frame that is dropped. */
+NeighbourMessage receiveFrame(int port, byte[] payload) {
         NeighbourChannel channel = channels.get(port);
         NeighbourMessage message = channel == null ? null : channel.receiveFrame(payload, environment.getTimeNs());
         if (message == null) {
             droppedFrameCount++;
-            return List.of();
+            return NeighbourMessage.getDefaultInstance();
         }
-        return message.getFailedRoutesList();
+        return message;
     }
 
     void notifyUpstream(int entryPort, int routeLabel) {

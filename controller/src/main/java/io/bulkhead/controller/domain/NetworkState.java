@@ -95,7 +95,8 @@ final class NetworkState {
         final String id;
         final ArrayList<LinkEnd> ends = new ArrayList<>(2);
         final Damper damper = new Damper();
-        int stalePathCount;
+        int interiorNumber = -1;
+int stalePathCount;
         int outageCount;
 
         @Nullable
@@ -158,6 +159,9 @@ final class NetworkState {
     /** By number, with null in the gaps. Legs are checked link by link, so this is no map. */
     private final @Nullable Link[] links;
 
+    /** By link number. A failure has every leg checked against it. */
+    private final boolean[] downLinks;
+
     private final Int2ObjectMap<Link> ports = new Int2ObjectOpenHashMap<>();
     private final IntSet downEndpoints = new IntOpenHashSet();
     private final List<Damper> recoveringDampers = new ArrayList<>();
@@ -176,9 +180,11 @@ final class NetworkState {
             switches.put(entry.getNumber(), new Switch(entry.getId()));
         }
         links = new Link[linkCount];
+downLinks = new boolean[linkCount];
         for (InteriorLink entry : inventory.getLinksList()) {
             Link link = new Link(entry.getId());
-            links[entry.getNumber()] = link;
+            link.interiorNumber = entry.getNumber();
+links[entry.getNumber()] = link;
             addEnd(link, entry.getSwitchA(), entry.getPortA()).interiorLinks.add(link);
             addEnd(link, entry.getSwitchB(), entry.getPortB()).interiorLinks.add(link);
         }
@@ -303,7 +309,8 @@ final class NetworkState {
         hasNewFailure |= isDown && !link.damper.isReportedDown();
         hasNewRepair |= !isDown && link.damper.isReportedDown();
         link.damper.setReport(isDown, first.isUp && last.isUp, nowNs);
-        if (link.damper.isRecovering()) {
+        if (link.interiorNumber >= 0) { downLinks[link.interiorNumber] = isDown; }
+if (link.damper.isRecovering()) {
             recoveringDampers.add(link.damper);
         }
         isChanged = true;
@@ -443,7 +450,7 @@ final class NetworkState {
     }
 
     boolean isLinkDown(int linkNumber) {
-        return Objects.requireNonNull(links[linkNumber]).damper.isReportedDown();
+        return downLinks[linkNumber];
     }
 
     boolean isLinkUsable(int linkNumber) {

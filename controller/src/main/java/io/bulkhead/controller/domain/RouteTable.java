@@ -5,6 +5,7 @@ import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -102,9 +103,15 @@ final class RouteTable {
         reports.addFailedRoute(label);
         Route route = routes.get(label);
         if (route != null && !route.isFailed) {
-            route.entryPorts.forEach(port -> neighbours.notifyUpstream(port, label));
+            notifyUpstream(route);
         }
         recordFailure(label, nowNs);
+    }
+
+    private void notifyUpstream(Route route) {
+        for (IntIterator ports = route.entryPorts.iterator(); ports.hasNext(); ) {
+            neighbours.notifyUpstream(ports.nextInt(), route.label);
+        }
     }
 
     /** As {@link #failRoute}, until {@link #repairRoutes}. A source never selects a failed route again. */
@@ -128,7 +135,7 @@ final class RouteTable {
     void repeatNotifications() {
         for (Route route : routes.values()) {
             if (route.isFailed) {
-                route.entryPorts.forEach(port -> neighbours.notifyUpstream(port, route.label));
+                notifyUpstream(route);
             }
         }
     }
@@ -177,7 +184,7 @@ final class RouteTable {
         } else if (nowNs > route.relayedAtNs + MIN_RELAY_INTERVAL_NS) {
             // Only the domain that sees the failure knows how long it lasts, so a transit domain keeps no record of it.
             route.relayedAtNs = nowNs;
-            route.entryPorts.forEach(entryPort -> neighbours.notifyUpstream(entryPort, label));
+            notifyUpstream(route);
         }
     }
 

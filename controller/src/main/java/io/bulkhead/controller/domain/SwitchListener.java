@@ -75,8 +75,8 @@ final class SwitchListener implements DataPlane.Listener {
     @Override
     public void onNeighbourMessage(int boundaryPort, byte[] payload) {
         long nowNs = context.environment.getTimeNs();
-        for (int routeLabel : context.neighbours.receiveFrame(boundaryPort, payload)) {
-            context.routes.acceptNeighbourClaim(boundaryPort, routeLabel, nowNs);
+        NeighbourMessage message = context.neighbours.receiveFrame(boundaryPort, payload);
+ for (int index = 0; index < message.getFailedRoutesCount(); index++) { context.routes.acceptNeighbourClaim(boundaryPort, message.getFailedRoutes(index), nowNs);
         }
     }
 

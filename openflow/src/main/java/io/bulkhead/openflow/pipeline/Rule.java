@@ -52,7 +52,7 @@ final class Rule {
     }
 
     byte[] createEntryMessage() {
-        byte[] message = entry.clone();
+        byte[] message = Wire.copyMessage(entry);
         if (isMetered()) {
             FlowMods.setMeterId(message, state.meterId);
         }
@@ -61,7 +61,7 @@ final class Rule {
     }
 
     byte[] createMeterMessage() {
-        byte[] message = requireNonNull(meter).clone();
+        byte[] message = Wire.copyMessage(requireNonNull(meter));
         MeterMods.setMeterId(message, state.meterId);
         Wire.setXid(message, ChangeXids.fromRule(this));
         return message;

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,10 +149,12 @@ final class SwitchConnection extends SimpleChannelInboundHandler<MessageDecoder.
         for (int index = 0; index < messages.size(); index++) {
             length += messages.get(index).length;
         }
-        ByteBuffer bytes = ByteBuffer.allocate(length);
-        for (int index = 0; index < messages.size(); index++) {
-            bytes.put(messages.get(index));
+        byte[] bytes = new byte[length];
+        for (int index = 0, offset = 0; index < messages.size(); index++) {
+            byte[] message = messages.get(index);
+            System.arraycopy(message, 0, bytes, offset, message.length);
+            offset += message.length;
         }
-        channel.writeAndFlush(channel.alloc().ioBuffer(length).writeBytes(bytes.array()), channel.voidPromise());
+        channel.writeAndFlush(channel.alloc().ioBuffer(length).writeBytes(bytes), channel.voidPromise());
     }
 }

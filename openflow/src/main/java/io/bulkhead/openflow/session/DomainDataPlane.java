@@ -29,6 +29,14 @@ final class DomainDataPlane implements DataPlane {
     /** A quarter of the burst of a port's probe meter, so that a flood is isolated before that meter drops a probe. */
     private static final int MAX_SHARED_PROBES_PER_TICK = 2_500;
 
+    /** Not a lambda, whose allocation is a call into the JVM without the optimizing compiler. */
+    private record PreparedIngress(DomainDataPlane dataPlane, int switchNumber, DesiredTables.IngressRules rules) implements Runnable {
+        @Override
+        public void run() {
+            dataPlane.editTables(switchNumber).putIngress(rules);
+        }
+    }
+
     private final SwitchDriver driver;
     private final List<SwitchLayout> layouts;
     private final Int2ObjectMap<BoundaryPort> boundaryPorts = new Int2ObjectOpenHashMap<>();
@@ -171,7 +179,7 @@ private final AuditSchedule audits = new AuditSchedule();
     public Runnable prepareIngress(FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         int switchNumber = getIngressSwitch(match);
         DesiredTables.IngressRules rules = tablesBySwitch.get(switchNumber).compileIngress(match, queueClass, rateKbps, active, standby);
-        return () -> editTables(switchNumber).putIngress(rules);
+        return new PreparedIngress(this, switchNumber, rules);
     }
 
     @Override public void removeIngress(FlowMatch match) {

@@ -187,7 +187,7 @@ public final class SwitchSession implements ControlLink {
         }
         awaitedXid = nextXid;
         nextXid = nextXid == Integer.MAX_VALUE ? FIRST_REQUEST_XID : nextXid + 1;
-        byte[] request = template.clone();
+        byte[] request = Wire.copyMessage(template);
         Wire.setXid(request, awaitedXid);
         send(request);
         return awaitedXid;

@@ -130,4 +130,7 @@ public final class Wire {
         message.writeTo(buffer);
         return ByteBufUtil.getBytes(buffer);
     }
+
+/** Without the optimizing compiler, {@code clone} is a call into the JVM. */
+public static byte[] copyMessage(byte[] message) { return Arrays.copyOf(message, message.length); }
 }
