@@ -30,8 +30,8 @@ public enum JvmOptions {
             // An activation's methods run once for each cut, so the warm-up would not reach the usual thresholds.
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=CompileThresholdScaling,io.bulkhead.controller.parent.contingency.*::*,0.02",
-"-XX:CompileCommand=CompileThresholdScaling,io.bulkhead.protocol.Activate*::*,0.02",
-"-XX:CompileCommand=CompileThresholdScaling,io.bulkhead.protocol.PlanCommand*::*,0.02",
+            "-XX:CompileCommand=CompileThresholdScaling,io.bulkhead.protocol.Activate*::*,0.02",
+            "-XX:CompileCommand=CompileThresholdScaling,io.bulkhead.protocol.PlanCommand*::*,0.02",
             "-XX:MaxTenuringThreshold=1"),
     /** As {@link #PARENT}, for the flows and routes of about 20 domains. */
     REGION("-Xms2g", "-Xmx2g", "-Xmn1g", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1"),
@@ -44,7 +44,10 @@ public enum JvmOptions {
      */
     DOMAIN(
             // The serial collector grows the old generation only by a full collection, which pauses for 400 ms.
-            "-Xms512m", "-Xmx512m", "-Xmn128m", "-XX:SurvivorRatio=14",
+            "-Xms512m",
+            "-Xmx512m",
+            "-Xmn128m",
+            "-XX:SurvivorRatio=14",
             "-XX:MaxTenuringThreshold=1",
             "-XX:+UseSerialGC",
             "-XX:ActiveProcessorCount=2",

@@ -64,7 +64,7 @@ final class WarmUpChild implements Connection<ParentMessage> {
     @Override
     public void send(ParentMessage message) {
         var unused = message.toByteString();
-messages.add(message);
+        messages.add(message);
     }
 
     @Override

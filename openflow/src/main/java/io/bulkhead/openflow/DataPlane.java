@@ -121,7 +121,8 @@ public interface DataPlane {
             FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby);
 
     /** Encodes the entries, and changes nothing. The result has the effect of {@link #putIngress}. */
-    default Runnable prepareIngress(FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+    default Runnable prepareIngress(
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         return () -> putIngress(match, queueClass, rateKbps, active, standby);
     }
 

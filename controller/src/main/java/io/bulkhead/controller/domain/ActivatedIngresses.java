@@ -1,19 +1,19 @@
 package io.bulkhead.controller.domain;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import com.google.common.collect.Iterables;
-import io.bulkhead.routing.Leg;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import org.jspecify.annotations.Nullable;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.PlannedIngress;
 import io.bulkhead.protocol.PlannedPath;
-import io.bulkhead.model.QueueClasses;
+import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The flows of one activation, whose new paths have their capacity and await Go. Their entries are encoded meanwhile. */
 final class ActivatedIngresses {
@@ -28,7 +28,8 @@ final class ActivatedIngresses {
         /** The flow's paths when {@link #encodedEntries} were computed. */
         List<FlowPath> oldPaths = List.of();
 
-        @Nullable Runnable encodedEntries;
+        @Nullable
+        Runnable encodedEntries;
 
         /** Empty if the flow keeps its paths. */
         List<FlowPath> selectedPaths = List.of();
@@ -44,7 +45,9 @@ final class ActivatedIngresses {
         }
 
         List<FlowPath> listPaths() {
-            return ingress.getKeepsSurvivor() && !flow.paths.isEmpty() ? List.of(flow.paths.get(0), newPaths.get(0)) : newPaths;
+            return ingress.getKeepsSurvivor() && !flow.paths.isEmpty()
+                    ? List.of(flow.paths.get(0), newPaths.get(0))
+                    : newPaths;
         }
     }
 
@@ -68,11 +71,18 @@ final class ActivatedIngresses {
         FlowPath[] paths = new FlowPath[ingress.getPathsCount()];
         for (int index = 0; index < paths.length; index++) {
             PlannedPath path = ingress.getPaths(index);
-            paths[index] = resources.createPath(flow, path.getVersion(), legs.apply(index), path.getRouteLabel(), flow.getSpec().getBandwidthKbps());
+            paths[index] = resources.createPath(
+                    flow,
+                    path.getVersion(),
+                    legs.apply(index),
+                    path.getRouteLabel(),
+                    flow.getSpec().getBandwidthKbps());
         }
         flow.stagedCount++;
         Candidate candidate = new Candidate(flow, ingress, List.of(paths));
-        candidatesBySwitch.computeIfAbsent(flow.getIngressSwitch(), unused -> new ArrayList<>()).add(candidate);
+        candidatesBySwitch
+                .computeIfAbsent(flow.getIngressSwitch(), unused -> new ArrayList<>())
+                .add(candidate);
         unencodedCandidates.add(candidate);
     }
 
@@ -91,9 +101,14 @@ final class ActivatedIngresses {
     private Runnable encodeEntries(Candidate candidate) {
         IngressFlow flow = candidate.flow;
         // The adoption of a switch that is ahead of the log can change the labels of any leg.
-        if (candidate.encodedEntries == null || !flow.paths.equals(candidate.oldPaths) || context.generations.isAnyAhead()) {
+        if (candidate.encodedEntries == null
+                || !flow.paths.equals(candidate.oldPaths)
+                || context.generations.isAnyAhead()) {
             candidate.oldPaths = flow.paths;
-            candidate.encodedEntries = flows.prepareEntries(flow, candidate.listPaths(), QueueClasses.fromPriority(flow.getSpec().getPriority()));
+            candidate.encodedEntries = flows.prepareEntries(
+                    flow,
+                    candidate.listPaths(),
+                    QueueClasses.fromPriority(flow.getSpec().getPriority()));
         }
         return candidate.encodedEntries;
     }
@@ -111,7 +126,9 @@ final class ActivatedIngresses {
             }
             context.dataPlane.flush(() -> {});
         }
-        candidatesBySwitch.values().forEach(candidates -> candidates.removeIf(candidate -> slots.test(candidate.ingress.getSlot())));
+        candidatesBySwitch
+                .values()
+                .forEach(candidates -> candidates.removeIf(candidate -> slots.test(candidate.ingress.getSlot())));
         candidatesBySwitch.values().removeIf(List::isEmpty);
         finishFlows(committed);
     }
@@ -142,7 +159,8 @@ final class ActivatedIngresses {
             int activeIndex = Iterables.indexOf(candidate.newPaths, path -> activeVersions.contains(path.version));
             if (activeIndex >= 0) {
                 // The paths before the active one have failed.
-                candidate.selectedPaths = List.copyOf(candidate.newPaths.subList(activeIndex, candidate.newPaths.size()));
+                candidate.selectedPaths =
+                        List.copyOf(candidate.newPaths.subList(activeIndex, candidate.newPaths.size()));
             }
         }
         finishFlows(candidates);
@@ -168,7 +186,10 @@ final class ActivatedIngresses {
 
     /** Frees the paths of the flows that had no Go. */
     void releaseFlows() {
-        candidatesBySwitch.values().forEach(candidates -> candidates.forEach(candidate -> updater.endStagedUpdate(candidate.flow, candidate.newPaths)));
+        candidatesBySwitch
+                .values()
+                .forEach(candidates ->
+                        candidates.forEach(candidate -> updater.endStagedUpdate(candidate.flow, candidate.newPaths)));
         candidatesBySwitch.clear();
         unencodedCandidates.clear();
     }

@@ -96,7 +96,12 @@ public final class DomainController implements Controller {
         if (adopter.replaceLoggedState(nowNs)) {
             parent.getUplink().markStateLost("the domain has replaced its logged state of a switch");
         }
-        if (applyFailures(nowNs)) {
+        if (applyFailures(nowNs) || failures.hasQueuedPaths()) {
+            failures.removeQueuedPaths(parent.isSessionOpen());
+            context.neighbours.sendDueFrames(nowNs);
+            if (failures.hasQueuedPaths()) {
+                return true;
+            }
             parent.sendReport(nowNs, false);
         }
         if (!plans.isActivationExpected(nowNs)) {
@@ -171,7 +176,6 @@ public final class DomainController implements Controller {
                 failures.findPathsWithBrokenLegs(nowNs);
             }
             context.routes.takeNewFailures().forEach(failures::findPathsOnRoute);
-            failures.removeBrokenPaths(parent.isSessionOpen());
         }
         if (isNetworkChanged) {
             context.linkVerifier.updateLinkStates(nowNs);

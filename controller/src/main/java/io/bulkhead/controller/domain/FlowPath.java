@@ -58,6 +58,9 @@ final class FlowPath {
     private State state = State.STAGED;
     private EntryState entryState = EntryState.UNPROGRAMMED;
 
+    /** It is known to have failed, and {@link PathFailures} has queued it for removal. */
+    boolean isQueuedAsFailed;
+
     /** Its index in {@link PathResources#getLivePaths}. */
     int liveIndex;
 

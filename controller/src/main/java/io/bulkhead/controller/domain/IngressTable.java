@@ -348,7 +348,8 @@ final class IngressTable {
 
     private void putEntries(IngressFlow flow) {
         if (!flow.programmedPaths.isEmpty()) {
-            prepareEntries(flow, flow.programmedPaths, flow.programmedQueueClass).run();
+            prepareEntries(flow, flow.programmedPaths, flow.programmedQueueClass)
+                    .run();
         }
     }
 
@@ -356,7 +357,12 @@ final class IngressTable {
     Runnable prepareEntries(IngressFlow flow, List<FlowPath> paths, int queueClass) {
         FlowPath active = paths.get(0);
         FlowPath last = paths.get(paths.size() - 1);
-        return dataPlane.prepareIngress(flow.match, queueClass, Math.min(active.bandwidthKbps, last.bandwidthKbps), createEntry(flow, active), paths.size() == 1 ? null : createEntry(flow, last));
+        return dataPlane.prepareIngress(
+                flow.match,
+                queueClass,
+                Math.min(active.bandwidthKbps, last.bandwidthKbps),
+                createEntry(flow, active),
+                paths.size() == 1 ? null : createEntry(flow, last));
     }
 
     private IngressEntry createEntry(IngressFlow flow, FlowPath path) {

@@ -361,7 +361,7 @@ final class LegTable {
 
     /** Checks each leg once, however many paths and hops use it. */
     void markBrokenLegs() {
- 
+
         for (InstalledLeg installed : legs.values()) {
             installed.isBroken = interior.isBroken(installed.leg) || hasRejectedSegment(installed);
         }

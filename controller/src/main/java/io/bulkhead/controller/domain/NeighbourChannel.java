@@ -153,10 +153,13 @@ final class NeighbourChannel {
         }
         for (int from = 0; from < routeLabels.size(); from += MAX_ROUTES_PER_FRAME) {
             int to = Math.min(routeLabels.size(), from + MAX_ROUTES_PER_FRAME);
-            NeighbourMessage.Builder message = NeighbourMessage.newBuilder().setReceivedToken(receivedToken).setReceiverTimeNs(nowNs + Math.max(clockOffsetNs, earlierClockOffsetNs))
-                    ;
-for (int index = from; index < to; index++) { message.addFailedRoutes(routeLabels.getInt(index)); }
-sendFrame(message);
+            NeighbourMessage.Builder message = NeighbourMessage.newBuilder()
+                    .setReceivedToken(receivedToken)
+                    .setReceiverTimeNs(nowNs + Math.max(clockOffsetNs, earlierClockOffsetNs));
+            for (int index = from; index < to; index++) {
+                message.addFailedRoutes(routeLabels.getInt(index));
+            }
+            sendFrame(message);
         }
     }
 

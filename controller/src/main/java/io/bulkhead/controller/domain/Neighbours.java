@@ -36,7 +36,7 @@ final class Neighbours {
     }
 
     /** Returns an empty message for a frame that is dropped. */
-NeighbourMessage receiveFrame(int port, byte[] payload) {
+    NeighbourMessage receiveFrame(int port, byte[] payload) {
         NeighbourChannel channel = channels.get(port);
         NeighbourMessage message = channel == null ? null : channel.receiveFrame(payload, environment.getTimeNs());
         if (message == null) {

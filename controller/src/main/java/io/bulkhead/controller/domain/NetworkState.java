@@ -96,7 +96,7 @@ final class NetworkState {
         final ArrayList<LinkEnd> ends = new ArrayList<>(2);
         final Damper damper = new Damper();
         int interiorNumber = -1;
-int stalePathCount;
+        int stalePathCount;
         int outageCount;
 
         @Nullable
@@ -180,11 +180,11 @@ int stalePathCount;
             switches.put(entry.getNumber(), new Switch(entry.getId()));
         }
         links = new Link[linkCount];
-downLinks = new boolean[linkCount];
+        downLinks = new boolean[linkCount];
         for (InteriorLink entry : inventory.getLinksList()) {
             Link link = new Link(entry.getId());
             link.interiorNumber = entry.getNumber();
-links[entry.getNumber()] = link;
+            links[entry.getNumber()] = link;
             addEnd(link, entry.getSwitchA(), entry.getPortA()).interiorLinks.add(link);
             addEnd(link, entry.getSwitchB(), entry.getPortB()).interiorLinks.add(link);
         }
@@ -309,8 +309,10 @@ links[entry.getNumber()] = link;
         hasNewFailure |= isDown && !link.damper.isReportedDown();
         hasNewRepair |= !isDown && link.damper.isReportedDown();
         link.damper.setReport(isDown, first.isUp && last.isUp, nowNs);
-        if (link.interiorNumber >= 0) { downLinks[link.interiorNumber] = isDown; }
-if (link.damper.isRecovering()) {
+        if (link.interiorNumber >= 0) {
+            downLinks[link.interiorNumber] = isDown;
+        }
+        if (link.damper.isRecovering()) {
             recoveringDampers.add(link.damper);
         }
         isChanged = true;

@@ -130,7 +130,8 @@ final class ParentClient implements Uplink.Child {
         }
         if (!isNetworkChanged || !isSessionOpen()) {
             findings.refreshIfDue(nowNs);
-        } if (session == null) {
+        }
+        if (session == null) {
             // Hello has all that is still true of these events.
             context.reports.clear();
             uplink.sendHelloIfDue(nowNs);

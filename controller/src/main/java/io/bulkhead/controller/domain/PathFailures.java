@@ -7,6 +7,7 @@ import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,9 @@ import java.util.List;
  * adopts those that it finds there.
  */
 final class PathFailures {
+    /** Steps stay short, so further port reports and neighbours' notices need not wait for a whole cut. */
+    private static final int REMOVALS_PER_RESERVE = 8;
+
     private final Interior interior;
     private final DataPlane dataPlane;
     private final RouteTable routes;
@@ -24,6 +28,8 @@ final class PathFailures {
     private final UpdatePipeline pipeline;
     private final Environment environment;
     private final ReportBuffer reports;
+    private final ArrayDeque<FlowPath> failedActivePaths = new ArrayDeque<>();
+    private final ArrayDeque<FlowPath> otherFailedPaths = new ArrayDeque<>();
     private final List<FlowPath> brokenPaths = new ArrayList<>();
 
     /** By ingress switch, until it has been read: the restored flows that have a standby. */
@@ -109,16 +115,52 @@ final class PathFailures {
                 if (leg.hasExitPort() && !path.isRouteFailed() && interior.network.isPortDown(leg.getExitPort())) {
                     routes.failRoute(path.getRouteLabel(), nowNs);
                 }
-                addBrokenPath(path);
+                queuePath(path);
             }
         }
     }
 
     void findPathsOnRoute(Route failed) {
-        failed.replacedPaths.forEach(path -> flows.markRecordDirty(path.flow));
+        for (FlowPath path : failed.replacedPaths) {
+            flows.markRecordDirty(path.flow);
+        }
         for (FlowPath path : failed.paths) {
             if (path.flow.paths.contains(path)) {
-                addBrokenPath(path);
+                queuePath(path);
+            }
+        }
+    }
+
+    private void queuePath(FlowPath path) {
+        if (!path.isQueuedAsFailed) {
+            path.isQueuedAsFailed = true;
+            boolean hasStandby = path.flow.paths.size() == 2 && path.flow.paths.indexOf(path) == 0;
+            (hasStandby ? failedActivePaths : otherFailedPaths).add(path);
+        }
+    }
+
+    boolean hasQueuedPaths() {
+        return !failedActivePaths.isEmpty() || !otherFailedPaths.isEmpty();
+    }
+
+    /** Removes all queued paths that may need a switchover, and some others. See {@link #removeBrokenPaths}. */
+    void removeQueuedPaths(boolean areRoutesReported) {
+        while (!failedActivePaths.isEmpty()) {
+            addQueuedPaths(failedActivePaths.remove().flow);
+        }
+        int maxRemovalCount =
+                REMOVALS_PER_RESERVE * environment.getDomainSettings().maxReservesPerStep();
+        for (int count = 0; count < maxRemovalCount && !otherFailedPaths.isEmpty(); count++) {
+            addQueuedPaths(otherFailedPaths.remove().flow);
+        }
+        removeBrokenPaths(areRoutesReported);
+    }
+
+    /** A flow must not switch to a standby that is queued too. */
+    private void addQueuedPaths(IngressFlow flow) {
+        for (int index = 0; index < flow.paths.size(); index++) {
+            if (flow.paths.get(index).isQueuedAsFailed) {
+                addBrokenPath(flow.paths.get(index));
             }
         }
     }
@@ -141,7 +183,7 @@ final class PathFailures {
      *
      * @param areRoutesReported the parent will hear of each failed route, and needs no status for the paths on it
      */
-    void removeBrokenPaths(boolean areRoutesReported) {
+    private void removeBrokenPaths(boolean areRoutesReported) {
         flushSwitchovers();
         pipeline.recordStormEvents(brokenPaths.size(), environment.getTimeNs());
         List<FlowPath> programmedPaths = new ArrayList<>(brokenPaths.size());

@@ -1,7 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import io.bulkhead.protocol.Activate;
 import io.bulkhead.protocol.PlanCommand;
 import io.bulkhead.protocol.PlannedIngress;
@@ -9,8 +7,8 @@ import io.bulkhead.protocol.Ready;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
 import io.bulkhead.routing.Leg;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -27,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanActivator {
 
-    
-
     private final DomainContext context;
     private final Interior interior;
     private final HopTable hops;
@@ -44,8 +40,6 @@ final class PlanActivator {
     /** The plans whose records are in the log, and not deleted by the open batch. */
     private final LongList loggedPlanIds = new LongArrayList();
 
-    
-
     PlanActivator(
             DomainContext context, HopTable hops, IngressTable flows, PathResources resources, IngressUpdater updater) {
         this.context = context;
@@ -53,7 +47,7 @@ final class PlanActivator {
         this.flows = flows;
         this.resources = resources;
         activated = new ActivatedIngresses(context, flows, resources, updater);
-undecided = new ActivatedIngresses(context, flows, resources, updater);
+        undecided = new ActivatedIngresses(context, flows, resources, updater);
         interior = context.interior;
     }
 
@@ -77,8 +71,6 @@ undecided = new ActivatedIngresses(context, flows, resources, updater);
         }
         deleteRecordsIfUnused();
     }
-
-
 
     void adoptActivePaths(int switchNumber, LongSet activeVersions) {
         if (undecided.adoptActivePaths(switchNumber, activeVersions)) {
@@ -130,7 +122,8 @@ undecided = new ActivatedIngresses(context, flows, resources, updater);
         context.generations.appendGeneration(writes, generation -> {
             context.dataPlane.setGeneration(generation);
             context.dataPlane.flush(onDone);
-        }); context.dataPlane.flush(onDone);
+        });
+        context.dataPlane.flush(onDone);
         admitted.forEach(this::stagePaths);
     }
 
@@ -178,14 +171,15 @@ undecided = new ActivatedIngresses(context, flows, resources, updater);
             if (!capacity.canAdmit(installed, bandwidthKbps)
                     || (installed.leg.hasExitPort()
                             && context.routes.isKnownFailed(
-                                    entry.ingress().getPaths(index).getRouteLabel(), installed.leg))) { return false; } }
+                                    entry.ingress().getPaths(index).getRouteLabel(), installed.leg))) {
+                return false;
+            }
+        }
         for (int index = 0; index < entry.legs().size(); index++) {
             interior.reserve(entry.legs().get(index).leg, bandwidthKbps);
         }
         return true;
     }
-
-
 
     /** Returns whether more entries are to be encoded before Go. */
     boolean encodeEntries() {
@@ -199,10 +193,6 @@ undecided = new ActivatedIngresses(context, flows, resources, updater);
         }
         activated.commitSlots(slots::contains);
     }
-
-
-
-
 
     /** Takes back the ingresses of {@code plan} that had no Go. */
     void endActivation(PlanPart plan) {

@@ -24,12 +24,11 @@ final class PlanTable {
     private static final long REVIEW_INTERVAL_NS = 500_000_000;
 
     final RiskCatalog risks;
-final PlanActivator activator;
+    final PlanActivator activator;
 
     private final DomainContext context;
     private final HopTable hops;
     private final IngressTable flows;
-    
 
     private final Long2ObjectMap<PlanPart> plans = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -209,6 +208,4 @@ final PlanActivator activator;
             plan.drainReport(report);
         }
     }
-
-
 }

@@ -65,7 +65,9 @@ final class RejectedRules {
         if (!segmentLabels.isEmpty()) {
             hops.failBrokenHops(nowNs);
             failures.findPathsWithBrokenLegs(nowNs);
-            failures.removeBrokenPaths(false);
+            do {
+                failures.removeQueuedPaths(false);
+            } while (failures.hasQueuedPaths());
         }
     }
 

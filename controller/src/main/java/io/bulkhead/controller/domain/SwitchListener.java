@@ -76,7 +76,8 @@ final class SwitchListener implements DataPlane.Listener {
     public void onNeighbourMessage(int boundaryPort, byte[] payload) {
         long nowNs = context.environment.getTimeNs();
         NeighbourMessage message = context.neighbours.receiveFrame(boundaryPort, payload);
- for (int index = 0; index < message.getFailedRoutesCount(); index++) { context.routes.acceptNeighbourClaim(boundaryPort, message.getFailedRoutes(index), nowNs);
+        for (int index = 0; index < message.getFailedRoutesCount(); index++) {
+            context.routes.acceptNeighbourClaim(boundaryPort, message.getFailedRoutes(index), nowNs);
         }
     }
 

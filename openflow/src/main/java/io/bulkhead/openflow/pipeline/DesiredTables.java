@@ -170,12 +170,17 @@ public final class DesiredTables {
         rules.stage(getLabelKey(EXIT_COUNTER_KEYS, boundaryPort, routeLabel), null);
     }
 
-/** Changes nothing. */
-    public IngressRules compileIngress(FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
-        return new IngressRules(getIngressKey(match), createIngressRule(match, queueClass, active, Meters.createIngressMeter(rateKbps)), standby == null ? null : createIngressRule(match, queueClass, standby, null));
+    /** Changes nothing. */
+    public IngressRules compileIngress(
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+        return new IngressRules(
+                getIngressKey(match),
+                createIngressRule(match, queueClass, active, Meters.createIngressMeter(rateKbps)),
+                standby == null ? null : createIngressRule(match, queueClass, standby, null));
     }
 
-    public void putIngress(FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+    public void putIngress(
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         putIngress(compileIngress(match, queueClass, rateKbps, active, standby));
     }
 

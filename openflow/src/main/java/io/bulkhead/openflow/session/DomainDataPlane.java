@@ -30,7 +30,8 @@ final class DomainDataPlane implements DataPlane {
     private static final int MAX_SHARED_PROBES_PER_TICK = 2_500;
 
     /** Not a lambda, whose allocation is a call into the JVM without the optimizing compiler. */
-    private record PreparedIngress(DomainDataPlane dataPlane, int switchNumber, DesiredTables.IngressRules rules) implements Runnable {
+    private record PreparedIngress(DomainDataPlane dataPlane, int switchNumber, DesiredTables.IngressRules rules)
+            implements Runnable {
         @Override
         public void run() {
             dataPlane.editTables(switchNumber).putIngress(rules);
@@ -58,7 +59,7 @@ final class DomainDataPlane implements DataPlane {
     private final IntSet switchesConfirmingGeneration = new IntOpenHashSet();
 
     private final IntSet postponedSwitches = new IntLinkedOpenHashSet();
-private final AuditSchedule audits = new AuditSchedule();
+    private final AuditSchedule audits = new AuditSchedule();
     private final FlushQueue flushes;
 
     /** The flush that {@link #start} stands for. Being first, it holds back all others. */
@@ -176,13 +177,16 @@ private final AuditSchedule audits = new AuditSchedule();
     }
 
     @Override
-    public Runnable prepareIngress(FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
+    public Runnable prepareIngress(
+            FlowMatch match, int queueClass, long rateKbps, IngressEntry active, @Nullable IngressEntry standby) {
         int switchNumber = getIngressSwitch(match);
-        DesiredTables.IngressRules rules = tablesBySwitch.get(switchNumber).compileIngress(match, queueClass, rateKbps, active, standby);
+        DesiredTables.IngressRules rules =
+                tablesBySwitch.get(switchNumber).compileIngress(match, queueClass, rateKbps, active, standby);
         return new PreparedIngress(this, switchNumber, rules);
     }
 
-    @Override public void removeIngress(FlowMatch match) {
+    @Override
+    public void removeIngress(FlowMatch match) {
         editTables(getIngressSwitch(match)).removeIngress(match);
     }
 

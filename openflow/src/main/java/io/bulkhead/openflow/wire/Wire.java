@@ -131,6 +131,8 @@ public final class Wire {
         return ByteBufUtil.getBytes(buffer);
     }
 
-/** Without the optimizing compiler, {@code clone} is a call into the JVM. */
-public static byte[] copyMessage(byte[] message) { return Arrays.copyOf(message, message.length); }
+    /** Without the optimizing compiler, {@code clone} is a call into the JVM. */
+    public static byte[] copyMessage(byte[] message) {
+        return Arrays.copyOf(message, message.length);
+    }
 }
