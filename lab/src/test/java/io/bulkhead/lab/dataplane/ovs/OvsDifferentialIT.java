@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.bulkhead.lab.dataplane.ovs.PacketSocket.CapturedFrame;
 import io.bulkhead.lab.dataplane.ovs.RandomCase.Input;
 import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.model.network.Domain;
 import io.bulkhead.model.network.Endpoint;
 import io.bulkhead.model.network.Inventories;
@@ -15,6 +16,7 @@ import io.bulkhead.model.network.Switch;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.openflow.RuleId;
 import io.bulkhead.openflow.SwitchCapacity;
+import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.softswitch.core.ControllerSession;
 import io.bulkhead.softswitch.core.OpenFlowSwitch;
@@ -141,6 +143,50 @@ class OvsDifferentialIT {
         assertThat(outputs).containsExactlyInAnyOrderElementsOf(expectedOutputs);
         assertThat(bridge.receivedFrames).isNotEmpty().containsExactlyInAnyOrderElementsOf(software.receivedFrames);
         assertThat(bridge.counters).containsExactlyInAnyOrderElementsOf(software.counters);
+    }
+
+    @Test
+    void floodedRouteGetsItsOwnProbeMeter() throws IOException {
+        var port = INVENTORY.getPorts(0);
+        var endpoint = INVENTORY.getEndpoints(0);
+        DataPlane dataPlane = bridge.openDataPlane();
+        for (int label = 500; label <= 501; label++) {
+            dataPlane.putHop(
+                    port.getNumber(),
+                    label,
+                    QueueClasses.STANDARD,
+                    500_000,
+                    new DataPlane.LegStart(
+                            DataPlane.NO_LABEL, endpoint.getNumber(), DataPlane.NO_LABEL, endpoint.getSwitchPort()));
+        }
+        dataPlane.start(1, bridge);
+        bridge.flushChanges(dataPlane);
+        Peer peer = peersByPort.get(port.getSwitchPort());
+
+        bridge.sentMessages.clear();
+        for (int batch = 0;
+                batch < 1_000
+                        && bridge.sentMessages.stream().noneMatch(message -> message.getType() == OFType.METER_MOD);
+                batch++) {
+            sendProbeBatch(peer);
+        }
+        bridge.flushChanges(dataPlane);
+        bridge.receivedFrames.clear();
+
+        for (int batch = 0; batch < 20; batch++) {
+            sendProbeBatch(peer);
+        }
+
+        assertThat(bridge.receivedFrames).containsOnly("probe 0").hasSizeLessThan(20 * 20);
+    }
+
+    /** Sends 20 probes of route 500, and waits for one of route 501, so that no queue of the bridge overflows. */
+    private void sendProbeBatch(Peer peer) throws IOException {
+        for (int count = 0; count < 20; count++) {
+            peer.socket().sendFrame(peer.interfaceIndex(), Frames.encodeProbe(500, 0));
+        }
+        peer.socket().sendFrame(peer.interfaceIndex(), Frames.encodeProbe(501, 1));
+        bridge.runUntil(() -> bridge.receivedFrames.remove("probe 1"));
     }
 
     @Test
