@@ -37,6 +37,10 @@ final class ControllerLoop implements Executor {
         thread.setUncaughtExceptionHandler((unused, cause) -> onDeath.accept(cause));
     }
 
+    void raisePriority() {
+        thread.setPriority(Thread.MAX_PRIORITY);
+    }
+
     /** While no input arrives, the time between steps doubles up to {@code maxIdleWaitNs}. */
     void start(long maxIdleWaitNs) {
         this.maxIdleWaitNs = maxIdleWaitNs;

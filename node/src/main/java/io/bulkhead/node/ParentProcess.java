@@ -58,6 +58,8 @@ public final class ParentProcess extends ReplicaProcess {
         addResource(agreement::shutDown);
 
         ControllerLoop loop = new ControllerLoop(this::fail, this::fail);
+        // Every update passes through this one thread, and it waits for the helpers.
+        loop.raisePriority();
         addResource(loop::stop);
         ReplayExecutors executors = new ReplayExecutors(
                 loop,
@@ -65,7 +67,7 @@ public final class ParentProcess extends ReplicaProcess {
                         .mapToObj(index -> createThreadPool("output", 1))
                         .toList(),
                 createWorkers(),
-                createThreadPool("helper", MAX_HELPER_COUNT));
+                createThreadPool("helper", MAX_HELPER_COUNT, Thread.MAX_PRIORITY));
         Transport transport = addResource(new Transport(credentials, limitToCoreCount(MAX_IO_THREAD_COUNT)));
         PeerEndpoint peers = new PeerEndpoint(
                 agreement,

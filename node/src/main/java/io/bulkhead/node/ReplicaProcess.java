@@ -75,8 +75,12 @@ public abstract class ReplicaProcess implements AutoCloseable {
 
     /** Starts {@code maxThreadCount} threads as they are needed, or one for each core if that is less. */
     final Executor createThreadPool(String name, int maxThreadCount) {
+        return createThreadPool(name, maxThreadCount, Thread.NORM_PRIORITY);
+    }
+
+    final Executor createThreadPool(String name, int maxThreadCount, int priority) {
         ExecutorService pool =
-                Executors.newFixedThreadPool(limitToCoreCount(maxThreadCount), new DefaultThreadFactory(name, true));
+                Executors.newFixedThreadPool(limitToCoreCount(maxThreadCount), new DefaultThreadFactory(name, true, priority));
         resources.push(pool::shutdownNow);
         return task -> {
             try {
