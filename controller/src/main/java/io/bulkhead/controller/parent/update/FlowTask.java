@@ -36,6 +36,9 @@ final class FlowTask implements Flow.Attachment {
     /** A request has cancelled an update since the flow was last compliant. */
     boolean hasLostUpdateToRequest;
 
+    /** A contingency plan has refused the flow since its last update began. */
+    boolean isRefusedByPlan;
+
     @Nullable
     FailureHistory history;
 

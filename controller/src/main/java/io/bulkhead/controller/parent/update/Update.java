@@ -101,6 +101,7 @@ final class Update extends Attempt {
         seenVersion = parent.changes().getVersion();
         retry = task.dueRetry;
         task.dueRetry = null;
+        task.isRefusedByPlan = false;
         earlierShortage = retry == null
                         || retry.shortage == null
                         || retry.cause == RetryCauses.OBSOLETE
