@@ -79,8 +79,8 @@ public abstract class ReplicaProcess implements AutoCloseable {
     }
 
     final Executor createThreadPool(String name, int maxThreadCount, int priority) {
-        ExecutorService pool =
-                Executors.newFixedThreadPool(limitToCoreCount(maxThreadCount), new DefaultThreadFactory(name, true, priority));
+        ExecutorService pool = Executors.newFixedThreadPool(
+                limitToCoreCount(maxThreadCount), new DefaultThreadFactory(name, true, priority));
         resources.push(pool::shutdownNow);
         return task -> {
             try {

@@ -49,6 +49,7 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
     @Nullable
     AbstractPath findPath(PathConstraints constraints, int limitUs, @Nullable BitSet penalizedLinks) {
         tree.clear();
+        tree.expandedPorts.clear(topology.getDomainCount());
         lastLegExcessUs = computeLastLegExcessUs(constraints);
         int sourceDomain = demand.sourceDomain();
         int sourceIndex = demand.getEndpointIndex(sourceDomain);
@@ -160,7 +161,11 @@ final class AbstractPathFinder implements PairSearch.PathFinder {
         int boundsOffset = demand.getCell(domain, entryIndex, 0);
         long entryCost = isSource ? 0 : tree.getCost(entry);
         int slackUs = limitUs - SearchTree.getLatencyUs(entryCost) - lastLegExcessUs;
-        for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
+        int dominator = isSource || boundsUs != null
+                ? ExpandedPorts.NONE
+                : tree.expandedPorts.findOrAddDominator(domain, view.getCosts(domain), entryIndex, entryCost);
+        int lastIndex = dominator == ExpandedPorts.NONE ? exits.length - 1 : dominator;
+        for (int exitIndex = Math.max(0, dominator); exitIndex <= lastIndex; exitIndex++) {
             int exit = exits[exitIndex];
             int legUs = advertisedUs[advertisedOffset + exitIndex];
             if (boundsUs != null) {

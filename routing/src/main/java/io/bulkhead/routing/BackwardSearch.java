@@ -32,6 +32,7 @@ final class BackwardSearch {
         elapsedUs = view.getElapsedUs(demand.sourceDomain(), demand.sourceEndpoint());
         tree = SearchTree.getBackwardThreadTree(sourceNode + 1);
         tree.clear();
+        tree.expandedPorts.clear(topology.getDomainCount());
         int[] exits = topology.exits[demand.destinationDomain()];
         if (demand.sourceDomain() == demand.destinationDomain()) {
             relaxSource(finder.getLastLegUs(exits.length, constraints), SearchTree.NO_NODE);
@@ -66,7 +67,11 @@ final class BackwardSearch {
             return;
         }
         int[] advertisedUs = view.getCosts(domain).portLatenciesUs;
-        for (int entryIndex = 0; entryIndex < exits.length; entryIndex++) {
+        int dominator = boundsUs != null
+                ? ExpandedPorts.NONE
+                : tree.expandedPorts.findOrAddDominator(domain, view.getCosts(domain), exitIndex, exitCost);
+        int lastIndex = dominator == ExpandedPorts.NONE ? exits.length - 1 : dominator;
+        for (int entryIndex = Math.max(0, dominator); entryIndex <= lastIndex; entryIndex++) {
             int legUs = advertisedUs[entryIndex * exits.length + exitIndex];
             if (boundsUs != null) {
                 legUs = Math.max(legUs, boundsUs[entryIndex * (exits.length + 1) + exitIndex]);

@@ -1,7 +1,6 @@
 package io.bulkhead.routing;
 
 import com.google.common.primitives.Ints;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +39,14 @@ record Correction(int domain, int[] firstAssumedSrlgs, int[] secondAssumedSrlgs,
     }
 
     private static int @Nullable [] omitLatencies(int @Nullable [] boundsUs) {
-        return boundsUs == null
-                ? null
-                : Arrays.stream(boundsUs)
-                        .map(boundUs -> boundUs == Latency.UNREACHABLE ? boundUs : 0)
-                        .toArray();
+        if (boundsUs == null) {
+            return null;
+        }
+        int[] cutUs = new int[boundsUs.length];
+        for (int cell = 0; cell < cutUs.length; cell++) {
+            cutUs[cell] = boundsUs[cell] == Latency.UNREACHABLE ? Latency.UNREACHABLE : 0;
+        }
+        return cutUs;
     }
 
     boolean assumesSrlg(int srlg) {

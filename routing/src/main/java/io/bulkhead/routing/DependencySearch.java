@@ -29,6 +29,7 @@ final class DependencySearch {
         BitSet elements = new BitSet();
         elements.set(origin);
         tree.clear();
+        tree.expandedPorts.clear(topology.getDomainCount());
         relaxExits(origin, demand.getEndpointIndex(origin), 0, isInbound);
         for (int link = tree.settleNext(); link != SearchTree.NO_NODE; link = tree.settleNext()) {
             int domain = topology.getToDomain(link);
@@ -54,7 +55,11 @@ final class DependencySearch {
         int firstCell = isOrigin ? 0 : entryIndex * (isInbound ? 1 : exits.length);
         int stride = isInbound && !isOrigin ? exits.length : 1;
         int[] boundsUs = constraints.getLowerBoundsUs(domain);
-        for (int exitIndex = 0; exitIndex < exits.length; exitIndex++) {
+        int dominator = isOrigin || boundsUs != null
+                ? ExpandedPorts.NONE
+                : tree.expandedPorts.findOrAddDominator(domain, view.getCosts(domain), entryIndex, entryCost);
+        int lastIndex = dominator == ExpandedPorts.NONE ? exits.length - 1 : dominator;
+        for (int exitIndex = Math.max(0, dominator); exitIndex <= lastIndex; exitIndex++) {
             int exit = exits[exitIndex];
             int legUs = advertisedUs[firstCell + exitIndex * stride];
             if (boundsUs != null) {

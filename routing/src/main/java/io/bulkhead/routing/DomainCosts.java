@@ -3,17 +3,28 @@ package io.bulkhead.routing;
 import static io.bulkhead.routing.InvalidClaimException.MALFORMED;
 import static io.bulkhead.routing.InvalidClaimException.PHANTOM_ENDPOINT;
 
+import com.google.common.math.IntMath;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.protocol.AccessCosts;
 import io.bulkhead.protocol.CostAdvertisement;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * A validated advertisement, raised to the floors of the domain's contract.
  * Immutable. A port or an endpoint that it omits is unreachable.
  */
 public final class DomainCosts {
+    /** Bounds the time that {@link #isMetric} takes to test, which is cubic. */
+    private static final int MAX_METRIC_PORT_COUNT = 64;
+
+    final int portCount;
+
+    /** The latencies between ports are known to be symmetric, and to satisfy the triangle inequality. */
+    final boolean isMetric;
+
     /** A square matrix over the domain's port indexes. */
     final int[] portLatenciesUs;
 
@@ -31,6 +42,21 @@ public final class DomainCosts {
         this.portLatenciesUs = portLatenciesUs;
         this.accessLatenciesUs = accessLatenciesUs;
         this.accessRows = accessRows;
+        portCount = IntMath.sqrt(portLatenciesUs.length, RoundingMode.UNNECESSARY);
+        isMetric = portCount <= MAX_METRIC_PORT_COUNT
+                && IntStream.range(0, portLatenciesUs.length).allMatch(this::isMetricAt);
+    }
+
+    private boolean isMetricAt(int cell) {
+        int from = cell / portCount;
+        int to = cell % portCount;
+        for (int via = 0; via < portCount; via++) {
+            if (portLatenciesUs[from * portCount + via] + portLatenciesUs[to * portCount + via]
+                    < portLatenciesUs[cell]) {
+                return false;
+            }
+        }
+        return portLatenciesUs[cell] == portLatenciesUs[to * portCount + from];
     }
 
     public boolean omitsDomains() {
@@ -72,7 +98,7 @@ public final class DomainCosts {
     }
 
     /** Returns the costs against the direction of the traffic, which is this instance if they are symmetric. */
-    DomainCosts transposeCosts(int portCount) {
+    DomainCosts transposeCosts() {
         int[] transposedUs = new int[portLatenciesUs.length];
         Arrays.setAll(transposedUs, cell -> portLatenciesUs[cell % portCount * portCount + cell / portCount]);
         return Arrays.equals(transposedUs, portLatenciesUs)

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,7 @@ final class PairSearch {
             return null;
         }
         leastLatencyUs = shortest.latencyUs;
-        addNode(constraints, shortest, constraints);
+        addNode(constraints, shortest, constraints, shortest);
         return expandNodes();
     }
 
@@ -92,7 +93,7 @@ final class PairSearch {
     @Nullable
     Candidate findPair(PathConstraints firstLimits, PathConstraints secondLimits, List<Leaf> leafSink) {
         leaves = leafSink;
-        addNode(firstLimits, null, secondLimits);
+        addNode(firstLimits, null, secondLimits, null);
         Candidate candidate = expandNodes();
         queue.forEach(open -> addLeaf(open.firstLimits, open.secondLimits, 0));
         return candidate;
@@ -127,8 +128,12 @@ final class PairSearch {
         return nodeCount >= maxNodeCount && !queue.isEmpty();
     }
 
-    /** {@code knownFirst} is the shortest path under {@code firstLimits}, if the caller has it. */
-    private void addNode(PathConstraints firstLimits, @Nullable AbstractPath knownFirst, PathConstraints secondLimits) {
+    /** The known paths are the shortest under their limits, if the caller has them. */
+    private void addNode(
+            PathConstraints firstLimits,
+            @Nullable AbstractPath knownFirst,
+            PathConstraints secondLimits,
+            @Nullable AbstractPath knownSecond) {
         nodeCount++;
         AbstractPath first =
                 knownFirst != null ? knownFirst : finder.findPath(0, firstLimits, getLimitUs(leastLatencyUs), null);
@@ -137,16 +142,25 @@ final class PairSearch {
             return;
         }
         int limitUs = getLimitUs(first.latencyUs);
-        AbstractPath second = finder.findPath(1, secondLimits, limitUs, getSharedLinks(first));
-        if (second == null) {
-            second = finder.findPath(1, secondLimits, limitUs, null);
-        }
-        if (second == null) {
+        AbstractPath shortestSecond =
+                knownSecond != null ? knownSecond : finder.findPath(1, secondLimits, limitUs, null);
+        if (shortestSecond == null || shortestSecond.latencyUs > limitUs) {
             addLeaf(firstLimits, secondLimits, 1);
-        } else {
-            queue.add(
-                    new Node(firstLimits, first, secondLimits, second, findConflict(first, second), depth, nodeCount));
+            return;
         }
+        AbstractPath second = findConflict(first, shortestSecond) == null
+                ? shortestSecond
+                : Objects.requireNonNullElse(
+                        finder.findPath(1, secondLimits, limitUs, getSharedLinks(first)), shortestSecond);
+        queue.add(new Node(
+                firstLimits,
+                first,
+                secondLimits,
+                second,
+                shortestSecond,
+                findConflict(first, second),
+                depth,
+                nodeCount));
     }
 
     private int getLimitUs(int partnerLatencyUs) {
@@ -207,7 +221,11 @@ final class PairSearch {
             if (conflict.appliesTo(node.first, node.second)) {
                 for (int domain : new int[] {conflict.firstDomain(), conflict.secondDomain()}) {
                     if (!demand.isEndDomain(domain)) {
-                        addNode(node.firstLimits.withoutDomain(domain), null, node.secondLimits.withoutDomain(domain));
+                        addNode(
+                                node.firstLimits.withoutDomain(domain),
+                                null,
+                                node.secondLimits.withoutDomain(domain),
+                                null);
                     }
                 }
                 return true;
@@ -248,10 +266,12 @@ final class PairSearch {
         int maxQueueSize = queue.size() + correction.alternatives().size();
         for (Alternative alternative : correction.alternatives()) {
             boolean keepsFirst = !correction.raisesPath(alternative.firstBoundsUs(), node.first);
+            boolean keepsSecond = !correction.raisesPath(alternative.secondBoundsUs(), node.shortestSecond);
             addNode(
                     node.firstLimits.withLowerBounds(correction.domain(), alternative.firstBoundsUs()),
                     keepsFirst ? node.first : null,
-                    node.secondLimits.withLowerBounds(correction.domain(), alternative.secondBoundsUs()));
+                    node.secondLimits.withLowerBounds(correction.domain(), alternative.secondBoundsUs()),
+                    keepsSecond ? node.shortestSecond : null);
         }
         branching.failureCount += maxQueueSize - queue.size();
         return true;
@@ -290,9 +310,9 @@ final class PairSearch {
     private void branchOnRisk(Node node, UnaryOperator<PathConstraints> avoidRisk) {
         // With equal terminals and constraints, the two branches mirror each other.
         if (leaves != null || !node.firstLimits.equals(node.secondLimits)) {
-            addNode(node.firstLimits, node.first, avoidRisk.apply(node.secondLimits));
+            addNode(node.firstLimits, node.first, avoidRisk.apply(node.secondLimits), null);
         }
-        addNode(avoidRisk.apply(node.firstLimits), null, node.secondLimits);
+        addNode(avoidRisk.apply(node.firstLimits), null, node.secondLimits, node.shortestSecond);
     }
 
     /** {@code first} is a shortest path, and {@code second} shares as little with it as the latency bound allows. */
@@ -301,6 +321,7 @@ final class PairSearch {
             AbstractPath first,
             PathConstraints secondLimits,
             AbstractPath second,
+            AbstractPath shortestSecond,
             @Nullable UnaryOperator<PathConstraints> conflict,
             int depth,
             int serial) {}

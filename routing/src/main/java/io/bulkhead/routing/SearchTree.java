@@ -19,6 +19,9 @@ final class SearchTree {
     private static final ThreadLocal<SearchTree> BACKWARD_THREAD_TREE =
             ThreadLocal.withInitial(() -> new SearchTree(0));
 
+    /** For a search over boundary links, which must clear it. */
+    final ExpandedPorts expandedPorts = new ExpandedPorts();
+
     private final LongMinHeap queue = new LongMinHeap();
     private final long[] costs;
     private final int[] predecessors;

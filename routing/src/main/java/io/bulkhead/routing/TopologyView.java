@@ -151,7 +151,7 @@ public final class TopologyView {
         @Nullable DomainCosts[] transposed = new DomainCosts[costs.length];
         for (int domain = 0; domain < costs.length; domain++) {
             if (isAvailable(domain)) {
-                transposed[domain] = getCosts(domain).transposeCosts(topology.exits[domain].length);
+                transposed[domain] = getCosts(domain).transposeCosts();
             }
         }
         return Arrays.equals(costs, transposed)

@@ -2,9 +2,11 @@ package io.bulkhead.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.controller.Settings;
 import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.protocol.Report;
+import io.bulkhead.protocol.Reserve;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +102,31 @@ class RefusalRetryTest {
 
         assertThat(fixture.getParentMetric("bulkhead_retries_total") - retryCount)
                 .isBetween(1L, 5L * REFUSED_COUNT);
+    }
+
+    @Test
+    void flowsThatAPlanHasRefusedHoldNoCapacityAfterItsActivation() {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(20, 1)),
+                "100 a x e",
+                "200 a b e",
+                "200 s b t");
+        fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(9 * BANDWIDTH_KBPS), 300);
+        List<FlowSpec> flows = putFlows(fixture, 5, 5_000);
+        List<Reserve> reserves = new ArrayList<>();
+        fixture.liar.getScript("b").commandFilter = commands -> {
+            commands.getReservesList().stream()
+                    .filter(reserve -> reserve.getPlan() == 0)
+                    .forEach(reserves::add);
+            return commands;
+        };
+
+        fixture.cutLink("a-x");
+        fixture.runForMs(2_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_plan_activations_total")).isOne();
+        assertThat(flows).filteredOn(fixture::isForwarding).hasSize(1);
+        assertThat(reserves).hasSize(flows.size() - 1).allMatch(Reserve::getDryRun);
     }
 
     private static List<FlowSpec> putFlows(ChainFixture fixture, int count, long durationMs) {

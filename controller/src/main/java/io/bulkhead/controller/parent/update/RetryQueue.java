@@ -189,7 +189,9 @@ final class RetryQueue {
         for (Retry retry : ready) {
             int rank = countsByCause.addTo(retry.cause, 1);
             // Without a proof the cause cannot lapse, so waiting would save no attempt.
-            int batchIndex = retry.proofs.isEmpty() ? 0 : IntMath.log2(Math.max(1, 4 * rank / FIRST_BATCH_SIZE), RoundingMode.FLOOR) / 2;
+            int batchIndex = retry.proofs.isEmpty()
+                    ? 0
+                    : IntMath.log2(Math.max(1, 4 * rank / FIRST_BATCH_SIZE), RoundingMode.FLOOR) / 2;
             // The rank keeps the order within a batch.
             retry.dueNs = nowNs + Math.min(batchIndex, LAST_BATCH_INDEX) * BATCH_INTERVAL_NS + rank - FIRST_BATCH_SIZE;
             enqueue(retry);
