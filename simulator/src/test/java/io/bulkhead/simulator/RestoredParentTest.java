@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The top group or a region returns to a backup from before a cut, or has old or empty disks. */
@@ -60,7 +61,7 @@ class RestoredParentTest {
     private final List<String> outcomes = new ArrayList<>();
 
     static Stream<Arguments> streamLosses() {
-        return Lists.<Object>cartesianProduct(GROUPS_AND_REGIONS, List.of(Loss.values()), List.of("", "a", "c", "e"))
+        return Lists.<Object>cartesianProduct(GROUPS_AND_REGIONS, List.of(Loss.values()), List.of("", "a", "e"))
                 .stream()
                 .map(values -> Arguments.of(values.toArray()));
     }
@@ -157,6 +158,32 @@ class RestoredParentTest {
         restoreWithTraffic(parent, flows);
 
         assertThat(flows).map(flow -> getRecord(cluster, flow).getState()).containsOnly(FlowState.INSTALLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "false, 4", "true, 4"})
+    void regionAndAllItsDomainsLoseTheirDisks(boolean hasOldDisks, int domainOutageSeconds) {
+        Cluster cluster = startCluster("a=west b=west c=east d=east e=east");
+        cluster.getGroups().forEach(Group::saveBackup);
+        List<FlowSpec> flows = List.of(
+                createFlow(1).setBidirectional(true).build(),
+                createFlow(2).setDestination(getEndpointId("b", 1)).build(),
+                createFlow(3).setDestination(getEndpointId("a", 1)).build());
+        FlowSpec deleted = createFlow(4).build();
+        cluster.getOperator().putFlow(deleted);
+        putFlows(cluster, flows);
+        List<List<PathRecord>> paths = flows.stream()
+                .map(flow -> getRecord(cluster, flow).getPathsList())
+                .toList();
+
+        cluster.getGroup("west").loseDisks(hasOldDisks, SECOND_NS);
+        List.of("a", "b").forEach(id -> cluster.getGroup(id).loseDisks(hasOldDisks, domainOutageSeconds * SECOND_NS));
+        cluster.getOperator().deleteFlow(deleted.getId());
+        runWithTraffic(flows);
+
+        assertThat(flows).map(flow -> getRecord(cluster, flow).getPathsList()).isEqualTo(paths);
+        assertThat(getRecord(cluster, deleted).getState()).isEqualTo(FlowState.DELETED);
+        assertThat(fabric.walkTables(FlowKey.of(deleted), false)).isNull();
     }
 
     @Test

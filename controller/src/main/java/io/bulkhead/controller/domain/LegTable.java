@@ -195,7 +195,8 @@ final class LegTable {
                 dataPlane.removeSegment(switchNumber, segment.label);
             }
         }
-        labelPools[switchNumber].skipLostIds(environment.getRandom());
+        // A relabelled leg is programmed in no order, so its labels must have no unlogged meaning on any switch.
+        Arrays.stream(labelPools).forEach(pool -> pool.skipLostIds(environment.getRandom()));
     }
 
     /**

@@ -12,6 +12,8 @@ import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,6 +37,9 @@ final class InheritedRoutes implements RouteTable.Listener {
     private final RegionLegs legs;
     private final UpwardReport report;
     private final Int2ObjectMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** The routes whose rates the parent has sent to this leader. Those of the others are from the log. */
+    private final IntSet currentLabels = new IntOpenHashSet();
 
     /** As in the latest Hello. A child may have an unknown hop at such a port. */
     private List<Integer> unreadPorts = List.of();
@@ -88,6 +93,7 @@ final class InheritedRoutes implements RouteTable.Listener {
             }
             Route route = applyRoute(hops.subList(start, end), nowNs);
             if (route != null) {
+                currentLabels.add(route.label);
                 logRoute(route);
                 changedRoutes.add(route);
             }
@@ -110,9 +116,9 @@ final class InheritedRoutes implements RouteTable.Listener {
             legs.acquireLegs(tracedLegs);
             legs.releaseLegs(entry.legs());
         }
-        context.engine()
-                .requests
-                .setInheritedRate(route, Math.max(route.getRateKbps(), traced.getRateKbps()), route.isOverbooked());
+        if (!currentLabels.contains(route.label)) {
+            context.engine().requests.setInheritedRate(route, traced.getRateKbps(), false);
+        }
         logRoute(route);
     }
 
@@ -218,6 +224,7 @@ final class InheritedRoutes implements RouteTable.Listener {
         }
         context.engine().requests.setInheritedRate(route, 0, false);
         entries.remove(route.label);
+        currentLabels.remove(route.label);
         legs.releaseLegs(entry.legs());
         context.batch().delete(LogBatch.INHERITED_ROUTE_TABLE, route.label);
     }

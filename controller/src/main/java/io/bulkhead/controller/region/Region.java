@@ -14,6 +14,7 @@ import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.ChildSurveys;
+import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.uplink.ParentSession;
 import io.bulkhead.controller.uplink.Uplink;
 import io.bulkhead.protocol.ChildMessage;
@@ -122,7 +123,9 @@ public final class Region implements Uplink.Child {
     public void applyCommands(long nowNs) {
         interruptions.checkSessions(nowNs);
         planner.checkSessions();
-        if (context.engine().recovery.isReadAwaited() && countReadChildren() > readChildCountAtHello) {
+        StateRecovery recovery = context.engine().recovery;
+        if (recovery.takeNewUnknownFlow()
+                || (recovery.isReadAwaited() && countReadChildren() > readChildCountAtHello)) {
             uplink.closeOpenSession("the region has read a child that the parent awaits");
         }
         ParentSession session = uplink.findOpenSession();

@@ -48,11 +48,11 @@ public final class Counters {
         values.setCurrentTerm(term);
     }
 
-    /** Skips the keys and versions that the lost state may have issued, and moves away from its labels. */
+    /** Skips the keys and versions that the lost state may have issued, also in an earlier recovery, and moves away from its labels. */
     public void markStateLost(long wallTimeMs, RandomGenerator random) {
         skipLostKeys(wallTimeMs);
         values.setIsRecovering(true)
-                .setKey(values.getKey() + MAX_LOST_COUNT)
+                .setKey(values.getKey() + MAX_LOST_COUNT + random.nextLong(MAX_LOST_COUNT))
                 .setRouteLabel(random.nextInt(minLabel, maxLabel));
     }
 

@@ -56,6 +56,16 @@ final class DomainRecovery {
                 .forEach(direction -> candidates.put(new EntryMatch(direction), direction));
         List<IngressStatus> assigned = new ArrayList<>(statuses.size());
         for (IngressStatus status : statuses) {
+            // A region that has kept a flow's key needs only its request and its epoch.
+            Flow keyed = context.parent.flows().findByKey(status.getFlowKey());
+            if (keyed != null
+                    && child.ingressFlows.contains(keyed)
+                    && !keyed.isRemoved()
+                    && matches.containsKey(keyed.key)
+                    && new EntryMatch(keyed).equals(matches.get(keyed.key))) {
+                assigned.add(assignFlow(keyed, status));
+                continue;
+            }
             // A deleted flow and its successor can have one match.
             assigned.add(candidates.removeAll(matches.get(status.getFlowKey())).stream()
                     .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, status))
@@ -73,11 +83,14 @@ final class DomainRecovery {
 
     private IngressStatus assignFlow(Flow direction, IngressStatus status) {
         // Paths that the parent has given up may be for any earlier revision.
+        boolean isGivenUp = direction.getPaths().isEmpty()
+                && status.getPathsCount() > 0
+                && (child.isRegion
+                        || !Path.isChildVersion(direction, status.getPaths(0).getVersion()));
         FlowAssignment.Builder assignment = FlowAssignment.newBuilder()
                 .setProvisionalKey(status.getFlowKey())
                 .setRequest(Committer.createRequest(direction, direction.getSpec(), direction.getRevision()))
-                .setPathsRevision(
-                        direction.getPaths().isEmpty() && status.getPathsCount() > 0 ? 0 : direction.getPathsRevision())
+                .setPathsRevision(isGivenUp ? 0 : direction.getPathsRevision())
                 .addBandwidthsKbps(direction.getSpec().getBandwidthKbps());
         for (Path path : direction.copyHeldPaths()) {
             assignment.addBandwidthsKbps(path.bandwidthKbps);
@@ -109,7 +122,9 @@ final class DomainRecovery {
         boolean isUnread = unreadEndpoints.contains(direction.source.getNumber())
                 && (status == null ? 0 : status.getEpoch()) < direction.getEpoch()
                 && !direction.isRemoved()
-                && (direction.isDelegated() || !direction.copyHeldPaths().isEmpty());
+                && (direction.isDelegated()
+                        || direction.getPathsRevision() != 0
+                        || !direction.copyHeldPaths().isEmpty());
         FlowTask.of(direction).isIngressUnread = isUnread;
         if (isUnread) {
             context.schedule.scheduleFlow(direction.owner);

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.parent.child.Child;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +52,7 @@ final class PathAdopter {
         Map<Flow, SurveyedFlow> deferredFlows = new LinkedHashMap<>();
         List<SurveyedFlow> unknownFlows = new ArrayList<>();
         Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
-        ListMultimap<EntryMatch, Flow> flowsByMatch =
-                Multimaps.index(Iterables.filter(absentFlows, StateRecovery::isUnsurveyed), EntryMatch::new);
+        ListMultimap<EntryMatch, Flow> flowsByMatch = Multimaps.index(absentFlows, EntryMatch::new);
         Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
         long maxRevision = 0;
         for (SurveyedFlow surveyed : surveys.listFlows(child)) {
@@ -83,12 +82,16 @@ final class PathAdopter {
     /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */
     private static @Nullable Flow selectFlow(List<Flow> candidates, SurveyedFlow surveyed) {
         return candidates.stream()
-                .filter(direction -> hasActivePath(direction, surveyed)
-                        || !needsAssignment(direction)
-                        || !direction.isDeleteRequested())
+                .filter(direction -> direction.getInherited() == null || hasProvisionalKey(surveyed))
+                .filter(direction -> !needsAssignment(direction) || !StateRecovery.isUnsurveyed(direction))
                 .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed))
+                        .thenComparing(direction -> direction.getPathsRevision() != 0)
                         .thenComparingLong(direction -> direction.key))
                 .orElse(null);
+    }
+
+    private static boolean hasProvisionalKey(SurveyedFlow surveyed) {
+        return surveyed.getRequest().getRevision() == 0;
     }
 
     private static boolean hasActivePath(Flow direction, SurveyedFlow surveyed) {
@@ -102,6 +105,10 @@ final class PathAdopter {
 
     private void resumeFlow(Flow direction) {
         FlowTask.of(direction).unsurveyedChild = null;
+        direction.getPaths().stream()
+                .map(path -> path.route)
+                .filter(Objects::nonNull)
+                .forEach(context.paths::markChanged);
         context.schedule.invalidateFlow(direction.owner);
     }
 
@@ -147,7 +154,7 @@ final class PathAdopter {
         }
         for (Path path : direction.copyHeldPaths()) {
             if (!paths.contains(path) && Retirer.isSelectable(path, true)) {
-                context.paths.drainPath(path);
+                context.paths.releasePath(path);
                 context.log.markDirty(direction.owner);
             }
         }
@@ -160,9 +167,7 @@ final class PathAdopter {
     /** A child that has lost its own state does not know the revision. A region has it from its parent. */
     private static long resolveRevision(Flow direction, SurveyedFlow surveyed) {
         boolean isKnown = direction.getInherited() != null || hasActivePath(direction, surveyed);
-        return surveyed.getRequest().getRevision() == 0 && isKnown
-                ? direction.getPathsRevision()
-                : surveyed.getPathsRevision();
+        return hasProvisionalKey(surveyed) && isKnown ? direction.getPathsRevision() : surveyed.getPathsRevision();
     }
 
     private @Nullable Path addPath(Flow direction, SurveyedPath listed, long nowNs) {

@@ -14,6 +14,7 @@ import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class StateRecovery {
     private Consumer<ChildSurveys> progressListener = unused -> {};
     private @Nullable ChildSurveys surveys;
     private boolean isReadAwaited;
+    private boolean hasNewUnknownFlow;
     private long nextSurveyNs = Long.MIN_VALUE;
 
     StateRecovery(EngineContext context) {
@@ -124,6 +126,10 @@ public final class StateRecovery {
         Source source = getSource(child);
         PathAdopter.Remainder remainder = adopter.adoptFlows(child, nowNs);
 
+        Set<EntryMatch> knownMatches = new HashSet<>(source.unknownFlows.keySet());
+        child.ingressFlows.stream()
+                .filter(PathAdopter::needsAssignment)
+                .forEach(flow -> knownMatches.add(new EntryMatch(flow)));
         source.needsSurvey = false;
         source.pendingFlows.clear();
         source.deferredFlows = remainder.deferredFlows();
@@ -132,9 +138,9 @@ public final class StateRecovery {
                 .forEach(flow -> source.pendingFlows.put(flow.getRequest().getFlowKey(), flow));
         for (SurveyedFlow flow : remainder.unknownFlows()) {
             EntryMatch match = new EntryMatch(flow.getRequest());
-            if (isRegion() && (acceptsUnknownFlows || source.unknownFlows.containsKey(match))) {
+            if (isRegion() && (acceptsUnknownFlows || knownMatches.contains(match))) {
                 source.pendingFlows.put(flow.getRequest().getFlowKey(), flow);
-                source.unknownFlows.put(match, flow);
+                hasNewUnknownFlow |= source.unknownFlows.put(match, flow) == null;
             }
         }
         if (acceptsUnknownFlows) {
@@ -220,6 +226,7 @@ public final class StateRecovery {
     }
 
     public void onFlowAssigned(Flow flow, long pathsRevision) {
+
         if (isUnsurveyed(flow)) {
             context.paths.setLivePaths(flow, flow.getPaths(), pathsRevision);
             getSource(context.children.getSource(flow)).needsSurvey = true;
@@ -281,9 +288,20 @@ public final class StateRecovery {
     /** Keeps a flow that a region has just added from any update, if its source may have it already. */
     public void onFlowAdded(Flow flow, boolean isAssigned) {
         Child child = context.children.getSource(flow);
-        if (surveys != null && (isAssigned || surveys.isEndpointUnread(flow.source))) {
+        if (surveys != null
+                && (isAssigned
+                        || child.getSession() == null
+                        || surveys.isEndpointUnread(flow.source)
+                        || getSource(child).unknownFlows.containsKey(new EntryMatch(flow)))) {
             FlowTask.of(flow).unsurveyedChild = child;
         }
+    }
+
+    /** Returns whether {@link #listUnknownFlows} has grown since the last call. */
+    public boolean takeNewUnknownFlow() {
+        boolean result = hasNewUnknownFlow;
+        hasNewUnknownFlow = false;
+        return result;
     }
 
     public List<SurveyedFlow> listUnknownFlows(Child child) {
@@ -293,7 +311,11 @@ public final class StateRecovery {
 
     /** Has the next synchronization of {@code child} remove one of {@link #listUnknownFlows}. */
     public void discardUnknownFlow(Child child, SurveyedFlow flow) {
-        if (isActive() && getSource(child).unknownFlows.remove(new EntryMatch(flow.getRequest())) != null) {
+        discardUnknownFlow(child, new EntryMatch(flow.getRequest()));
+    }
+
+    private void discardUnknownFlow(Child child, EntryMatch match) {
+        if (isActive() && getSource(child).unknownFlows.remove(match) != null) {
             getSource(child).needsSurvey = true;
         }
     }

@@ -135,9 +135,16 @@ final class Synchronizer {
         } else if (deferredReductions != null
                 && Objects.requireNonNull(actual).getRateKbps() > expected.getRateKbps()) {
             reduceHop(domain, session, () -> context.paths.markChanged(route));
-        } else if (!Objects.equals(expected, actual)) {
+        } else if (!Objects.equals(expected, actual) && !hasUnsurveyedPath(route)) {
             session.getOutbox().addHops(context.retainedHops.addExcess(domain, expected));
         }
+    }
+
+    /** Such a path may be gone, and its capacity in the child may have another user. */
+    private boolean hasUnsurveyedPath(Route route) {
+        return context.parent.counters().isRecovering()
+                && !route.isInherited
+                && route.paths.stream().anyMatch(path -> StateRecovery.isUnsurveyed(path.direction));
     }
 
     private static long getHopKey(Hop hop) {
@@ -149,8 +156,11 @@ final class Synchronizer {
         List<IngressStatus> reported = recovery.assignFlows();
         Map<Long, IngressStatus> statuses = new HashMap<>();
         for (IngressStatus status : reported) {
-            statuses.put(status.getFlowKey(), status);
+            statuses.putIfAbsent(status.getFlowKey(), status);
             Flow flow = context.parent.flows().findByKey(status.getFlowKey());
+            if (child.isRegion && status.getUnconfirmed() && (flow == null || flow.isDeleteRequested())) {
+                shutUnknownRoutes(status, session);
+            }
             if (flow == null || flow.getState() == FlowState.DELETED || flow.isRemoved()) {
                 context.parent.batch().runAfterCommit(() -> session.getOutbox().addRemovedFlows(status.getFlowKey()));
             }
@@ -164,6 +174,15 @@ final class Synchronizer {
                     && !direction.isDeleteRequested()
                     && !StateRecovery.isUnsurveyed(direction)) {
                 synchronizeFlow(direction, statuses.get(direction.key), session, nowNs);
+            }
+        }
+    }
+
+    /** A region that has lost state removes a flow only after a survey, but the capacity of these routes is free already. */
+    private void shutUnknownRoutes(IngressStatus status, Session session) {
+        for (LivePath live : Iterables.limit(status.getPathsList(), 2)) {
+            if (live.getRouteLabel() != DataPlane.NO_LABEL && routes.findRoute(live.getRouteLabel()) == null) {
+                session.getOutbox().addFailedRoutes(live.getRouteLabel());
             }
         }
     }
