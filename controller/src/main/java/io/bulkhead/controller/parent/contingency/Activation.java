@@ -69,7 +69,7 @@ final class Activation {
         startNs = nowNs;
         waitingSlots = (BitSet) admission.admittedSlots.clone();
         unpublishedRefusals = (BitSet) entries.refusedSlots.clone();
-        admission.createActivates().forEach((domain, activate) -> {
+        admission.activates.forEach((domain, activate) -> {
             overlay.getOutbox(domain).setActivate(activate);
             awaitedDomains.set(domain);
         });

@@ -25,7 +25,11 @@ final class Admission {
     // By route index.
     final BitSet shutRoutes = new BitSet();
     final BitSet changedRoutes = new BitSet();
-    private final long[] changesKbps;
+    /** The message for each domain that has a change. */
+final Map<Integer, Activate> activates;
+
+private final long failedWitnesses;
+private final long[] changesKbps;
 
     private final BoundaryTopology topology;
     private final EntryTable entries;
@@ -46,7 +50,8 @@ final class Admission {
             List<RecentFailures.Failure> earlierFailures,
             @Nullable Admission previous) {
         this.earlierFailures = earlierFailures;
-        topology = parent.topology();
+        this.failedWitnesses = failedWitnesses;
+topology = parent.topology();
         entries = plan.entries;
         triggeredSlots = entries.findTriggeredSlots(failedWitnesses);
         changesKbps = new long[entries.routes.size()];
@@ -70,10 +75,10 @@ final class Admission {
         for (int slot = candidates.nextSetBit(0); slot >= 0; slot = candidates.nextSetBit(slot + 1)) {
             if (!entries.hasNewRouteIn(slot, unusableRoutes)
                     && plan.overlay.hasAnswered(entries.sourceDomains.getInt(slot))) {
-                admitEntry(slot);
-            }
-        }
-    }
+                admitEntry(slot); } }
+activates = createActivates(); }
+
+boolean isFor(Plan plan, long witnesses) { return entries == plan.entries && failedWitnesses == witnesses; }
 
     private void freeBrokenPaths(long failedWitnesses, IntSet offeredLabels) {
         for (int slot = triggeredSlots.nextSetBit(0); slot >= 0; slot = triggeredSlots.nextSetBit(slot + 1)) {
@@ -146,7 +151,7 @@ final class Admission {
         }
     }
 
-    /** Returns the message for each domain that has a change. */
+    private
     Map<Integer, Activate> createActivates() {
         Activate.Builder[] builders = new Activate.Builder[topology.getDomainCount()];
         Arrays.setAll(builders, domain -> Activate.newBuilder());

@@ -277,7 +277,9 @@ final class Overlay {
         return causes;
     }
 
-    long getFailedWitnesses() {
+    long getAllWitnesses() { return allWitnesses; }
+
+long getFailedWitnesses() {
         return failedWitnesses;
     }
 

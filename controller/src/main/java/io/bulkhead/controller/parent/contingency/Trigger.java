@@ -48,6 +48,10 @@ final class Trigger {
     /** The domains of which each could have caused the first activation alone. A cut across many domains has none. */
     private BitSet firstCauses = new BitSet();
 
+    /** For the whole risk, computed while its last reports are awaited. Later requests are as those during an activation. */
+    private @Nullable Admission earlyAdmission;
+
+    private int failedWitnessCount;
     private boolean isSecondActivation;
 
     private long firstReportNs;
@@ -135,8 +139,7 @@ final class Trigger {
     private void beginSuspension(long nowNs) {
         state = State.COLLECTING;
         firstReportNs = nowNs;
-        lastReportNs = nowNs;
-        reporters.clear();
+        lastReportNs = nowNs; reporters.clear(); failedWitnessCount = 0;
     }
 
     private List<Plan> listOtherFailures() {
@@ -148,8 +151,7 @@ final class Trigger {
 
     private void endSuspension(long nowNs) {
         state = State.IDLE;
-        firstAdmission = null;
-        isSecondActivation = false;
+        firstAdmission = null; earlyAdmission = null; isSecondActivation = false;
         limit.chargeSuspension(firstReportNs, nowNs);
     }
 
@@ -158,14 +160,20 @@ final class Trigger {
         Plan largest = damaged.stream()
                 .max(Comparator.comparingInt(plan -> plan.entries.getEntryCount()))
                 .orElse(null);
+        int witnessCount = largest == null ? 0 : Long.bitCount(largest.overlay.getFailedWitnesses());
+        if (witnessCount > failedWitnessCount) {
+            failedWitnessCount = witnessCount;
+            lastReportNs = nowNs;
+        }
         // The cut of one link has at most two reporters, and must not wait long for the rest of its SRLG.
         long lagNs = reporters.cardinality() > 2 ? parent.deadlines().getMedianLagNs() : 0;
         boolean mayGrow = nowNs - lastReportNs < REPORT_GAP_NS + lagNs
                 && nowNs - firstReportNs < parent.getSettings().deadlineNs() / 4;
         if (largest != null && !largest.overlay.isWhollyFailed() && mayGrow) {
-            return;
-        }
-        plans.invalidateEntries();
+            if (earlyAdmission == null && reporters.cardinality() > 2) {
+                earlyAdmission = admitPlan(largest, largest.overlay.getAllWitnesses());
+            }
+            return; }
         Plan selected = largest != null && largest.overlay.isWhollyFailed()
                 ? largest
                 : damaged.stream()
@@ -173,15 +181,7 @@ final class Trigger {
                                 .findTriggeredSlots(plan.overlay.getFailedWitnesses())
                                 .cardinality()))
                         .orElse(null);
-        Admission admission = selected == null
-                ? null
-                : new Admission(
-                        parent,
-                        selected,
-                        selected.overlay.getFailedWitnesses(),
-                        engine.plannedCommits.collectOfferedLabels(),
-                        recentFailures.listFailures(),
-                        firstAdmission);
+        Admission admission = selected == null ? null : admitPlan(selected, selected.overlay.getFailedWitnesses());
         if (selected == null
                 || admission == null
                 || 2 * admission.admittedSlots.cardinality()
@@ -202,6 +202,14 @@ final class Trigger {
                 selected.entries.getEntryCount(),
                 selected.id,
                 (nowNs - firstReportNs) / Timing.MS);
+    }
+
+    private Admission admitPlan(Plan plan, long failedWitnesses) {
+        if (earlyAdmission != null && earlyAdmission.isFor(plan, failedWitnesses)) {
+            return earlyAdmission;
+        }
+        plans.invalidateEntries();
+        return new Admission(parent, plan, failedWitnesses, engine.plannedCommits.collectOfferedLabels(), recentFailures.listFailures(), firstAdmission);
     }
 
     void collectMetrics(ObjDoubleConsumer<String> collector) {
