@@ -191,7 +191,9 @@ public final class ParentController implements Controller {
         long nowNs = context.getTimeNs();
         contingencies.advanceActivation(nowNs);
         if (contingencies.isActivating()) {
-            monitor.advanceMeasurements(nowNs);
+            if (!contingencies.isCommittingLargeCut(nowNs)) {
+                monitor.advanceMeasurements(nowNs);
+            }
             childSessions.sendMessages(nowNs);
             writeChanges(true, nowNs);
             return feed.sendChanges() || contingencies.hasWork();

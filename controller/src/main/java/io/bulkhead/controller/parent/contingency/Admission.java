@@ -26,10 +26,10 @@ final class Admission {
     final BitSet shutRoutes = new BitSet();
     final BitSet changedRoutes = new BitSet();
     /** The message for each domain that has a change. */
-final Map<Integer, Activate> activates;
+    final Map<Integer, Activate> activates;
 
-private final long failedWitnesses;
-private final long[] changesKbps;
+    private final long failedWitnesses;
+    private final long[] changesKbps;
 
     private final BoundaryTopology topology;
     private final EntryTable entries;
@@ -51,7 +51,7 @@ private final long[] changesKbps;
             @Nullable Admission previous) {
         this.earlierFailures = earlierFailures;
         this.failedWitnesses = failedWitnesses;
-topology = parent.topology();
+        topology = parent.topology();
         entries = plan.entries;
         triggeredSlots = entries.findTriggeredSlots(failedWitnesses);
         changesKbps = new long[entries.routes.size()];
@@ -75,10 +75,15 @@ topology = parent.topology();
         for (int slot = candidates.nextSetBit(0); slot >= 0; slot = candidates.nextSetBit(slot + 1)) {
             if (!entries.hasNewRouteIn(slot, unusableRoutes)
                     && plan.overlay.hasAnswered(entries.sourceDomains.getInt(slot))) {
-                admitEntry(slot); } }
-activates = createActivates(); }
+                admitEntry(slot);
+            }
+        }
+        activates = createActivates();
+    }
 
-boolean isFor(Plan plan, long witnesses) { return entries == plan.entries && failedWitnesses == witnesses; }
+    boolean isFor(Plan plan, long witnesses) {
+        return entries == plan.entries && failedWitnesses == witnesses;
+    }
 
     private void freeBrokenPaths(long failedWitnesses, IntSet offeredLabels) {
         for (int slot = triggeredSlots.nextSetBit(0); slot >= 0; slot = triggeredSlots.nextSetBit(slot + 1)) {
@@ -151,8 +156,7 @@ boolean isFor(Plan plan, long witnesses) { return entries == plan.entries && fai
         }
     }
 
-    private
-    Map<Integer, Activate> createActivates() {
+    private Map<Integer, Activate> createActivates() {
         Activate.Builder[] builders = new Activate.Builder[topology.getDomainCount()];
         Arrays.setAll(builders, domain -> Activate.newBuilder());
         for (int route = changedRoutes.nextSetBit(0); route >= 0; route = changedRoutes.nextSetBit(route + 1)) {

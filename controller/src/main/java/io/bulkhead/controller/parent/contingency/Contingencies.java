@@ -54,6 +54,11 @@ public final class Contingencies {
         return trigger.isSuspending();
     }
 
+    /** Returns whether the domains need all their time for an activation, so that even measurements wait. */
+    public boolean isCommittingLargeCut(long nowNs) {
+        return trigger.isCommittingLargeCut(nowNs);
+    }
+
     /** Returns whether the next step should follow without waiting for an input. */
     public boolean hasWork() {
         return trigger.hasWork();

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class EntryTable {
     // By PATH_COUNT * slot + the path's index. Routes are indexes of the lists below.
     final IntArrayList brokenRoutes = new IntArrayList();
     final IntArrayList newRoutes = new IntArrayList();
+    final LongArrayList newFirstLegIds = new LongArrayList();
 
     /** The {@link Overlay#findWitnesses} of each broken path; all bits if there is no such path. */
     final LongArrayList pathWitnesses = new LongArrayList();
@@ -51,6 +53,9 @@ final class EntryTable {
     final IntArrayList firstLinks = IntArrayList.of(0);
 
     final IntArrayList links = new IntArrayList();
+
+    /** Parallel to {@link #links}: the leg in the domain that the link enters. */
+    final LongArrayList legIds = new LongArrayList();
 
     private final List<@Nullable Entry> entries = new ArrayList<>();
     private final IntArrayList freeSlots = new IntArrayList();
@@ -69,6 +74,7 @@ final class EntryTable {
             for (int index = 0; index < PATH_COUNT; index++) {
                 brokenRoutes.add(NO_ROUTE);
                 newRoutes.add(NO_ROUTE);
+                newFirstLegIds.add(0);
                 pathWitnesses.add(0);
             }
         }
@@ -89,6 +95,9 @@ final class EntryTable {
 
     void setNewRoutes(Entry entry) {
         for (int index = 0; index < PATH_COUNT; index++) {
+            newFirstLegIds.set(
+                    PATH_COUNT * entry.slot + index,
+                    index < entry.newPaths.size() ? entry.newPaths.get(index).getFirstLegId() : 0);
             newRoutes.set(
                     PATH_COUNT * entry.slot + index,
                     index < entry.newRoutes.size()
@@ -143,10 +152,15 @@ final class EntryTable {
 
     /** Returns the indexes of the routes that have a matching directed link. */
     BitSet findRoutes(IntPredicate matches) {
+        return findRoutesByOffset(offset -> matches.test(links.getInt(offset)));
+    }
+
+    /** As {@link #findRoutes}, for a predicate on the offsets of {@link #links} and {@link #legIds}. */
+    BitSet findRoutesByOffset(IntPredicate matches) {
         BitSet found = new BitSet();
         for (int route = 0; route < routes.size(); route++) {
-            for (int index = firstLinks.getInt(route); index < firstLinks.getInt(route + 1); index++) {
-                if (matches.test(links.getInt(index))) {
+            for (int offset = firstLinks.getInt(route); offset < firstLinks.getInt(route + 1); offset++) {
+                if (matches.test(offset)) {
                     found.set(route);
                 }
             }
@@ -158,6 +172,11 @@ final class EntryTable {
         int first = newRoutes.getInt(PATH_COUNT * slot);
         int second = newRoutes.getInt(PATH_COUNT * slot + 1);
         return (first != NO_ROUTE && routeIndexes.get(first)) || (second != NO_ROUTE && routeIndexes.get(second));
+    }
+
+    boolean hasNewFirstLeg(int slot, LongPredicate matches) {
+        return matches.test(newFirstLegIds.getLong(PATH_COUNT * slot))
+                || matches.test(newFirstLegIds.getLong(PATH_COUNT * slot + 1));
     }
 
     /** Returns the live entries of which every broken path has one of {@code failedWitnesses}. */
@@ -183,6 +202,9 @@ final class EntryTable {
             routeWitnesses.add(overlay.findWitnesses(route));
             links.addElements(links.size(), route.links);
             firstLinks.add(links.size());
+            for (int hop = 0; hop < route.links.length; hop++) {
+                legIds.add(route.getLegId(hop));
+            }
         }
         return index;
     }

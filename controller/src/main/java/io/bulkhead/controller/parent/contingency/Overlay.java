@@ -277,9 +277,11 @@ final class Overlay {
         return causes;
     }
 
-    long getAllWitnesses() { return allWitnesses; }
+    long getAllWitnesses() {
+        return allWitnesses;
+    }
 
-long getFailedWitnesses() {
+    long getFailedWitnesses() {
         return failedWitnesses;
     }
 

@@ -1,16 +1,15 @@
 package io.bulkhead.controller.parent.contingency;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.child.ParentContext;
-import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Overcommitment;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
 
 /** Has the entries planned again that real changes of capacity or trust have overtaken. */
 final class PlanAuditor {
@@ -57,20 +56,16 @@ final class PlanAuditor {
 
     /** The domain's word affects only entries whose new paths cross it. */
     void freeOvercommittedLegs(Plan plan, int domain, Overcommitment overcommitment) {
-        Set<Long> legIds = new HashSet<>(overcommitment.getLegIdsList());
-        BitSet routes = plan.entries.findRoutes(link -> parent.topology().getToDomain(link) == domain);
-        for (int index = routes.nextSetBit(0); index >= 0; index = routes.nextSetBit(index + 1)) {
-            Route route = plan.entries.routes.get(index);
-            routes.set(
-                    index,
-                    IntStream.range(0, route.links.length)
-                            .anyMatch(hop -> route.domains[hop + 1] == domain && legIds.contains(route.getLegId(hop))));
-        }
+        long[] legIds = Longs.toArray(overcommitment.getLegIdsList());
+        Arrays.sort(legIds);
+        LongPredicate isNamed = legId -> legId != 0 && Arrays.binarySearch(legIds, legId) >= 0;
+        EntryTable entries = plan.entries;
+        BitSet routes = entries.findRoutesByOffset(
+                offset -> parent.topology().getToDomain(entries.links.getInt(offset)) == domain
+                        && isNamed.test(entries.legIds.getLong(offset)));
         plan.freeCapacity(
                 overcommitment.getExcessKbps(),
-                slot -> plan.entries.hasNewRouteIn(slot, routes)
-                        || (plan.entries.sourceDomains.getInt(slot) == domain
-                                && plan.entries.getEntry(slot).newPaths.stream()
-                                        .anyMatch(path -> legIds.contains(path.getFirstLegId()))));
+                slot -> entries.hasNewRouteIn(slot, routes)
+                        || (entries.sourceDomains.getInt(slot) == domain && entries.hasNewFirstLeg(slot, isNamed)));
     }
 }

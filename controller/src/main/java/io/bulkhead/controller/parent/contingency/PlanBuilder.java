@@ -132,6 +132,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
 
     private RoundListener roundListener = (domain, durationNs) -> {};
     private long countedSinceNs;
+    private @Nullable RiskScan scan;
     private boolean isPopulated;
 
     PlanBuilder(
@@ -185,33 +186,30 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
         return isPopulated ? initialEntries.size() : estimatedEntryCount;
     }
 
-    /** Finds the affected flows, once the domains have named the broken legs or missed their deadline. */
-    void populateIfDue(long nowNs) {
+    /** Finds more affected flows, once the domains have named the broken legs or missed their deadline. Returns whether it was due. */
+    boolean populateIfDue(int maxScanCount, long nowNs) {
         if (isPopulated
                 || (nowNs - createdNs < parent.getSettings().deadlineNs()
                         && !parent.children().getAll().stream()
                                 .allMatch(child -> plan.overlay.hasAnswered(child.number)))) {
-            return;
+            return false;
         }
-        isPopulated = true;
-        for (Route route : parent.routes().getRoutes()) {
-            if (plan.overlay.findWitnesses(route) != 0) {
-                route.paths.forEach(path -> addFlow(path.flow));
-            }
+        if (scan == null) {
+            scan = new RiskScan(parent, plan.overlay);
         }
-        for (Child child : parent.children().getAll()) {
-            if (plan.overlay.isWitness(child.number)) {
-                child.ingressFlows.forEach(flow -> addFlow(flow.owner));
-            }
+        if (scan.visitFlows(maxScanCount, this::addFlow)) {
+            scan = null;
+            isPopulated = true;
+            changedEntries.stream().sorted(BY_URGENCY).forEach(initialEntries::add);
+            changedEntries.clear();
         }
-        changedEntries.stream().sorted(BY_URGENCY).forEach(initialEntries::add);
-        changedEntries.clear();
+        return true;
     }
 
     void addFlow(Flow flow) {
         boolean isEligible =
                 isTrial ? !flow.getPaths().isEmpty() && !flow.isDeleteRequested() : Entry.isPlannable(flow);
-        Entry entry = isPopulated && isEligible ? plan.addEntry(flow) : null;
+        Entry entry = (isPopulated || scan != null) && isEligible ? plan.addEntry(flow) : null;
         if (entry != null && (!isTrial || needsTrialNegotiation(entry))) {
             changedEntries.add(entry);
         }
@@ -236,7 +234,7 @@ final class PlanBuilder implements Negotiator.Listener<PlanBuilder.EntryAttempt>
     }
 
     int startChangeAttempts(int maxCount, long nowNs) {
-        return startAttempts(changedEntries, maxCount, nowNs);
+        return isPopulated ? startAttempts(changedEntries, maxCount, nowNs) : 0;
     }
 
     /** Returns the number of negotiations that it has started. */

@@ -28,14 +28,14 @@ final class PlanPacer {
     /** If most domains acknowledge later than this, their machines are saturated. Dormant hops alone wait 120 ms for their batch. */
     private static final long MAX_LAG_NS = 250 * Timing.MS;
 
-    /** The highest rate negotiates the whole budget of entries in this time. */
-    private static final int BUDGET_DURATION_SECONDS = 15;
+    /** The highest rate negotiates the whole budget of entries in this time. At 15 s, requests took over 1 s at 120,000 flows. */
+    private static final int BUDGET_DURATION_SECONDS = 45;
 
     private static final int MIN_TOP_RATE_PER_SECOND = 1_000;
     private static final int TOP_TO_LOWEST_RATE = 10;
 
     /** A failure that finds the parent saturated waits in its queue, so unused time gives no larger burst than this. */
-    private static final long MAX_BURST_NS = 100 * Timing.MS;
+    private static final long MAX_BURST_NS = 50 * Timing.MS;
 
     private final ParentContext parent;
     private final FailureHandler failures;

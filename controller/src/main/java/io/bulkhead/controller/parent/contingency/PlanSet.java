@@ -48,6 +48,8 @@ final class PlanSet implements RouteTable.Listener {
     /** While plans are built, a longer pause would make bursts that delay real work. */
     private static final long BUILDING_STEP_INTERVAL_NS = 25 * Timing.MS;
 
+    private static final int MAX_SCANNED_PER_STEP = 4_096;
+
     final RiskRanking ranking;
 
     private final ParentContext parent;
@@ -263,7 +265,14 @@ final class PlanSet implements RouteTable.Listener {
             builders.values().forEach(builder -> builder.addFlow(flow));
             nextStepNs = count + 1 < maxCount ? nextStepNs : nowNs;
         }
-        builders.values().forEach(builder -> builder.populateIfDue(nowNs));
+        boolean hasScanned = false;
+        for (PlanBuilder builder : builders.values()) {
+            if (builder.plan.id == largestPlanId) {
+                builder.populateIfDue(Integer.MAX_VALUE, nowNs);
+            } else if (!hasScanned) {
+                hasScanned = builder.populateIfDue(MAX_SCANNED_PER_STEP, nowNs);
+            }
+        }
         if (builders.isEmpty() || !parent.routes().hasRoomForPlans()) {
             return;
         }

@@ -51,4 +51,9 @@ final class SuspensionLimit {
         backlogEndNs =
                 Math.max(backlogEndNs, startNs) + TIME_PER_SUSPENDED_TIME * Math.max(nowNs - startNs, MIN_CHARGE_NS);
     }
+
+    /** Returns whether no single domain could have caused the present suspension. */
+    boolean hasNoSuspect() {
+        return suspects.isEmpty();
+    }
 }

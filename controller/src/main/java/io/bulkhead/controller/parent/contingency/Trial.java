@@ -57,7 +57,7 @@ final class Trial {
         for (Flow flow = index.pollUnplannedFlow(); flow != null; flow = index.pollUnplannedFlow()) {
             builder.addFlow(flow);
         }
-        builder.populateIfDue(nowNs);
+        builder.populateIfDue(Integer.MAX_VALUE, nowNs);
         builder.startInitialAttempts(MAX_ATTEMPT_COUNT - builder.getAttemptCount(), nowNs);
         builder.startChangeAttempts(MAX_ATTEMPT_COUNT - builder.getAttemptCount(), nowNs);
     }

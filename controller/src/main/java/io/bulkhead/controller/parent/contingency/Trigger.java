@@ -71,6 +71,14 @@ final class Trigger {
         return state != State.IDLE;
     }
 
+    /** Returns whether flows of a cut across domains await Go. No single domain can cause that, or prolong it. */
+    boolean isCommittingLargeCut(long nowNs) {
+        return isSuspending()
+                && reporters.cardinality() > 2
+                && limit.hasNoSuspect()
+                && nowNs - firstReportNs < parent.getSettings().deadlineNs() / 5;
+    }
+
     boolean hasWork() {
         return state == State.SETTLING || (activation != null && activation.hasDueRefusals());
     }
@@ -139,7 +147,9 @@ final class Trigger {
     private void beginSuspension(long nowNs) {
         state = State.COLLECTING;
         firstReportNs = nowNs;
-        lastReportNs = nowNs; reporters.clear(); failedWitnessCount = 0;
+        lastReportNs = nowNs;
+        reporters.clear();
+        failedWitnessCount = 0;
     }
 
     private List<Plan> listOtherFailures() {
@@ -151,7 +161,9 @@ final class Trigger {
 
     private void endSuspension(long nowNs) {
         state = State.IDLE;
-        firstAdmission = null; earlyAdmission = null; isSecondActivation = false;
+        firstAdmission = null;
+        earlyAdmission = null;
+        isSecondActivation = false;
         limit.chargeSuspension(firstReportNs, nowNs);
     }
 
@@ -171,9 +183,17 @@ final class Trigger {
                 && nowNs - firstReportNs < parent.getSettings().deadlineNs() / 4;
         if (largest != null && !largest.overlay.isWhollyFailed() && mayGrow) {
             if (earlyAdmission == null && reporters.cardinality() > 2) {
+                plans.invalidateEntries();
                 earlyAdmission = admitPlan(largest, largest.overlay.getAllWitnesses());
             }
-            return; }
+            return;
+        }
+        if (earlyAdmission == null
+                || largest == null
+                || !earlyAdmission.isFor(largest, largest.overlay.getFailedWitnesses())) {
+            earlyAdmission = null;
+            plans.invalidateEntries();
+        }
         Plan selected = largest != null && largest.overlay.isWhollyFailed()
                 ? largest
                 : damaged.stream()
@@ -181,7 +201,9 @@ final class Trigger {
                                 .findTriggeredSlots(plan.overlay.getFailedWitnesses())
                                 .cardinality()))
                         .orElse(null);
-        Admission admission = selected == null ? null : admitPlan(selected, selected.overlay.getFailedWitnesses());
+        Admission admission = selected == null || earlyAdmission != null
+                ? earlyAdmission
+                : admitPlan(selected, selected.overlay.getFailedWitnesses());
         if (selected == null
                 || admission == null
                 || 2 * admission.admittedSlots.cardinality()
@@ -205,11 +227,14 @@ final class Trigger {
     }
 
     private Admission admitPlan(Plan plan, long failedWitnesses) {
-        if (earlyAdmission != null && earlyAdmission.isFor(plan, failedWitnesses)) {
-            return earlyAdmission;
-        }
-        plans.invalidateEntries();
-        return new Admission(parent, plan, failedWitnesses, engine.plannedCommits.collectOfferedLabels(), recentFailures.listFailures(), firstAdmission);
+
+        return new Admission(
+                parent,
+                plan,
+                failedWitnesses,
+                engine.plannedCommits.collectOfferedLabels(),
+                recentFailures.listFailures(),
+                firstAdmission);
     }
 
     void collectMetrics(ObjDoubleConsumer<String> collector) {
