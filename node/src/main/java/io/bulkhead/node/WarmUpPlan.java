@@ -58,7 +58,7 @@ final class WarmUpPlan {
             activate.addRouteLabels(isShut ? -hop.getRouteLabel() : hop.getRouteLabel())
                     .addEntryPorts(hop.getEntryPort())
                     .addChangesKbps(hop.getIsDormant() ? hop.getRateKbps() : -hop.getRateKbps())
-                    .addFullPorts(hop.getEntryPort());
+                    .addFullPorts(hop.getEntryPort()).addExcessKbps(2 * hop.getRateKbps());
         }
         commands.addAllFailedRoutes(failedLabels).addPlans(createCommand().setActivate(activate));
     }

@@ -28,8 +28,9 @@ final class ActivatedIngresses {
         /** The flow's paths when {@link #encodedEntries} were computed. */
         List<FlowPath> oldPaths = List.of();
 
-        @Nullable
-        Runnable encodedEntries;
+        int queueClass;
+
+@Nullable Runnable encodedEntries;
 
         /** Empty if the flow keeps its paths. */
         List<FlowPath> selectedPaths = List.of();
@@ -105,10 +106,8 @@ final class ActivatedIngresses {
                 || !flow.paths.equals(candidate.oldPaths)
                 || context.generations.isAnyAhead()) {
             candidate.oldPaths = flow.paths;
-            candidate.encodedEntries = flows.prepareEntries(
-                    flow,
-                    candidate.listPaths(),
-                    QueueClasses.fromPriority(flow.getSpec().getPriority()));
+            candidate.queueClass = QueueClasses.fromPriority(flow.getSpec().getPriority());
+candidate.encodedEntries = flows.prepareEntries(flow, candidate.listPaths(), candidate.queueClass);
         }
         return candidate.encodedEntries;
     }
@@ -141,6 +140,7 @@ final class ActivatedIngresses {
         if (isIntact) {
             candidate.selectedPaths = candidate.listPaths();
             encodeEntries(candidate).run();
+candidate.flow.setProgrammedPaths(candidate.selectedPaths, candidate.queueClass);
         }
     }
 

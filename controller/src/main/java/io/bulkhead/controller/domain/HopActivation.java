@@ -6,12 +6,12 @@ import io.bulkhead.protocol.Ready;
 import io.bulkhead.replication.Write;
 import io.bulkhead.routing.CapacityLedger;
 import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,18 +26,26 @@ final class HopActivation {
     private final HopTable hops;
     private final LegTable legs;
     private final CapacityLedger ledger;
-    private final IntSet fullPorts;
+    /** By exit port: how much of the broken paths must still be taken off it. */
+private final Int2LongOpenHashMap excessByPort = new Int2LongOpenHashMap();
+
     private final Collection<FlowPath> withdrawnPaths;
 
     /** Full ports on which a switch that is not ready may go on using what the parent counts as free. */
     private final IntSet blockedPorts = new IntOpenHashSet();
 
-    /** By directed link: what the decreases free. Once all is admitted, what withdrawn paths may still use. */
+    /** By directed link: what the decreases free. */
     private final long[] pendingKbps;
 
-    private final BitSet neededLinks = new BitSet();
+    /** By directed link, once all is admitted: how much of the broken paths must still be taken off it. */
+private final long[] excessKbps;
+
+
     private final List<HopTable.InstalledHop> loweredHops = new ArrayList<>();
     private final LongArrayList loweredRatesKbps = new LongArrayList();
+
+/** What the parent counts as freed by each of {@link #loweredHops}. */
+private final LongArrayList freedKbps = new LongArrayList();
 
     HopActivation(
             DomainContext context,
@@ -51,11 +59,12 @@ final class HopActivation {
         pipeline = context.pipeline;
         legs = context.legs;
         ledger = interior.router.getLedger();
-        fullPorts = new IntOpenHashSet(activate.getFullPortsList());
+        for (int index = 0; index < Math.min(activate.getFullPortsCount(), activate.getExcessKbpsCount()); index++) { excessByPort.put(activate.getFullPorts(index), activate.getExcessKbps(index)); }
+excessKbps = new long[2 * interior.graph.getLinkCount()];
         pendingKbps = new long[2 * interior.graph.getLinkCount()];
         for (FlowPath path : interior.network.areAllSwitchesReady() ? List.<FlowPath>of() : withdrawnPaths) {
             if (!checkFirstSwitch(path.getLeg())) {
-                addPending(path.getLeg(), -path.bandwidthKbps);
+                addToLinks(pendingKbps, path.getLeg(), -path.bandwidthKbps);
             }
         }
         int count =
@@ -85,14 +94,15 @@ final class HopActivation {
             long rateKbps = isShut ? 0 : Math.max(1, hop.getReservedKbps() + changeKbps);
             loweredHops.add(hop);
             loweredRatesKbps.add(rateKbps);
-            addPending(hop.getLeg(), hop.getReservedKbps() - rateKbps);
+freedKbps.add(Math.min(-changeKbps, hop.getReservedKbps() - rateKbps));
+            addToLinks(pendingKbps, hop.getLeg(), hop.getReservedKbps() - rateKbps);
         }
     }
 
     /** Returns whether the entry that sends packets into {@code leg} can be changed now. */
     private boolean checkFirstSwitch(Leg leg) {
         boolean isReady = interior.network.isSwitchReady(leg.getStartSwitch());
-        if (!isReady && fullPorts.contains(leg.getExitPort())) {
+        if (!isReady && excessByPort.containsKey(leg.getExitPort())) {
             blockedPorts.add(leg.getExitPort());
         }
         return isReady;
@@ -128,32 +138,59 @@ final class HopActivation {
 
     /** Programs the increases and the needed decreases, and returns their record. */
     Write applyChanges(long planId) {
-        Arrays.fill(pendingKbps, 0);
-        withdrawnPaths.forEach(path -> addPending(path.getLeg(), path.bandwidthKbps));
-        for (int link = 0; link < pendingKbps.length; link++) {
-            neededLinks.set(link, ledger.getResidualKbps(link) < pendingKbps[link]);
+        Arrays.setAll(excessKbps, link -> -ledger.getResidualKbps(link));
+        withdrawnPaths.forEach(path -> addToLinks(excessKbps, path.getLeg(), path.bandwidthKbps));
+        for (FlowPath path : withdrawnPaths) {
+            if (!path.flow.programmedPaths.contains(path) && path.isBroken()) {
+                creditPath(path);
+            }
         }
         for (int index = 0; index < loweredHops.size(); index++) {
-            if (isNeeded(loweredHops.get(index).getLeg())) {
+            Leg leg = loweredHops.get(index).getLeg();
+            if (isNeeded(leg)) {
+                creditLeg(leg, freedKbps.getLong(index));
                 hops.activateRate(loweredHops.get(index), loweredRatesKbps.getLong(index));
             }
         }
         return hops.programAheadOfLog(planId);
     }
 
-    /** Returns whether the new paths need what an old one has on {@code leg}. */
-    boolean isNeeded(Leg leg) {
-        for (int index = 0; index < leg.getLinkCount(); index++) {
-            if (neededLinks.get(leg.getLink(index))) {
-                return true;
+/** Returns withdrawn paths whose entries must go too, for the new paths to fit. It follows {@link #applyChanges}. */
+    List<FlowPath> selectNeededPaths() {
+        List<FlowPath> paths = new ArrayList<>();
+        for (FlowPath path : withdrawnPaths) {
+            if ((path.flow.programmedPaths.contains(path) || !path.isBroken()) && isNeeded(path.getLeg())) {
+                creditPath(path);
+                paths.add(path);
             }
         }
-        return fullPorts.contains(leg.getExitPort());
+        return paths;
     }
 
-    private void addPending(Leg leg, long bandwidthKbps) {
-        for (int index = 0; index < leg.getLinkCount(); index++) {
-            pendingKbps[leg.getLink(index)] += bandwidthKbps;
+    /** The parent had freed a path that was withdrawn on its command, so that one makes no room on a port. */
+    private void creditPath(FlowPath path) {
+        if (!interior.network.isSwitchReady(path.getLeg().getStartSwitch())) {
+            return;
+        }
+        if (path.isBroken()) {
+            creditLeg(path.getLeg(), path.bandwidthKbps);
+        } else {
+            addToLinks(excessKbps, path.getLeg(), -path.bandwidthKbps);
         }
     }
+
+    private void creditLeg(Leg leg, long bandwidthKbps) {
+        addToLinks(excessKbps, leg, -bandwidthKbps);
+        excessByPort.addTo(leg.getExitPort(), -bandwidthKbps);
+    }
+
+    private boolean isNeeded(Leg leg) {
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            if (excessKbps[leg.getLink(index)] > 0) { return true; }
+        }
+        return excessByPort.get(leg.getExitPort()) > 0;
+    }
+
+private static void addToLinks(long[] valuesKbps, Leg leg, long bandwidthKbps) {
+        for (int index = 0; index < leg.getLinkCount(); index++) { valuesKbps[leg.getLink(index)] += bandwidthKbps; } }
 }

@@ -141,8 +141,11 @@ final class IngressFlow {
         paths = newPaths;
     }
 
-    @Nullable
-    IngressStatus getLoggedStatus() {
+    void setProgrammedPaths(List<FlowPath> newPaths, int queueClass) {
+programmedPaths = newPaths; programmedQueueClass = queueClass;
+for (int index = 0; index < newPaths.size(); index++) { newPaths.get(index).markProgrammed(); } }
+
+@Nullable IngressStatus getLoggedStatus() {
         return loggedStatus;
     }
 

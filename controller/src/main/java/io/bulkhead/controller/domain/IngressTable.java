@@ -326,9 +326,7 @@ final class IngressTable {
         if (isUnchanged || (paths.isEmpty() && !flow.isRemoved && flow.isWithinOneSwitch())) {
             return;
         }
-        flow.programmedPaths = paths;
-        paths.forEach(FlowPath::markProgrammed);
-        flow.programmedQueueClass = queueClass;
+        flow.setProgrammedPaths(paths, queueClass);
         if (paths.isEmpty() && !hasProgrammedSuccessor(flow)) {
             dataPlane.removeIngress(flow.match);
         }

@@ -141,11 +141,7 @@ final class PlanActivator {
      */
     private boolean removeNeededEntries(HopActivation hopChanges) {
         boolean isComplete = true;
-        for (FlowPath path : resources.getWithdrawnPaths()) {
-            if (hopChanges.isNeeded(path.getLeg())) {
-                flows.programEntries(path.flow, path.flow.programmedPaths);
-                isComplete &= path.isBroken();
-            }
+        for (FlowPath path : hopChanges.selectNeededPaths()) { flows.programEntries(path.flow, path.flow.programmedPaths); isComplete &= path.isBroken();
         }
         return isComplete;
     }
