@@ -2,7 +2,6 @@ package io.bulkhead.node;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.domain.DomainController;
-import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.model.BoundaryPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
@@ -111,8 +110,10 @@ final class DomainWarmUp {
         }
         switches.onPortStatus(cutPort.getSwitchNumber(), cutPort.getSwitchPort(), false);
         for (BoundaryPort port : inventory.getPortsList()) {
-            NeighbourMessage.Builder message = NeighbourMessage.newBuilder().addFailedRoutes(parent.chooseRouteLabel());
-            switches.onNeighbourMessage(port.getNumber(), message.build().toByteArray());
+            switches.onNeighbourMessage(
+                    port.getNumber(),
+                    parent.createFailureNotice(port.getNumber(), environment.getTimeNs())
+                            .toByteArray());
         }
     }
 

@@ -2,6 +2,7 @@ package io.bulkhead.node;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.domain.NeighbourMessage;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.Diversity;
 import io.bulkhead.model.DomainInventory;
@@ -29,7 +30,9 @@ import io.bulkhead.routing.Terminal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,7 @@ final class WarmUpParent implements Connection<ChildMessage> {
     private final Long2ObjectMap<Reserve> reserves = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<HeldLeg> previousLegs = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<IngressStatus> statuses = new Long2ObjectOpenHashMap<>();
+    private final Map<Integer, Long> tokensByPort = new HashMap<>();
     private final List<Hop> hops = new ArrayList<>();
     private @Nullable WarmUpPlan plan;
     private Commands.Builder outbox = Commands.newBuilder();
@@ -117,8 +121,14 @@ final class WarmUpParent implements Connection<ChildMessage> {
         }
     }
 
-    int chooseRouteLabel() {
-        return random.nextInt(DataPlane.MIN_LABEL, nextLabel + 1);
+    /** Returns a current notice, from the neighbour at {@code port}, that a few recent routes have failed. */
+    NeighbourMessage createFailureNotice(int port, long nowNs) {
+        NeighbourMessage.Builder message = NeighbourMessage.newBuilder()
+                .setReceivedToken(tokensByPort.getOrDefault(port, 0L))
+                .setReceiverTimeNs(nowNs);
+        random.ints(FLOW_COUNT / 6, Math.max(DataPlane.MIN_LABEL, nextLabel - FLOW_COUNT), nextLabel + 1)
+                .forEach(message::addFailedRoutes);
+        return message.build();
     }
 
     private void addReserve(int flowKey, int entry, int sideCount) {
@@ -151,6 +161,9 @@ final class WarmUpParent implements Connection<ChildMessage> {
     @Override
     public void send(ChildMessage message) {
         var unused = message.toByteArray();
+        (message.hasHello() ? message.getHello().getReport() : message.getReport())
+                .getPortsList()
+                .forEach(port -> tokensByPort.put(port.getPort(), port.getSentToken()));
         message.getReport().getIngressesList().forEach(status -> statuses.put(status.getFlowKey(), status));
         if (plan != null && message.getReport().getPlansList().stream().anyMatch(PlanReport::hasReady)) {
             outbox.addPlans(plan.createGo());

@@ -58,7 +58,8 @@ final class WarmUpPlan {
             activate.addRouteLabels(isShut ? -hop.getRouteLabel() : hop.getRouteLabel())
                     .addEntryPorts(hop.getEntryPort())
                     .addChangesKbps(hop.getIsDormant() ? hop.getRateKbps() : -hop.getRateKbps())
-                    .addFullPorts(hop.getEntryPort()).addExcessKbps(2 * hop.getRateKbps());
+                    .addFullPorts(hop.getEntryPort())
+                    .addExcessKbps(2 * hop.getRateKbps());
         }
         commands.addAllFailedRoutes(failedLabels).addPlans(createCommand().setActivate(activate));
     }

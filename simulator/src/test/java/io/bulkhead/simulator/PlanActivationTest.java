@@ -1,6 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.protocol.PlanReport;
 import static io.bulkhead.simulator.NetworkBuilder.getEndpointId;
 import static io.bulkhead.simulator.PlanFixture.FLOW_KBPS;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -18,6 +17,7 @@ import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.PlanReport;
 import io.bulkhead.simulator.PlanFixture.Step;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Operator;
@@ -179,12 +179,17 @@ class PlanActivationTest {
                 builder.addLink(b.get(0), b.get(2), 100, 9 * FLOW_KBPS, List.of("duct")));
         builder.addLink(a.get(0), b.get(0), 100, FLOW_KBPS, List.of());
         builder.addLink(b.get(2), a.get(0), 900, FLOW_KBPS, List.of());
-        Scheduler scheduler = new Scheduler(seed, null); scheduler.setConditions(Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(20, 1))); Simulation simulation = Simulation.start(scheduler, builder.build(), new DomainWrapper() {
+        Scheduler scheduler = new Scheduler(seed, null);
+        scheduler.setConditions(Conditions.FAST.withSettings(Settings.DEFAULTS.withPlans(20, 1)));
+        Simulation simulation = Simulation.start(scheduler, builder.build(), new DomainWrapper() {
             @Override
             public PeerHandler<ParentMessage, ChildMessage> wrapParentHandler(
                     String domainId, PeerHandler<ParentMessage, ChildMessage> handler) {
                 List<ChildMessage> heldReports = new ArrayList<>();
-return new RewritingHandler<>( handler, (message, receiver) -> receiver.accept(message), (message, connection) -> sendPlanReportsLast(message, connection, heldReports));
+                return new RewritingHandler<>(
+                        handler,
+                        (message, receiver) -> receiver.accept(message),
+                        (message, connection) -> sendPlanReportsLast(message, connection, heldReports));
             }
         });
         FlowSpec entering = TestNetworks.createFlow(1, FLOW_KBPS).toBuilder()
@@ -206,8 +211,11 @@ return new RewritingHandler<>( handler, (message, receiver) -> receiver.accept(m
         assertThat(simulation.getOperator().findState(local.getId())).isEqualTo(FlowState.INSTALLED);
     }
 
-private static void sendPlanReportsLast(ChildMessage message, Connection<ChildMessage> connection, List<ChildMessage> heldReports) {
-        if (message.getReport().getPlansList().stream().anyMatch(plan -> plan.getState() == PlanReport.State.DAMAGED || plan.getState() == PlanReport.State.FAILED)) {
+    private static void sendPlanReportsLast(
+            ChildMessage message, Connection<ChildMessage> connection, List<ChildMessage> heldReports) {
+        if (message.getReport().getPlansList().stream()
+                .anyMatch(plan ->
+                        plan.getState() == PlanReport.State.DAMAGED || plan.getState() == PlanReport.State.FAILED)) {
             heldReports.add(message);
         } else {
             connection.send(message);

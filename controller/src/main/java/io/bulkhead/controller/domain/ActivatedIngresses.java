@@ -30,7 +30,8 @@ final class ActivatedIngresses {
 
         int queueClass;
 
-@Nullable Runnable encodedEntries;
+        @Nullable
+        Runnable encodedEntries;
 
         /** Empty if the flow keeps its paths. */
         List<FlowPath> selectedPaths = List.of();
@@ -107,7 +108,7 @@ final class ActivatedIngresses {
                 || context.generations.isAnyAhead()) {
             candidate.oldPaths = flow.paths;
             candidate.queueClass = QueueClasses.fromPriority(flow.getSpec().getPriority());
-candidate.encodedEntries = flows.prepareEntries(flow, candidate.listPaths(), candidate.queueClass);
+            candidate.encodedEntries = flows.prepareEntries(flow, candidate.listPaths(), candidate.queueClass);
         }
         return candidate.encodedEntries;
     }
@@ -140,7 +141,7 @@ candidate.encodedEntries = flows.prepareEntries(flow, candidate.listPaths(), can
         if (isIntact) {
             candidate.selectedPaths = candidate.listPaths();
             encodeEntries(candidate).run();
-candidate.flow.setProgrammedPaths(candidate.selectedPaths, candidate.queueClass);
+            candidate.flow.setProgrammedPaths(candidate.selectedPaths, candidate.queueClass);
         }
     }
 

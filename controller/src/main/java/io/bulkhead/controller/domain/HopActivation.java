@@ -27,7 +27,7 @@ final class HopActivation {
     private final LegTable legs;
     private final CapacityLedger ledger;
     /** By exit port: how much of the broken paths must still be taken off it. */
-private final Int2LongOpenHashMap excessByPort = new Int2LongOpenHashMap();
+    private final Int2LongOpenHashMap excessByPort = new Int2LongOpenHashMap();
 
     private final Collection<FlowPath> withdrawnPaths;
 
@@ -38,14 +38,13 @@ private final Int2LongOpenHashMap excessByPort = new Int2LongOpenHashMap();
     private final long[] pendingKbps;
 
     /** By directed link, once all is admitted: how much of the broken paths must still be taken off it. */
-private final long[] excessKbps;
-
+    private final long[] excessKbps;
 
     private final List<HopTable.InstalledHop> loweredHops = new ArrayList<>();
     private final LongArrayList loweredRatesKbps = new LongArrayList();
 
-/** What the parent counts as freed by each of {@link #loweredHops}. */
-private final LongArrayList freedKbps = new LongArrayList();
+    /** What the parent counts as freed by each of {@link #loweredHops}. */
+    private final LongArrayList freedKbps = new LongArrayList();
 
     HopActivation(
             DomainContext context,
@@ -59,8 +58,10 @@ private final LongArrayList freedKbps = new LongArrayList();
         pipeline = context.pipeline;
         legs = context.legs;
         ledger = interior.router.getLedger();
-        for (int index = 0; index < Math.min(activate.getFullPortsCount(), activate.getExcessKbpsCount()); index++) { excessByPort.put(activate.getFullPorts(index), activate.getExcessKbps(index)); }
-excessKbps = new long[2 * interior.graph.getLinkCount()];
+        for (int index = 0; index < Math.min(activate.getFullPortsCount(), activate.getExcessKbpsCount()); index++) {
+            excessByPort.put(activate.getFullPorts(index), activate.getExcessKbps(index));
+        }
+        excessKbps = new long[2 * interior.graph.getLinkCount()];
         pendingKbps = new long[2 * interior.graph.getLinkCount()];
         for (FlowPath path : interior.network.areAllSwitchesReady() ? List.<FlowPath>of() : withdrawnPaths) {
             if (!checkFirstSwitch(path.getLeg())) {
@@ -94,7 +95,7 @@ excessKbps = new long[2 * interior.graph.getLinkCount()];
             long rateKbps = isShut ? 0 : Math.max(1, hop.getReservedKbps() + changeKbps);
             loweredHops.add(hop);
             loweredRatesKbps.add(rateKbps);
-freedKbps.add(Math.min(-changeKbps, hop.getReservedKbps() - rateKbps));
+            freedKbps.add(Math.min(-changeKbps, hop.getReservedKbps() - rateKbps));
             addToLinks(pendingKbps, hop.getLeg(), hop.getReservedKbps() - rateKbps);
         }
     }
@@ -155,7 +156,7 @@ freedKbps.add(Math.min(-changeKbps, hop.getReservedKbps() - rateKbps));
         return hops.programAheadOfLog(planId);
     }
 
-/** Returns withdrawn paths whose entries must go too, for the new paths to fit. It follows {@link #applyChanges}. */
+    /** Returns withdrawn paths whose entries must go too, for the new paths to fit. It follows {@link #applyChanges}. */
     List<FlowPath> selectNeededPaths() {
         List<FlowPath> paths = new ArrayList<>();
         for (FlowPath path : withdrawnPaths) {
@@ -186,11 +187,16 @@ freedKbps.add(Math.min(-changeKbps, hop.getReservedKbps() - rateKbps));
 
     private boolean isNeeded(Leg leg) {
         for (int index = 0; index < leg.getLinkCount(); index++) {
-            if (excessKbps[leg.getLink(index)] > 0) { return true; }
+            if (excessKbps[leg.getLink(index)] > 0) {
+                return true;
+            }
         }
         return excessByPort.get(leg.getExitPort()) > 0;
     }
 
-private static void addToLinks(long[] valuesKbps, Leg leg, long bandwidthKbps) {
-        for (int index = 0; index < leg.getLinkCount(); index++) { valuesKbps[leg.getLink(index)] += bandwidthKbps; } }
+    private static void addToLinks(long[] valuesKbps, Leg leg, long bandwidthKbps) {
+        for (int index = 0; index < leg.getLinkCount(); index++) {
+            valuesKbps[leg.getLink(index)] += bandwidthKbps;
+        }
+    }
 }

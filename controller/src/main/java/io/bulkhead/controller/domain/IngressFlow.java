@@ -142,10 +142,15 @@ final class IngressFlow {
     }
 
     void setProgrammedPaths(List<FlowPath> newPaths, int queueClass) {
-programmedPaths = newPaths; programmedQueueClass = queueClass;
-for (int index = 0; index < newPaths.size(); index++) { newPaths.get(index).markProgrammed(); } }
+        programmedPaths = newPaths;
+        programmedQueueClass = queueClass;
+        for (int index = 0; index < newPaths.size(); index++) {
+            newPaths.get(index).markProgrammed();
+        }
+    }
 
-@Nullable IngressStatus getLoggedStatus() {
+    @Nullable
+    IngressStatus getLoggedStatus() {
         return loggedStatus;
     }
 

@@ -141,7 +141,9 @@ final class PlanActivator {
      */
     private boolean removeNeededEntries(HopActivation hopChanges) {
         boolean isComplete = true;
-        for (FlowPath path : hopChanges.selectNeededPaths()) { flows.programEntries(path.flow, path.flow.programmedPaths); isComplete &= path.isBroken();
+        for (FlowPath path : hopChanges.selectNeededPaths()) {
+            flows.programEntries(path.flow, path.flow.programmedPaths);
+            isComplete &= path.isBroken();
         }
         return isComplete;
     }

@@ -10,6 +10,8 @@ import io.bulkhead.openflow.wire.PacketMessages;
 import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.PortStatistics;
 import io.bulkhead.openflow.wire.Wire;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -24,9 +26,15 @@ final class SwitchMonitor {
     private final Consumer<HopId> onProbe;
     private final IntSet unconfirmedDownPorts = new IntOpenHashSet();
 
+    /** By port. Linking the first lambda takes milliseconds, which a failure must not wait for. */
+    private final Int2ObjectMap<Consumer<byte[]>> echoHandlers = new Int2ObjectOpenHashMap<>();
+
     SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener, Consumer<HopId> onProbe) {
         this.layout = layout;
         this.listener = listener;
+        for (int port : layout.getPorts()) {
+            echoHandlers.put(port, reply -> confirmDownPort(port));
+        }
         this.onProbe = onProbe;
     }
 
@@ -51,7 +59,7 @@ final class SwitchMonitor {
             listener.onPortStatus(layout.getEntry().getNumber(), number, true);
         } else {
             unconfirmedDownPorts.add(number);
-            if (!session.sendQuery(Requests.ECHO, reply -> confirmDownPort(number))) {
+            if (!session.sendQuery(Requests.ECHO, echoHandlers.get(number))) {
                 confirmDownPort(number);
             }
         }

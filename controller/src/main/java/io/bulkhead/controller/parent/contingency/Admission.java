@@ -182,7 +182,9 @@ final class Admission {
         }
         for (int link = 0; link < freedKbps.length; link++) {
             if (freedKbps[link] > 0 && residualsKbps[link] < freedKbps[link]) {
-                builders[topology.getFromDomain(link)].addFullPorts(link >> 1).addExcessKbps(freedKbps[link] - residualsKbps[link]);
+                builders[topology.getFromDomain(link)]
+                        .addFullPorts(link >> 1)
+                        .addExcessKbps(freedKbps[link] - residualsKbps[link]);
             }
         }
         Map<Integer, Activate> activates = new TreeMap<>();
