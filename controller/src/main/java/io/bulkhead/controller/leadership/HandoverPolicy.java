@@ -29,6 +29,9 @@ public final class HandoverPolicy {
 
     private static final int RECENT_LOSS_TICKS = toTicks(2_000);
 
+    /** A child that returns counts as flapping for this long, which covers a slow confirmation. */
+    private static final int FLAP_TICKS = toTicks(10_000);
+
     /** A shorter term suggests that the silence follows the leadership, so each one doubles the next one's minimum. */
     private static final int SHORT_TERM_TICKS = toTicks(3_000);
 
@@ -110,6 +113,11 @@ public final class HandoverPolicy {
         private final long startTick = tick;
         private final LinkMonitor monitor = new LinkMonitor();
         private Reachability reachability = new Reachability(0, false);
+        
+        /** The reachability that the survey is for. A liar's return does not raise it at once. */
+        private Reachability baseline = reachability;
+
+        private long baselineTick = tick - FLAP_TICKS;
         private long lossTick = computeConnectedScore() < maxScore ? tick : tick - RECENT_LOSS_TICKS;
         private Survey survey;
         private boolean isSurveyDue = true;
@@ -130,13 +138,13 @@ public final class HandoverPolicy {
         void advance() {
             Reachability previous = reachability;
             reachability = monitor.checkLinks(linkSource.get());
-            if (reachability.getScore() < previous.getScore()) {
+            if (reachability.getScore() < baseline.getScore()) {
                 lossTick = tick;
             }
             if (reachability.downstreamCount() > previous.downstreamCount()) {
                 followers.stopRelay();
             }
-            if (!reachability.equals(previous)) {
+            if (updateBaseline()) {
                 candidateId = null;
                 startSurvey();
             } else if (candidateId != null && isConfirmed()) {
@@ -151,6 +159,19 @@ public final class HandoverPolicy {
                 Survey sent = survey;
                 followers.sendSurvey(sent, (replicaId, score) -> recordScore(sent, replicaId, score));
             }
+        }
+
+        /** Returns whether the survey is obsolete. One child that connects and disconnects must not restart each survey. */
+        private boolean updateBaseline() {
+            int gainedCount = reachability.downstreamCount() - baseline.downstreamCount();
+            boolean isObsolete = gainedCount < 0
+                    || gainedCount > downstream.liarCount
+                    || reachability.hasParent() != baseline.hasParent();
+            if (isObsolete || gainedCount == 0 || tick - baselineTick >= FLAP_TICKS) {
+                baseline = reachability;
+                baselineTick = tick;
+            }
+            return isObsolete;
         }
 
         private void startSurvey() {
@@ -201,9 +222,9 @@ public final class HandoverPolicy {
         private void useCandidate(String replicaId) {
             if (candidateScore == getScoreWithoutLiar()) {
                 followers.startRelay(replicaId, monitor.listReachedPeers(linkSource.get()));
-            } else {
-                transferLeadership(replicaId);
-            }
+            } else if (candidateScore > reachability.getScore()) {
+ transferLeadership(replicaId);
+ }
         }
 
         private void transferLeadership(String replicaId) {

@@ -179,6 +179,23 @@ final class HandoverPolicyTest {
         assertThat(isRelaying).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 200, 300})
+    void childThatKeepsReconnectingDelaysNoHandover(int intervalMs) {
+        startGroup(Downstream.CHILDREN, 8);
+        Replica leader = replicas.get(0);
+        PeerLinks allLinks = leader.links;
+        PeerLinks honestLinks = new PeerLinks(allLinks.downlinks().stream().skip(1).toList(), allLinks.uplinks(), 2);
+
+        isSilent = (replica, peer) -> replica == 0 && peer.startsWith("p");
+        for (int count = 0; count < 1_000 / intervalMs; count++) {
+            leader.links = count % 2 == 0 ? honestLinks : allLinks;
+            runFor(intervalMs);
+        }
+
+        assertThat(handoverTimesMs).hasSize(1);
+    }
+
     @Test
     void backsOffWhenTheSilenceFollowsTheLeader() {
         startGroup(Downstream.SWITCHES, 2);
