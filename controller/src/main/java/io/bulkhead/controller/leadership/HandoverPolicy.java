@@ -113,7 +113,7 @@ public final class HandoverPolicy {
         private final long startTick = tick;
         private final LinkMonitor monitor = new LinkMonitor();
         private Reachability reachability = new Reachability(0, false);
-        
+
         /** The reachability that the survey is for. A liar's return does not raise it at once. */
         private Reachability baseline = reachability;
 
@@ -223,8 +223,8 @@ public final class HandoverPolicy {
             if (candidateScore == getScoreWithoutLiar()) {
                 followers.startRelay(replicaId, monitor.listReachedPeers(linkSource.get()));
             } else if (candidateScore > reachability.getScore()) {
- transferLeadership(replicaId);
- }
+                transferLeadership(replicaId);
+            }
         }
 
         private void transferLeadership(String replicaId) {

@@ -303,9 +303,14 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             return;
         }
         surveyedChildren.set(child.number);
-        if (2 * surveyedChildren.cardinality() >= children.getAll().size()) {
-            warmUpEndNs =
-                    Math.min(warmUpEndNs, nowNs + environment.getSettings().deadlineNs());
+        shortenWarmUp(surveyedChildren.cardinality(), nowNs);
+    }
+
+    /** A child that stays away may delay the others' flows by one deadline at most. A recovery waits for it twice. */
+    private void shortenWarmUp(long answeredCount, long nowNs) {
+        if (2 * answeredCount >= children.getAll().size()) {
+            long timeoutNs = environment.getSettings().deadlineNs() / (engine.recovery.isActive() ? 3 : 1);
+            warmUpEndNs = Math.min(warmUpEndNs, nowNs + timeoutNs);
         }
     }
 
@@ -315,15 +320,11 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
         Session session = new Session(connection, hello.getChildTerm(), peer.welcomedNs, nowNs);
         child.setMaxHeapBytes(hello.getMaxHeapBytes());
         child.setSession(session);
-        // A child that stays away may delay the others' flows by one deadline at most.
-        if (2
-                        * children.getAll().stream()
-                                .filter(other -> other.getSession() != null)
-                                .count()
-                > children.getAll().size()) {
-            warmUpEndNs =
-                    Math.min(warmUpEndNs, nowNs + environment.getSettings().deadlineNs());
-        }
+        shortenWarmUp(
+                children.getAll().stream()
+                        .filter(other -> other.getSession() != null)
+                        .count(),
+                nowNs);
         LOG.info("Session with domain {} opened in its term {}", child.id, hello.getChildTerm());
         engine.onSessionOpened(child, session, hello, nowNs);
         inspector.onSessionOpened(child);

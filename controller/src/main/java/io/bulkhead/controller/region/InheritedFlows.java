@@ -318,7 +318,16 @@ final class InheritedFlows implements RouteTable.Listener {
     private void addUnknownFlow(Hello.Builder hello, Child child, SurveyedFlow surveyed) {
         long key = MIN_PROVISIONAL_KEY + unknownFlows.size();
         unknownFlows.put(key, new UnknownFlow(child, surveyed));
-        hello.addAdoptedFlows(surveyed.getRequest().toBuilder().setFlowKey(key).clearPaths());
+        // The parent needs only the match, and the child chooses the size of the rest.
+        Ingress request = surveyed.getRequest();
+        hello.addAdoptedFlowsBuilder()
+                .setFlowKey(key)
+                .setDestinationIp(request.getDestinationIp())
+                .setReverse(request.getReverse())
+                .getSpecBuilder()
+                .setSource(request.getSpec().getSource())
+                .setProtocolValue(request.getSpec().getProtocolValue())
+                .setPort(request.getSpec().getPort());
         report.addStatus(replacePaths(IngressStatus.newBuilder().setFlowKey(key), surveyed));
     }
 

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A failed route keeps its hops until the parent removes it: they carry the notice upstream if the parent is absent.
  */
 final class InheritedRoutes implements RouteTable.Listener {
-    private record Entry(Route route, List<RegionLeg> legs) {
+    /** The parent sends all visits of a route together, so only one that {@code isAdopted} can lack some. */
+    private record Entry(Route route, List<RegionLeg> legs, boolean isAdopted) {
         boolean hasLeg(Hop hop) {
             return legs.stream().anyMatch(leg -> leg.id() == hop.getLegId());
         }
@@ -52,12 +53,22 @@ final class InheritedRoutes implements RouteTable.Listener {
         store.getTable(LogBatch.INHERITED_ROUTE_TABLE).values().stream()
                 .map(value -> LogBatch.parseValue(InheritedRouteRecord.parser(), value))
                 .sorted(Comparator.comparingInt(stored -> stored.getRoute().getLabel()))
-                .forEach(stored -> addRoute(
-                        stored.getRoute(),
-                        RegionLeg.splitRoute(context.topology(), stored.getRoute()),
-                        stored.getRateKbps(),
-                        false,
-                        context.environment().getTimeNs()));
+                .forEach(this::restoreRoute);
+    }
+
+    private void restoreRoute(InheritedRouteRecord stored) {
+        List<RegionLeg> routeLegs = RegionLeg.splitRoute(context.topology(), stored.getRoute());
+        Route route = addRoute(
+                stored.getRoute(),
+                routeLegs,
+                stored.getRateKbps(),
+                false,
+                context.environment().getTimeNs());
+        if (stored.getIsAdopted()) {
+            entries.put(
+                    route.label, new Entry(route, routeLegs, context.counters().isRecovering()));
+            logRoute(route);
+        }
     }
 
     int getCount() {
@@ -101,18 +112,28 @@ final class InheritedRoutes implements RouteTable.Listener {
         return changedRoutes;
     }
 
+    /** A child that could add itself to another's route could then report that route as failed. */
+    boolean isPossibleVisit(RouteRecord visit) {
+        Entry entry = entries.get(visit.getLabel());
+        return entry == null
+                || entry.isAdopted()
+                || entry.legs().containsAll(RegionLeg.splitRoute(context.topology(), visit));
+    }
+
     void adoptRoute(InheritedRouteRecord traced, long nowNs) {
         RouteRecord record = traced.getRoute();
         List<RegionLeg> tracedLegs = RegionLeg.splitRoute(context.topology(), record);
         Entry entry = entries.get(record.getLabel());
         if (entry == null) {
-            logRoute(addRoute(record, tracedLegs, traced.getRateKbps(), false, nowNs));
+            Route added = addRoute(record, tracedLegs, traced.getRateKbps(), false, nowNs);
+            entries.put(added.label, new Entry(added, tracedLegs, true));
+            logRoute(added);
             return;
         }
         Route route = entry.route();
         if (route.isInUse() && tracedLegs.size() > entry.legs().size() && tracedLegs.containsAll(entry.legs())) {
             route = context.engine().requests.extendInheritedRoute(route, record, nowNs);
-            entries.put(route.label, new Entry(route, tracedLegs));
+            entries.put(route.label, new Entry(route, tracedLegs, true));
             legs.acquireLegs(tracedLegs);
             legs.releaseLegs(entry.legs());
         }
@@ -212,7 +233,7 @@ final class InheritedRoutes implements RouteTable.Listener {
     private Route addRoute(
             RouteRecord record, List<RegionLeg> routeLegs, long rateKbps, boolean isOverbooked, long nowNs) {
         Route route = context.engine().requests.addInheritedRoute(record, rateKbps, isOverbooked, nowNs);
-        entries.put(route.label, new Entry(route, routeLegs));
+        entries.put(route.label, new Entry(route, routeLegs, false));
         legs.acquireLegs(routeLegs);
         return route;
     }

@@ -254,7 +254,7 @@ public final class Region implements Uplink.Child {
 
     /** Rebuilds the parent's routes that this region's log lacks. */
     private void adoptRoutes(ChildSurveys surveys) {
-        surveys.takeInheritedRoutes()
+        surveys.takeInheritedRoutes(routes::isPossibleVisit)
                 .forEach(route -> routes.adoptRoute(route, context.environment().getTimeNs()));
         uplink.markStateLost("the region has adopted the paths of a child");
     }

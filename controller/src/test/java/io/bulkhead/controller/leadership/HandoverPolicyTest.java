@@ -185,7 +185,8 @@ final class HandoverPolicyTest {
         startGroup(Downstream.CHILDREN, 8);
         Replica leader = replicas.get(0);
         PeerLinks allLinks = leader.links;
-        PeerLinks honestLinks = new PeerLinks(allLinks.downlinks().stream().skip(1).toList(), allLinks.uplinks(), 2);
+        PeerLinks honestLinks =
+                new PeerLinks(allLinks.downlinks().stream().skip(1).toList(), allLinks.uplinks(), 2);
 
         isSilent = (replica, peer) -> replica == 0 && peer.startsWith("p");
         for (int count = 0; count < 1_000 / intervalMs; count++) {

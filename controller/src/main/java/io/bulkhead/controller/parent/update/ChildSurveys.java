@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class ChildSurveys {
     private static final int MAX_PATH_COUNT = 2;
 
+    /** More than fit into an honest child's Hello. Crafted entries are shorter, and would make a region's Hello too large. */
+    private static final int MAX_ENTRY_COUNT = 160_000;
+
     private final ParentContext context;
     private final BoundaryTopology topology;
     private final Int2ObjectMap<Hello> hellos = new Int2ObjectOpenHashMap<>();
@@ -116,6 +119,9 @@ public final class ChildSurveys {
                 table.put(hop.getRouteLabel(), hop.getEntryPort(), surveyed);
             }
         }
+        if (topology.getInventory().hasOutsideDomain() && countEntries(child) > MAX_ENTRY_COUNT) {
+            addHello(child, hello.toBuilder().clearSurvey().build());
+        }
     }
 
     private void indexUnread(Child child, Hello hello) {
@@ -170,6 +176,17 @@ public final class ChildSurveys {
     int countUnread(Child child) {
         return getHello(child.number).getUnreadPortsCount()
                 + getHello(child.number).getUnreadEndpointsCount();
+    }
+
+    /** Returns the most hops, requests and statuses that the survey of {@code child} can add to a region's Hello. */
+    long countEntries(Child child) {
+        List<SurveyedFlow> flows = listFlows(child);
+        long prefixCount = flows.stream()
+                .flatMap(flow -> flow.getPathsList().stream())
+                .map(SurveyedPath::getRouteLabel)
+                .distinct()
+                .count();
+        return prefixCount + 2L * flows.size() + getHops(child.number).size();
     }
 
     boolean isEndpointUnread(EndpointEntry endpoint) {
@@ -288,10 +305,10 @@ public final class ChildSurveys {
         return trace;
     }
 
-    /** Returns, once each, the routes of a region's parent, with all their visits that can be traced. */
-    public List<InheritedRouteRecord> takeInheritedRoutes() {
+    /** Returns, once each, the routes of a region's parent, with all their traced visits that {@code isPossibleVisit} accepts. */
+    public List<InheritedRouteRecord> takeInheritedRoutes(Predicate<RouteRecord> isPossibleVisit) {
         Map<Integer, Visits> visitsByLabel = new TreeMap<>();
-        context.children().getAll().forEach(child -> addVisits(child, visitsByLabel));
+        context.children().getAll().forEach(child -> addVisits(child, isPossibleVisit, visitsByLabel));
         List<InheritedRouteRecord> routes = new ArrayList<>();
         visitsByLabel.forEach((label, visits) -> {
             if (context.counters().isLabelOfAncestor(label)) {
@@ -310,29 +327,31 @@ public final class ChildSurveys {
         return routes;
     }
 
-    private void addVisits(Child child, Map<Integer, Visits> visitsByLabel) {
+    /** A visit has the least rate of its hops, so that no child can raise the meter of another. */
+    private void addVisits(Child child, Predicate<RouteRecord> isPossibleVisit, Map<Integer, Visits> visitsByLabel) {
         for (SurveyedFlow flow : listFlows(child)) {
             for (SurveyedPath path : flow.getPathsList()) {
                 Trace trace = traceRoute(child, path);
                 RouteRecord prefix = trace.findRoute();
-                if (prefix != null) {
+                if (prefix != null && isPossibleVisit.test(prefix)) {
                     Visits visits = visitsByLabel.computeIfAbsent(prefix.getLabel(), unused -> new Visits());
                     visits.prefix = prefix;
                     visits.hopRateKbps = Math.max(visits.hopRateKbps, trace.hops.isEmpty() ? 0 : trace.minRateKbps);
-                    visits.pathsKbps += path.getBandwidthKbps();
+                    visits.pathsKbps += trace.hops.isEmpty() ? path.getBandwidthKbps() : 0;
                 }
             }
         }
         for (SurveyedHop surveyed : getHops(child.number).values()) {
             Hop hop = surveyed.getHop();
+            Trace trace = new Trace(hop.getRouteLabel());
             RouteRecord visit = topology.findExit(child.number, hop.getEntryPort()) < 0
                     ? null
-                    : followExit(new Trace(hop.getRouteLabel()), topology.getOutsideDomain(), hop.getEntryPort())
+                    : followExit(trace, topology.getOutsideDomain(), hop.getEntryPort())
                             .findRoute();
-            if (visit != null) {
+            if (visit != null && isPossibleVisit.test(visit)) {
                 Visits visits = visitsByLabel.computeIfAbsent(visit.getLabel(), unused -> new Visits());
                 visits.entering.add(visit);
-                visits.hopRateKbps = Math.max(visits.hopRateKbps, hop.getRateKbps());
+                visits.hopRateKbps = Math.max(visits.hopRateKbps, trace.minRateKbps);
             }
         }
     }

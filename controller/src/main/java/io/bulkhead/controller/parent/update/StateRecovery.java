@@ -35,6 +35,9 @@ public final class StateRecovery {
     /** Bounds the time that another child can make a source spend on Hellos. */
     private static final long MIN_SURVEY_INTERVAL_NS = 500 * Timing.MS;
 
+    /** A survey with progress makes a region repeat its own Hello, so it costs the child this many sessions. */
+    private static final int WELCOMES_PER_PROGRESS = 8;
+
     /** What is unresolved in one child. */
     private static final class Source {
         /** The surveyed flows that are not adopted, by the child's key. */
@@ -106,6 +109,7 @@ public final class StateRecovery {
             hops.keySet().removeIf(key -> key.domain() == child.number);
             current.listHops(child).forEach(hop -> hops.put(new RetainedHops.Key(child.number, hop), hop));
             if (current.countUnread(child) < getSource(child).minUnreadCount) {
+                chargeProgress(current, child, nowNs);
                 getSource(child).minUnreadCount = current.countUnread(child);
                 progressed.add(child);
             }
@@ -121,6 +125,17 @@ public final class StateRecovery {
         retainHops(current, hops, nowNs);
     }
 
+    /** The region's parent charges the region for the entries that a child has invented, so the child must pay at least that. */
+    private void chargeProgress(ChildSurveys current, Child child, long nowNs) {
+        if (isRegion()) {
+            boolean isRepeated = getSource(child).minUnreadCount != Integer.MAX_VALUE;
+            child.welcomeLimit.chargeTokens(
+                    (isRepeated ? WELCOMES_PER_PROGRESS : 0)
+                            + current.countEntries(child) / Synchronizer.EXCESS_ENTRIES_PER_WELCOME,
+                    nowNs);
+        }
+    }
+
     /** @param acceptsUnknownFlows false for a repeated survey, with which a liar could make a region repeat its own Hello */
     private void adoptFlows(PathAdopter adopter, Child child, boolean acceptsUnknownFlows, long nowNs) {
         Source source = getSource(child);
@@ -132,6 +147,9 @@ public final class StateRecovery {
                 .forEach(flow -> knownMatches.add(new EntryMatch(flow)));
         source.needsSurvey = false;
         source.pendingFlows.clear();
+        if (acceptsUnknownFlows) {
+            source.unknownFlows.clear();
+        }
         source.deferredFlows = remainder.deferredFlows();
         source.deferredFlows
                 .values()

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares a child's Hello with the parent's state, and sends the difference. */
 final class Synchronizer {
-    private static final int EXCESS_ENTRIES_PER_WELCOME = 5_000;
+    static final int EXCESS_ENTRIES_PER_WELCOME = 5_000;
 
     private final EngineContext context;
     private final RouteTable routes;
