@@ -7,6 +7,8 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.runtime.Conditions;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loss detection with many lossy routes, and with the long round trips of a busy parent. Domain x misbehaves. */
 class DetectionScaleTest {
@@ -30,6 +33,14 @@ class DetectionScaleTest {
         }
         fixture.runForMs(500);
         fixture.dropPackets(true, fixture.getWire("s-x")::equals);
+        return fixture;
+    }
+
+    private static ChainFixture createBusyTransit() {
+        ChainFixture fixture = new ChainFixture(IntStream.range(0, 6)
+                .mapToObj(index -> "200 s%d x d%d".formatted(index, index))
+                .toArray(String[]::new));
+        IntStream.range(0, 6).forEach(index -> fixture.startFlow("s" + index, "d" + index));
         return fixture;
     }
 
@@ -63,10 +74,7 @@ class DetectionScaleTest {
     @ParameterizedTest
     @CsvSource({"100, true", "400, true", "200, false"})
     void blackholeIsShutWithinSixRoundTrips(long roundTripMs, boolean passesProbes) {
-        ChainFixture fixture = new ChainFixture(IntStream.range(0, 6)
-                .mapToObj(index -> "200 s%d x d%d".formatted(index, index))
-                .toArray(String[]::new));
-        IntStream.range(0, 6).forEach(index -> fixture.startFlow("s" + index, "d" + index));
+        ChainFixture fixture = createBusyTransit();
         fixture.cluster.getGroup(Network.PARENT_GROUP).setMessageDelay(roundTripMs * MILLISECOND_NS / 2);
         fixture.runForMs(3_000);
 
@@ -74,5 +82,43 @@ class DetectionScaleTest {
 
         assertThat(fixture.measureMsUntil(() -> fixture.getParentMetric("bulkhead_failed_routes_total") >= 6))
                 .isLessThan(550 + 6 * roundTripMs);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300})
+    void surveyJustBeforeABlackholeDoesNotDelayItsExclusion(int deliveryMs) {
+        ChainFixture fixture = createBusyTransit();
+        fixture.runForMs(3_000);
+        fixture.dropPackets(true, fixture.getWire("x")::equals);
+        fixture.measureMsUntil(() -> fixture.getParentMetric("bulkhead_route_checks_active") >= 6);
+        fixture.dropPackets(true, wire -> false);
+        fixture.runForMs(deliveryMs);
+
+        // This witness can never correct its delivery.
+        fixture.cutLink("x-d5");
+        fixture.dropPackets(true, fixture.getWire("x")::equals);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.getParentMetric("bulkhead_failed_routes_total") >= 6))
+                .isLessThan(700);
+    }
+
+    /** The busy flows leave the region from x, so only the top group sees their losses. */
+    @Test
+    void idleFlowLeavesBlackholeThatItsRegionCannotSurvey() {
+        Map<String, String> regionIds = new HashMap<>(Map.of("x", "middle", "y", "middle"));
+        List<String> chains = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            regionIds.putAll(Map.of("s" + index, "west-" + index, "d" + index, "east-" + index));
+            chains.addAll(List.of("200 s%d x d%1$d".formatted(index), "600 s%d y d%1$d".formatted(index)));
+        }
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, regionIds, chains.toArray(String[]::new));
+        IntStream.range(0, 4).forEach(index -> fixture.startFlow("s" + index, "d" + index));
+        fixture.startTraffic(fixture.putFlow(fixture.createFlow("s2", "d3").addExcludeDomains("x"), 300));
+        FlowSpec idle = fixture.putFlow(fixture.createFlow("s0", "d1"), 2_000);
+
+        fixture.dropPackets(true, fixture.getWire("x")::equals);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(idle, "y")))
+                .isBetween(1L, 2_000L);
     }
 }

@@ -215,18 +215,21 @@ public final class ParentController implements Controller {
         }
         monitor.advanceRound(nowNs);
         auditor.advanceAudits(nowNs);
-        boolean hasMore = engine.advanceFlows(!childSessions.isWarmingUp(nowNs), nowNs);
+        boolean isStepUrgent = monitor.hasUrgentCommands();
+        boolean hasMore = engine.advanceFlows(!isStepUrgent && !childSessions.isWarmingUp(nowNs), nowNs);
         if (region != null) {
             region.serveParent(childSessions.isWarmingUp(nowNs), nowNs);
         }
 
         operations.advanceDryRuns(nowNs);
-        contingencies.advancePlans(nowNs);
+        if (!isStepUrgent) {
+            contingencies.advancePlans(nowNs);
+        }
         context.rounds().closeBatch(nowNs);
         engine.sendHops(nowNs);
         childSessions.sendMessages(nowNs);
         writeChanges(isBusy, nowNs);
-        return feed.sendChanges() || hasMore || engine.hasScheduledFlows();
+        return feed.sendChanges() || hasMore || isStepUrgent || engine.hasScheduledFlows();
     }
 
     @Override

@@ -7,12 +7,15 @@ import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /**
  * Finds a domain that drops all transit data, and moves its flows in one step. Waiting for each route to lose packets of
@@ -22,6 +25,9 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     /** Bounds the checks that one lossy route can cause. */
     private static final long MIN_SURVEY_INTERVAL_NS = 1_000 * Timing.MS;
+
+    /** Longer than the interval of polls. After such a gap, a silent sentinel may show a new blackhole. */
+    private static final long MIN_SILENCE_GAP_NS = 300 * Timing.MS;
 
     /** With cached counters, the findings of one survey come this far apart. */
     private static final long MAX_SURVEY_NS = 12_000 * Timing.MS;
@@ -38,7 +44,10 @@ final class BlackholeDetector implements RouteChecks.Listener {
     /** By domain that is only reported as silent: the others that could have caused all its losses. */
     private final Int2ObjectMap<BitSet> alternativeCulprits = new Int2ObjectLinkedOpenHashMap<>();
 
+    private final BitSet excludedDomains = new BitSet();
     private final BitSet domainsMissingPackets = new BitSet();
+    private final BitSet domainsWithSilentSentinel = new BitSet();
+    private final Int2LongMap silenceTimesNs = new Int2LongOpenHashMap();
 
     private Int2ObjectMap<List<CounterAnalysis.Witness>> witnessesByDomain = new Int2ObjectOpenHashMap<>();
 
@@ -69,8 +78,11 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     /** A survey starts at the first sign, since waiting for that route's own check would double the round trips. */
     void onSign(Route route, CounterScreen.Sign sign, int fromIndex, int toIndex) {
-        if (sign == CounterScreen.Sign.SUDDEN_SILENCE && route.isInUse()) {
+        if (sign.compareTo(CounterScreen.Sign.SUDDEN_SILENCE) >= 0 && route.isInUse()) {
             onPacketsMissing(route, fromIndex, toIndex);
+            if (sign == CounterScreen.Sign.TOTAL_SILENCE && fromIndex > 0 && toIndex == fromIndex + 1) {
+                domainsWithSilentSentinel.set(route.domains[fromIndex]);
+            }
         }
     }
 
@@ -94,16 +106,16 @@ final class BlackholeDetector implements RouteChecks.Listener {
                 survey.deliveries.remove(route);
                 survey.losses.put(route, loss);
                 survey.passesProbes |= passesProbes;
-                survey.hasConfirmedLoss |= loss.isConfirmed();
+
                 survey.hasNewFindings = true;
             }
         }
     }
 
     @Override
-    public void onDelivery(Route route, int index) {
+    public void onDelivery(Route route, int index, long foundNs) {
         TransitSurvey survey = surveysByDomain.get(route.domains[index]);
-        if (survey != null) {
+        if (survey != null && foundNs >= survey.startNs) {
             survey.losses.remove(route);
             survey.hasNewFindings |= survey.deliveries.put(route, route.record.getLegIds(index - 1)) == null;
         }
@@ -112,15 +124,25 @@ final class BlackholeDetector implements RouteChecks.Listener {
     void applyFindings(long nowNs) {
         for (Child child : children.getAll()) {
             TransitSurvey survey = surveysByDomain.get(child.number);
-            if (survey != null && survey.hasNewFindings) {
+            if (survey != null && (survey.hasNewFindings || isNewlyExcluded(child.number))) {
                 survey.hasNewFindings = false;
                 applyFindings(child, survey, nowNs);
             }
+            if (isNewlyExcluded(child.number)) {
+                // No survey of this group has proved the loss to be total, so the flows move make-before-break.
+                impairTransitRoutes(
+                        child.number, (route, index) -> survey == null || !survey.hasDeliveringLeg(route, index));
+            }
+            excludedDomains.set(child.number, trust.isBlackhole(child.number));
         }
         alternativeCulprits
                 .int2ObjectEntrySet()
                 .removeIf(entry -> withdrawIfExplained(entry.getIntKey(), entry.getValue()));
         shutdown.shutRoutes(nowNs);
+    }
+
+    private boolean isNewlyExcluded(int domain) {
+        return trust.isBlackhole(domain) && !excludedDomains.get(domain);
     }
 
     void advanceSurveys(long nowNs) {
@@ -142,20 +164,25 @@ final class BlackholeDetector implements RouteChecks.Listener {
             }
         }
         domainsMissingPackets.clear();
+        domainsWithSilentSentinel.clear();
     }
 
     private void checkWitnesses(int domain, long nowNs) {
         TransitSurvey previous = surveysByDomain.get(domain);
-        if (previous == null || nowNs - previous.startNs >= MIN_SURVEY_INTERVAL_NS) {
+        // Deliveries from before a silence began would block the exclusion.
+        boolean isNewSilence =
+                domainsWithSilentSentinel.get(domain) && nowNs - silenceTimesNs.put(domain, nowNs) > MIN_SILENCE_GAP_NS;
+        if (previous == null || isNewSilence || nowNs - previous.startNs >= MIN_SURVEY_INTERVAL_NS) {
             List<CounterAnalysis.Witness> witnesses = witnessesByDomain.getOrDefault(domain, List.of());
             TransitSurvey survey = new TransitSurvey(witnesses, nowNs);
             if (previous != null) {
                 // The routes that lost packets first have been left since, and cannot testify again.
                 survey.losses.putAll(previous.losses);
                 survey.losses.values().removeIf(loss -> nowNs - loss.endNs() > LossAttribution.WINDOW_NS);
+                survey.passesProbes = previous.passesProbes && !survey.losses.isEmpty();
             }
             surveysByDomain.put(domain, survey);
-            witnesses.forEach(witness -> checks.checkWitness(witness.route(), nowNs));
+            witnesses.forEach(witness -> checks.checkWitness(witness.route(), isNewSilence, nowNs));
         }
     }
 
@@ -168,31 +195,38 @@ final class BlackholeDetector implements RouteChecks.Listener {
             return;
         }
         List<BitSet> culpritSets = survey.listCulprits();
-        boolean deliversNothing = survey.deliveries.isEmpty() && survey.hasConfirmedLoss;
-        if (!trust.isSuspect(domain)) {
-            if (deliversNothing && !child.isRegion) {
-                reportSilence(domain, culpritSets);
-            }
-            return;
+        boolean deliversNothing =
+                survey.deliveries.isEmpty() && survey.losses.values().stream().anyMatch(Loss::isConfirmed);
+        boolean isKnownLiar = trust.hasMisbehaved(domain) || trust.isBlackhole(domain);
+        boolean isCulprit = isKnownLiar || trust.isSuspect(domain);
+        if (isCulprit) {
+            trust.markSilent(domain);
+        } else if (deliversNothing && !child.isRegion) {
+            reportSilence(domain, culpritSets);
         }
-        trust.markSilent(domain);
         FaultHypotheses hypotheses = new FaultHypotheses(domain, culpritSets);
         boolean isLossTotal = deliversNothing && survey.isLossTotal();
-        boolean isKnownLiar = trust.hasMisbehaved(domain) || trust.isBlackhole(domain);
-        if (isLossTotal && (isKnownLiar || hypotheses.justifiesExclusion(findNeighbours(domain)))) {
+        if (isCulprit && isLossTotal && (isKnownLiar || hypotheses.justifiesExclusion(findNeighbours(domain)))) {
             trust.exclude(domain, survey.passesProbes, nowNs);
             surveysByDomain.remove(domain);
             shutdown.addBlackhole(domain);
-        } else if (survey.losses.size() > survey.evacuatedLossCount + survey.evacuatedLossCount / 2) {
+            excludedDomains.set(domain);
+        } else if (trust.isSilent(domain) && survey.losses.size() > 1 + survey.evacuatedLossCount * 3 / 2) {
             survey.evacuatedLossCount = survey.losses.size();
-            for (Route route : List.copyOf(routes.getRoutes())) {
-                int index = TransitShutdown.findTransitIndex(route, domain);
-                if (index > 0
-                        && hypotheses.implicatesRoute(route.domains)
-                        && !checks.hasActiveCheck(route)
-                        && !survey.deliveries.containsValue(route.record.getLegIds(index - 1))) {
-                    checks.impairRoute(route, index, index);
-                }
+            impairTransitRoutes(
+                    domain,
+                    (route, index) -> hypotheses.implicatesRoute(route.domains)
+                            && !survey.isPresumedToDeliver(route)
+                            && !survey.hasDeliveringLeg(route, index));
+        }
+    }
+
+    /** {@code filter} takes a route that crosses {@code domain}, and the domain's index in it. */
+    private void impairTransitRoutes(int domain, BiPredicate<Route, Integer> filter) {
+        for (Route route : List.copyOf(routes.getRoutes())) {
+            int index = TransitShutdown.findTransitIndex(route, domain);
+            if (index > 0 && filter.test(route, index)) {
+                checks.impairRoute(route, index, index);
             }
         }
     }

@@ -53,11 +53,11 @@ final class CounterAnalysis {
 
         @Override
         public void onSign(CounterScreen screen, CounterScreen.Sign sign, int fromIndex, int toIndex) {
-            anomalies.add(new Anomaly(screen.route, screen.getPacketsPerSecond(), sign, fromIndex, toIndex));
+            anomalies.add(new Anomaly(screen.route, screen.getPacketsPerSecond(), sign != CounterScreen.Sign.DRIFT));
         }
     }
 
-    record Anomaly(Route route, float packetsPerSecond, CounterScreen.Sign sign, int fromIndex, int toIndex) {}
+    record Anomaly(Route route, float packetsPerSecond, boolean isSilent) {}
 
     record RouteChange(Route route, boolean isAdded) {}
 
@@ -85,7 +85,7 @@ final class CounterAnalysis {
         for (RouteChange change : batch.routeChanges) {
             Route route = change.route();
             if (change.isAdded()) {
-                CounterScreen screen = new CounterScreen(route);
+                CounterScreen screen = new CounterScreen(route, 0);
                 screen.idleSweepCount = route.label % IDLE_SWEEPS_PER_PROBE;
                 screensByLabel.put(route.label, screen);
             } else {

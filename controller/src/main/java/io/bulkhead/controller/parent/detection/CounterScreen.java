@@ -17,7 +17,9 @@ final class CounterScreen {
         /** In addition, the downstream counter has all but stopped. */
         SILENCE,
         /** In addition, it has missed several packets since the previous round. */
-        SUDDEN_SILENCE
+        SUDDEN_SILENCE,
+        /** In addition, it has missed nearly all. */
+        TOTAL_SILENCE
     }
 
     /** Receives each sign other than {@link Sign#NONE}, with the pair of observers that shows it. */
@@ -54,6 +56,9 @@ final class CounterScreen {
     /** A route this busy is checked at its first new maximum, since only losses after a check can be proven. */
     private static final float BUSY_PACKETS_PER_SECOND = 30;
 
+    /** The flows of one device send together, so a slower route may have this many packets in flight at once. */
+    private static final int MAX_BURST_COUNT = 10;
+
     final Route route;
 
     /** The sweeps since the route last carried a packet or was given a probe. */
@@ -69,8 +74,9 @@ final class CounterScreen {
     private float packetsPerSecond;
     private boolean hasShownSign;
 
-    CounterScreen(Route route) {
+    CounterScreen(Route route, float packetsPerSecond) {
         this.route = route;
+        this.packetsPerSecond = packetsPerSecond;
         observerCount = route.domains.length;
         cells = new long[getPair(0, observerCount)];
         for (int index = 0; index < observerCount; index++) {
@@ -167,11 +173,14 @@ final class CounterScreen {
         // The counters of a new route start equal, and those of a restarted one do not.
         long sampleCount = ++cells[pair + SAMPLE_COUNT];
         // The tolerance of a cached count follows a change of the rate only after a sweep.
-        boolean isJump = sampleCount > 0 && cells[downstream + TOLERANCE] == 0 && excess >= 3 && 2 * excess > sentCount;
+        boolean isJump = sampleCount > 0
+                && cells[downstream + TOLERANCE] == 0
+                && excess >= (packetsPerSecond < MAX_BURST_COUNT ? MAX_BURST_COUNT : Loss.MIN_CONFIRMED_COUNT)
+                && 2 * excess > sentCount;
         boolean isBusy = packetsPerSecond >= BUSY_PACKETS_PER_SECOND;
-        // A flow whose period is that of the sweeps has a packet in flight in several successive ones.
-        long inFlightCount = !isBusy && sentCount > 0 ? 1 : 0;
-        boolean isLasting = Math.min(minDifference - inFlightCount, lastDifference) > cells[pair + MAX_DIFFERENCE];
+        // A flow whose period is that of the sweeps has equally many packets in flight in successive ones.
+        boolean isLasting = lastDifference > cells[pair + MAX_DIFFERENCE]
+                && (isBusy || sentCount == 0 || minDifference > lastDifference);
         boolean isDrift = sampleCount > 2
                 && excess > 0
                 && (isLasting || cells[pair + HAS_DRIFTED] != 0 || (isBusy && !hasShownSign));
@@ -193,7 +202,10 @@ final class CounterScreen {
         if (2 * cells[downstream + INCREMENT] > sentCount) {
             return Sign.DRIFT;
         }
-        return isJump ? Sign.SUDDEN_SILENCE : Sign.SILENCE;
+        if (!isJump) {
+            return Sign.SILENCE;
+        }
+        return 8 * cells[downstream + INCREMENT] <= sentCount ? Sign.TOTAL_SILENCE : Sign.SUDDEN_SILENCE;
     }
 
     private int getPair(int fromIndex, int toIndex) {

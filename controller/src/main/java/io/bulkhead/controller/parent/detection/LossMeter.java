@@ -28,6 +28,7 @@ final class LossMeter {
 
     private static final long NO_BOUND = Long.MAX_VALUE;
     private static final int MAX_READING_COUNT = 256;
+    private static final int MAX_SENT_PER_FORWARDED = 16;
 
     /** Losses within this time are one burst. */
     private static final long MAX_BURST_NS = 150 * Timing.MS;
@@ -139,7 +140,7 @@ final class LossMeter {
 
     private long leftoverEndNs = Long.MIN_VALUE;
 
-    /** {@link #hasCountedData} ignores older readings. */
+    /** Earlier data is no evidence that the route still delivers. */
     private long dataStartNs = Long.MIN_VALUE;
 
     LossMeter(int observerCount) {
@@ -250,9 +251,24 @@ final class LossMeter {
 
     /** Returns whether the observer has counted more packets than probes can explain, one of them in flight at first. */
     boolean hasCountedData(int observerIndex) {
+        return countRecentData(observerIndex) > 1;
+    }
+
+    /** As {@link #hasCountedData}, but a few packets among many sent may be probes that nothing accounts for. */
+    boolean hasForwardedData(int observerIndex) {
+        return hasCountedData(observerIndex)
+                && MAX_SENT_PER_FORWARDED * countRecentData(observerIndex) > countRecentData(observerIndex - 1);
+    }
+
+    private long countRecentData(int observerIndex) {
         List<Reading> history = readings.get(observerIndex);
         int firstIndex = Iterables.indexOf(history, reading -> reading.asOfNs() >= dataStartNs);
-        return firstIndex >= 0 && countData(history, firstIndex) > 1;
+        return firstIndex < 0 ? 0 : countData(history, firstIndex);
+    }
+
+    /** A probe needs at least as long as a read. */
+    void addReadRoundTrip(long roundTripNs) {
+        probeFlightNs = Math.max(probeFlightNs, roundTripNs);
     }
 
     void ignoreDataBefore(long startNs) {
@@ -382,8 +398,8 @@ final class LossMeter {
             firstIndex++;
         }
         Loss total = measureSilence(pair, Loss.Kind.TOTAL, downstream.get(firstIndex), last, settledNs);
-        long minSilenceNs = Math.min(
-                MIN_TOTAL_SILENCE_NS, (last.asOfNs() - downstream.get(0).receivedNs()) * 2 / 3);
+        long startNs = Math.max(dataStartNs, downstream.get(0).receivedNs());
+        long minSilenceNs = Math.min(MIN_TOTAL_SILENCE_NS, (last.asOfNs() - startNs) * 2 / 3);
         return total != null
                         && total.isConfirmed() == nearlyTotal.isConfirmed()
                         && total.endNs() - total.startNs() >= minSilenceNs

@@ -35,6 +35,11 @@ final class RouteCheck {
     /** An idle route needs several lost packets too. */
     private static final int PROBES_PER_CYCLE_IF_MISSING = 3;
 
+    /** A region learns of its parent's probes late, and never of their arrival. This many may be unaccounted for. */
+    private static final int PARENT_PROBE_TOLERANCE = 3;
+
+    private static final long PARENT_PROBE_FLIGHT_NS = 1_000 * Timing.MS;
+
     private enum Phase {
         IDLE,
         PASSIVE,
@@ -62,6 +67,7 @@ final class RouteCheck {
     private long measurementEndNs;
     private long readNs;
     private long firstAnswerNs;
+    private long roundTripNs;
 
     /** The start of the latest round that an observer has answered. */
     private long answeredRoundNs = CounterRounds.NEVER_NS;
@@ -138,6 +144,8 @@ final class RouteCheck {
         firstAnswerNs = answeredObservers.isEmpty() ? nowNs : firstAnswerNs;
         answeredObservers.set(observerIndex);
         answeredRoundNs = Math.max(answeredRoundNs, requestedNs);
+        roundTripNs = nowNs - answeredRoundNs;
+        meter.addReadRoundTrip(roundTripNs);
         if (asOfNs != CounterRounds.NEVER_NS) {
             meter.addReading(
                     observerIndex,
@@ -146,9 +154,14 @@ final class RouteCheck {
                             asOfNs,
                             rounds.createTimestampNs(nowNs),
                             route.getProbeCount(),
-                            meter.countProbesInFlight(asOfNs)));
+                            countProbesInFlight(asOfNs)));
         }
         return true;
+    }
+
+    private int countProbesInFlight(long timeNs) {
+        boolean hasParentProbes = route.isInherited && route.getProbedNs() > timeNs - PARENT_PROBE_FLIGHT_NS;
+        return meter.countProbesInFlight(timeNs) + (hasParentProbes ? PARENT_PROBE_TOLERANCE : 0);
     }
 
     void onProbeReceived(long nonce, long nowNs) {
@@ -227,7 +240,7 @@ final class RouteCheck {
 
     /** Cycles lengthen, so that slow children and cached counters cost few of them. */
     private long getCycleNs(long nowNs) {
-        return CYCLE_NS + (nowNs - measurementStartNs) / 8;
+        return Math.max(CYCLE_NS + (nowNs - measurementStartNs) / 8, roundTripNs / 2);
     }
 
     private void requestCounters(long nowNs) {

@@ -58,8 +58,8 @@ final class RouteChecks {
 
         void onLoss(Route route, Loss loss, boolean passesProbes, long nowNs);
 
-        /** Data has crossed the transit domain {@code route.domains[index]}. */
-        void onDelivery(Route route, int index);
+        /** Data had crossed the transit domain {@code route.domains[index]} by {@code foundNs}. */
+        void onDelivery(Route route, int index, long foundNs);
     }
 
     /** A route that is impaired for packet loss. */
@@ -138,10 +138,13 @@ final class RouteChecks {
     }
 
     /** A domain has few witnesses, and they decide about all its routes, so their checks are active at once. */
-    void checkWitness(Route route, long nowNs) {
+    void checkWitness(Route route, boolean ignoresEarlierData, long nowNs) {
         checkRoute(route, true, nowNs);
         RouteCheck check = measuringByLabel.get(route.label);
         if (check != null) {
+            if (ignoresEarlierData) {
+                check.meter.ignoreDataBefore(nowNs);
+            }
             quota.addActiveCheck(check);
             activateCheck(check, nowNs);
         }
@@ -214,7 +217,7 @@ final class RouteChecks {
         if (check.isEvaluationDue(nowNs)) {
             List<Loss> losses = check.evaluateReadings(
                     (fromIndex, toIndex, endNs) -> findOverdueNs(check, fromIndex, toIndex, endNs, nowNs), listener);
-            queueFindings(check, losses, listener);
+            queueFindings(check, losses, listener, nowNs);
             check.endCycle(nowNs);
         }
         check.advanceMeasurement(nowNs);
@@ -249,7 +252,7 @@ final class RouteChecks {
         return Math.min(overdueNs, endNs - PACKET_TIMEOUT_NS - latencyNs);
     }
 
-    private void queueFindings(RouteCheck check, List<Loss> losses, Listener listener) {
+    private void queueFindings(RouteCheck check, List<Loss> losses, Listener listener, long foundNs) {
         Route route = check.route;
         Loss loss =
                 losses.stream().filter(Loss::isConfirmed).findFirst().orElse(losses.isEmpty() ? null : losses.get(0));
@@ -257,9 +260,9 @@ final class RouteChecks {
             boolean isSilent = loss == null
                     ? check.hasMissingPackets()
                     : loss.kind() != Loss.Kind.STEADY && index + 1 >= loss.toIndex();
-            if (!isSilent && check.meter.hasCountedData(index + 1)) {
+            if (!isSilent && check.meter.hasForwardedData(index + 1)) {
                 int transitIndex = index;
-                pendingFindings.add(nowNs -> listener.onDelivery(route, transitIndex));
+                pendingFindings.add(nowNs -> listener.onDelivery(route, transitIndex, foundNs));
             }
         }
         if (loss != null) {

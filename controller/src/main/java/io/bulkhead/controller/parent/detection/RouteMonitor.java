@@ -109,6 +109,11 @@ public final class RouteMonitor implements RouteTable.Listener {
         return checks.getActiveCount();
     }
 
+    /** Returns whether this step has told sources of a blackhole, which no other work should delay. */
+    public boolean hasUrgentCommands() {
+        return shutdown.hasAnnouncedRoutes();
+    }
+
     public long getCheckCount() {
         return checks.getMeasurementCount();
     }
@@ -184,7 +189,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         for (int index = 0; index < Math.min(request.getRouteLabelsCount(), request.getProbeCountsCount()); index++) {
             Route route = routes.findRoute(request.getRouteLabels(index));
             if (route != null) {
-                route.raiseProbeCount(request.getProbeCounts(index));
+                route.raiseProbeCount(request.getProbeCounts(index), environment.getTimeNs());
                 rounds.requestCounters(route, request.getIsUrgent());
             }
         }
@@ -285,10 +290,7 @@ public final class RouteMonitor implements RouteTable.Listener {
             }
             progress.route().setSilentObserverIndex(progress.silentObserverIndex());
         }
-        for (CounterAnalysis.Anomaly anomaly : closed.anomalies) {
-            checks.checkRoute(anomaly.route(), anomaly.sign() != CounterScreen.Sign.DRIFT, nowNs);
-            blackholes.onSign(anomaly.route(), anomaly.sign(), anomaly.fromIndex(), anomaly.toIndex());
-        }
+        closed.anomalies.forEach(anomaly -> checks.checkRoute(anomaly.route(), anomaly.isSilent(), nowNs));
         if (closed.sweepIntervalNs > 0) {
             blackholes.setWitnesses(closed.witnesses);
         }

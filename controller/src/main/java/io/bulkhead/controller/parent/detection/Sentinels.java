@@ -34,14 +34,16 @@ final class Sentinels {
         screensByLabel = new Int2ObjectOpenHashMap<>(previousScreens.size(), LOAD_FACTOR);
         for (List<CounterAnalysis.Witness> witnesses : witnessLists) {
             witnesses.stream()
-                    .map(CounterAnalysis.Witness::route)
-                    .filter(Route::isInUse)
+                    .filter(witness -> witness.route().isInUse())
                     .limit(ROUTES_PER_DOMAIN)
-                    .forEach(route -> {
+                    .forEach(witness -> {
+                        Route route = witness.route();
                         CounterScreen screen = previousScreens.get(route.label);
                         screensByLabel.put(
                                 route.label,
-                                screen != null && screen.route == route ? screen : new CounterScreen(route));
+                                screen != null && screen.route == route
+                                        ? screen
+                                        : new CounterScreen(route, witness.packetsPerSecond()));
                         rounds.requestCounters(route, false);
                     });
         }

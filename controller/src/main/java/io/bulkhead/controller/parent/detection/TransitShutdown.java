@@ -49,6 +49,10 @@ final class TransitShutdown {
         return shutRouteCount;
     }
 
+    boolean hasAnnouncedRoutes() {
+        return !announcedRoutes.isEmpty();
+    }
+
     void addBlackhole(int domain) {
         blackholes.set(domain);
         unscreenedRoutes.addAll(routes.getRoutes());

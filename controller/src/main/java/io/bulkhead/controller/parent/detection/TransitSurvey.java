@@ -31,7 +31,7 @@ final class TransitSurvey {
     final Map<Route, Long> deliveries = new LinkedHashMap<>();
 
     boolean passesProbes;
-    boolean hasConfirmedLoss;
+
     boolean hasNewFindings;
 
     /** The size of {@link #losses} when the domain's other routes were last impaired. */
@@ -54,11 +54,24 @@ final class TransitSurvey {
                 balance += weight;
             } else if (witness.route().isInUse()) {
                 balance -= weight;
-                // A busy route is presumed to deliver until its check has ended.
-                deliveringCount += 2 * weight >= MAX_WITNESS_WEIGHT && !deliveries.containsKey(witness.route()) ? 1 : 0;
+                deliveringCount += isBusy(witness) && !deliveries.containsKey(witness.route()) ? 1 : 0;
             }
         }
         return balance >= 0 && losses.size() > MIN_SILENT_PER_DELIVERING_COUNT * deliveringCount;
+    }
+
+    boolean hasDeliveringLeg(Route route, int domainIndex) {
+        return deliveries.containsValue(route.getLegId(domainIndex - 1));
+    }
+
+    /** A busy witness is presumed to deliver until its check shows a loss. */
+    boolean isPresumedToDeliver(Route route) {
+        return !losses.containsKey(route)
+                && witnesses.stream().anyMatch(witness -> witness.route() == route && isBusy(witness));
+    }
+
+    private static boolean isBusy(CounterAnalysis.Witness witness) {
+        return 2 * witness.packetsPerSecond() >= MAX_WITNESS_WEIGHT;
     }
 
     /** Returns whether the domain drops all data, and not only most of it. */

@@ -235,8 +235,11 @@ public final class Route {
     }
 
     /** Takes account of the probes that a region's parent has issued. */
-    public void raiseProbeCount(int minProbeCount) {
-        probeCount = Math.max(probeCount, minProbeCount);
+    public void raiseProbeCount(int minProbeCount, long nowNs) {
+        if (minProbeCount > probeCount) {
+            probeCount = minProbeCount;
+            probedNs = nowNs;
+        }
     }
 
     public Probe issueProbe(long nonce, long nowNs) {
