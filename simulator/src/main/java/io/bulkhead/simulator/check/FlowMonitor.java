@@ -1,5 +1,6 @@
 package io.bulkhead.simulator.check;
 
+import java.util.ArrayList;
 import static io.bulkhead.simulator.check.Violation.Invariant.CONTAINMENT;
 import static io.bulkhead.simulator.check.Violation.Invariant.FAIL_STATIC;
 import static io.bulkhead.simulator.check.Violation.Invariant.WHOLE_PATH;
@@ -52,7 +53,10 @@ final class FlowMonitor {
     /** When two paths exchange roles, the former active one has no entry until the next table change. */
     private @Nullable Walk demoted;
 
-    private long nextPacketNs;
+    /** The paths that the ingress switch had when it lost power, until it has any again. */
+private final List<Walk> unpoweredWalks = new ArrayList<>();
+
+private long nextPacketNs;
     private boolean wasLastPacketDelivered;
 
     FlowMonitor(Scheduler scheduler, Fabric fabric, DecisionClocks clocks, FlowKey key, RequestHistory history) {
@@ -89,12 +93,14 @@ final class FlowMonitor {
         checkWalk(newActive);
         checkWalk(newStandby);
         checkTransition(newActive, newStandby, node);
-        for (Walk previous : getWalks()) {
+        unpoweredWalks.clear();
+for (Walk previous : getWalks()) {
             if (!hasVersion(newActive, previous) && !hasVersion(newStandby, previous)) {
                 // A standby can lack an entry for one message while it becomes active.
                 getVersion(previous).isRemoved = previous.equals(active);
                 if (ingress.isDown()) {
                     getVersion(previous).setOpen(false);
+unpoweredWalks.add(previous);
                 }
             }
         }
@@ -193,6 +199,7 @@ final class FlowMonitor {
     }
 
     void recordOutages() {
+unpoweredWalks.forEach(walk -> getVersion(walk).recordOutages());
         if (active != null) {
             getVersion(active).recordOutages();
         }
