@@ -119,4 +119,9 @@ public class ForwardingDataPlane implements DataPlane {
     public boolean pingSwitch(int switchNumber, Runnable onReply) {
         return delegate.pingSwitch(switchNumber, onReply);
     }
+
+@Override
+public void recheckDownPorts() {
+delegate.recheckDownPorts();
+}
 }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.projectfloodlight.openflow.protocol.OFPortDescStatsReply;
 import org.junit.jupiter.api.Test;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
@@ -109,7 +110,26 @@ class SynchronizationTest {
     }
 
     @Test
-    void oldSegmentsStayWhileIngressSwitchIsUnreachable() {
+void portThatWasRepairedDuringTheReadIsNotReportedDown() {
+var device = domain.switches.get(FIRST);
+var port = device.getPort(getPortTo(1));
+device.setPortUp(port, false);
+replica.connections.get(FIRST).replyFilter = message -> {
+if (message instanceof OFPortDescStatsReply) {
+device.setPortUp(port, true);
+}
+return message;
+};
+domain.runEvents();
+domain.setInvariant(() -> assertThat(replica.portStates).doesNotContainValue(false));
+
+replica.startTerm(1);
+
+assertThat(replica.portStates).containsEntry(List.of(FIRST, getPortTo(1)), true);
+}
+
+@Test
+void oldSegmentsStayWhileIngressSwitchIsUnreachable() {
         startWithPathVia(replica, 1, 1);
         TestReplica successor = new TestReplica(domain);
         successor.disconnect(FIRST);

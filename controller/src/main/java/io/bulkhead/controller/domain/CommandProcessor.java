@@ -142,7 +142,7 @@ final class CommandProcessor {
             pipeline.markAwaited();
         }
         int changeCount = commands.getRemovedFlowsCount() + commands.getFailedRoutesCount() + commands.getHopsCount();
-        if (changeCount == 0 && commands.getIngressesCount() == 0) {
+        if (changeCount == 0 && commands.getIngressesCount() == 0 && !commands.getRepeatsFailures()) {
             session.confirm(pending);
         } else if (commands.getIngressesCount() == 0) {
             pipeline.onConfirmed(() -> session.confirm(pending));

@@ -172,4 +172,7 @@ final class FakeDataPlane implements DataPlane {
     public void removeExitCounter(int boundaryPort, int routeLabel) {
         assertThat(exitCounters.remove(new RouteKey(boundaryPort, routeLabel))).isTrue();
     }
+
+@Override
+public void recheckDownPorts() {}
 }

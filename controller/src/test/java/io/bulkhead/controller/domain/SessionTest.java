@@ -186,4 +186,20 @@ class SessionTest {
         assertThat(domain.getMetric("dropped_neighbour_frames_total")).isEqualTo(2001);
         assertThat(domain.getReports()).hasSize(reportCount + 1);
     }
+
+@Test
+void repeatsFailureOnlyAfterItsSwitchHasAnswered() {
+domain.installTransitHop(100, 100);
+domain.setBranchUp(1, false);
+domain.settle();
+domain.parent.messages.clear();
+
+domain.send(Commands.newBuilder().setRepeatsFailures(true));
+domain.runUntilIdle(true, false);
+domain.setBranchUp(1, true);
+domain.runFor(100_000_000);
+
+assertThat(domain.collect(Report::getFailedRoutesList)).isEmpty();
+assertThat(domain.getAppliedSequence()).isEqualTo(domain.sequence);
+}
 }

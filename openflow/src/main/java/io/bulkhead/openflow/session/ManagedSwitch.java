@@ -67,7 +67,8 @@ final class ManagedSwitch implements SessionHandler {
 
     private Phase phase = Phase.SUSPENDED;
     private Availability availability = Availability.UNKNOWN;
-    private String unavailableReason = "";
+    private boolean needsBarrier;
+private String unavailableReason = "";
 
     /** The role request or segment barrier of the current synchronization. */
     private long stepXid = SwitchSession.NO_XID;
@@ -115,7 +116,8 @@ final class ManagedSwitch implements SessionHandler {
     int commitChanges(Flush flush, boolean confirmsGeneration) {
         List<byte[]> changes = tables.commit().toMessages();
         // A rule without a meter ID has no message, but its rejection is reported at a barrier reply.
-        if (!changes.isEmpty() || confirmsGeneration || tables.getCapacity().hasRejections()) {
+        if (!changes.isEmpty() || confirmsGeneration || needsBarrier || tables.getCapacity().hasRejections()) {
+needsBarrier = false;
             holdFlush(flush);
             if (phase == Phase.WRITING) {
                 sendGeneration();
@@ -127,7 +129,11 @@ final class ManagedSwitch implements SessionHandler {
         return changes.size();
     }
 
-    void startAudit() {
+    void recheckDownPorts() {
+needsBarrier |= monitor.hasDownPort();
+}
+
+void startAudit() {
         if (isAuditable()) {
             auditor.startAudit(getSession());
         }
@@ -337,6 +343,7 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     private void finishRead(TableRead actual) {
+monitor.reportPorts(getSession(), actual.upPorts);
         // The listener hears how each read ends, even for the same reason as before.
         unavailableReason = "";
         if (term.listener().onTablesRead(switchNumber, () -> tables.decodeRules(actual.entries, actual.meters))) {
@@ -346,8 +353,7 @@ final class ManagedSwitch implements SessionHandler {
             comparedRead = actual;
             remainingConnectTicks = CONNECT_TIMEOUT_TICKS;
         }
-        monitor.reportPorts(actual.upPorts);
-    }
+}
 
     private @Nullable TableRead findCurrentRead() {
         TableRead auditRead = auditor.findRead();
@@ -360,7 +366,7 @@ final class ManagedSwitch implements SessionHandler {
 
     /** The repair is a synchronization, which also finds out whether a later leader made the changes. */
     private void finishAudit(TableRead actual) {
-        monitor.reportPorts(actual.upPorts);
+        monitor.reportPorts(getSession(), actual.upPorts);
         if (auditor.finishAudit(isAuditable(), !hasStaleSegments)) {
             startSynchronization();
         }
@@ -415,7 +421,7 @@ final class ManagedSwitch implements SessionHandler {
         if (currentRead != null) {
             currentRead.updatePort(port);
         }
-        monitor.reportPort(getSession(), port);
+        monitor.reportPort(getSession(), port.number(), port.isUp());
     }
 
     private void onError(OFErrorMsg error) {

@@ -7,7 +7,6 @@ import io.bulkhead.openflow.RuleId.HopId;
 import io.bulkhead.openflow.pipeline.Frames;
 import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.PacketMessages;
-import io.bulkhead.openflow.wire.PortState;
 import io.bulkhead.openflow.wire.PortStatistics;
 import io.bulkhead.openflow.wire.Wire;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -26,10 +25,12 @@ final class SwitchMonitor {
     private final Consumer<HopId> onProbe;
     private final IntSet unconfirmedDownPorts = new IntOpenHashSet();
 
-    /** By port. Linking the first lambda takes milliseconds, which a failure must not wait for. */
-    private final Int2ObjectMap<Consumer<byte[]>> echoHandlers = new Int2ObjectOpenHashMap<>();
+    private final IntSet downPorts = new IntOpenHashSet();
 
-    SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener, Consumer<HopId> onProbe) {
+/** By port. Linking the first lambda takes milliseconds, which a failure must not wait for. */
+private final Int2ObjectMap<Consumer<byte[]>> echoHandlers = new Int2ObjectOpenHashMap<>();
+
+SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener, Consumer<HopId> onProbe) {
         this.layout = layout;
         this.listener = listener;
         for (int port : layout.getPorts()) {
@@ -39,9 +40,9 @@ final class SwitchMonitor {
     }
 
     /** Reports every port of the inventory. One that the switch lacks is down. */
-    void reportPorts(IntSet upPorts) {
+    void reportPorts(SwitchSession session, IntSet upPorts) {
         for (int port : layout.getPorts()) {
-            listener.onPortStatus(layout.getEntry().getNumber(), port, upPorts.contains(port));
+            reportPort(session, port, upPorts.contains(port));
         }
     }
 
@@ -49,25 +50,39 @@ final class SwitchMonitor {
      * A stalled connection or process can deliver a loss of signal long after its repair. So a loss is reported only if no
      * repair has arrived before the reply to an echo request.
      */
-    void reportPort(SwitchSession session, PortState port) {
-        int number = port.number();
+    void reportPort(SwitchSession session, int number, boolean isUp) {
         if (!layout.getPorts().contains(number)) {
             return;
         }
-        if (port.isUp()) {
+        if (isUp) {
             unconfirmedDownPorts.remove(number);
-            listener.onPortStatus(layout.getEntry().getNumber(), number, true);
-        } else {
-            unconfirmedDownPorts.add(number);
+            reportStatus( number, true);
+        } else if (downPorts.contains(number)) {
+reportStatus(number, false);
+} else {
+unconfirmedDownPorts.add(number);
             if (!session.sendQuery(Requests.ECHO, echoHandlers.get(number))) {
                 confirmDownPort(number);
             }
         }
     }
 
-    private void confirmDownPort(int number) {
+    boolean hasDownPort() {
+return !downPorts.isEmpty();
+}
+
+private void reportStatus(int port, boolean isUp) {
+if (isUp) {
+downPorts.remove(port);
+} else {
+downPorts.add(port);
+}
+listener.onPortStatus(layout.getEntry().getNumber(), port, isUp);
+}
+
+private void confirmDownPort(int number) {
         if (unconfirmedDownPorts.remove(number)) {
-            listener.onPortStatus(layout.getEntry().getNumber(), number, false);
+            reportStatus( number, false);
         }
     }
 
