@@ -54,6 +54,9 @@ final class PlanFixture implements DomainWrapper {
     private final Map<Step, Runnable> actions = new EnumMap<>(Step.class);
     private int legRequestCount;
 
+/** The domains send no probe, as if their exit switches were disconnected. */
+boolean dropsProbes;
+
     PlanFixture(long seed) {
         this(seed, WIDE_KBPS, WIDE_KBPS, 20);
     }
@@ -99,8 +102,8 @@ final class PlanFixture implements DomainWrapper {
             runActionIf(command.hasActivate(), Step.ACTIVATE);
             runActionIf(command.getGoSlotsCount() > 0, Step.GO);
             runActionIf(command.getCloses(), Step.CLOSE);
-        }
-        return message;
+}
+return dropsProbes && message.hasCommands() ? message.toBuilder().setCommands(message.getCommands().toBuilder().clearProbes()).build() : message;
     }
 
     private ChildMessage observeReport(ChildMessage message) {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.detection;
 
+import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
@@ -32,10 +33,12 @@ final class DisputedFailures {
 
     private final Environment environment;
     private final Children children;
+private final TrustRegistry trust;
     private final FailureHandler failures;
     private final Int2ObjectMap<Dispute> disputesByLabel = new Int2ObjectLinkedOpenHashMap<>();
 
-    DisputedFailures(Environment environment, Children children, FailureHandler failures) {
+    DisputedFailures(Environment environment, Children children, TrustRegistry trust, FailureHandler failures) {
+this.trust = trust;
         this.environment = environment;
         this.children = children;
         this.failures = failures;
@@ -65,7 +68,9 @@ final class DisputedFailures {
     void endOverdueDisputes(long nowNs) {
         for (Dispute dispute : List.copyOf(disputesByLabel.values())) {
             Route route = dispute.route;
-            if (nowNs - dispute.startNs >= TIMEOUT_NS) {
+            if (trust.hasReleaseSince(route.domains, dispute.startNs)) {
+disputesByLabel.remove(route.label);
+} else if (nowNs - dispute.startNs >= TIMEOUT_NS) {
                 disputesByLabel.remove(route.label);
                 if (!dispute.isRefuted
                         || (dispute.isReportedAgain && route.isInUse() && !disputeFailure(route, nowNs))) {

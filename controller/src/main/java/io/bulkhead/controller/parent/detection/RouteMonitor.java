@@ -85,7 +85,7 @@ public final class RouteMonitor implements RouteTable.Listener {
         rounds = new CounterRounds(
                 children, topology.getDomainCount(), environment.getLog().getTerm(), nowNs);
         analysis = new CounterAnalysis(topology);
-        checks = new RouteChecks(environment, topology, children, rounds, failures, attribution);
+        checks = new RouteChecks(environment, topology, children, trust, rounds, failures, attribution);
         shutdown = new TransitShutdown(children, routes, trust, failures);
         blackholes = new BlackholeDetector(topology, children, routes, trust, shutdown, checks, rounds);
         sentinels = new Sentinels(
@@ -93,7 +93,7 @@ public final class RouteMonitor implements RouteTable.Listener {
                 rounds,
                 (screen, sign, fromIndex, toIndex) -> blackholes.onSign(screen.route, sign, fromIndex, toIndex));
         reportedImpairments = new ReportedImpairments(failures);
-        disputes = new DisputedFailures(environment, children, failures);
+        disputes = new DisputedFailures(environment, children, trust, failures);
         polledNs = nowNs;
         sentinelsPolledNs = nowNs;
         sweepStartNs = nowNs;
@@ -252,6 +252,9 @@ public final class RouteMonitor implements RouteTable.Listener {
         for (Route route : unverifiedRoutes) {
             if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && !route.isReached()) {
                 rounds.requestCounters(route, false);
+if (route.isVerified()) {
+rounds.requestPing(route.getSourceDomain(), nowNs);
+}
             }
         }
     }
@@ -280,14 +283,21 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
     }
 
-    private void applyFindings(CounterAnalysis.Batch closed) {
+    /** The count proves nothing unless the source's switches could send the probes before it. */
+private void recordZeroCount(Route route, long countNs) {
+if (rounds.findResponsiveSinceNs(route.getSourceDomain(), countNs) + 4 * POLL_INTERVAL_NS > countNs) {
+route.setUnreachedNs(countNs);
+}
+}
+
+private void applyFindings(CounterAnalysis.Batch closed) {
         isAnalyzing = false;
         long nowNs = environment.getTimeNs();
         for (CounterAnalysis.Progress progress : closed.progress) {
             progress.route().setReached(progress.isReached());
             if (progress.unreachedRound() != 0) {
-                progress.route().setUnreachedNs(rounds.getStartNs(progress.unreachedRound()));
-            }
+recordZeroCount(progress.route(), rounds.getStartNs(progress.unreachedRound()));
+}
             progress.route().setSilentObserverIndex(progress.silentObserverIndex());
         }
         closed.anomalies.forEach(anomaly -> checks.checkRoute(anomaly.route(), anomaly.isSilent(), nowNs));
