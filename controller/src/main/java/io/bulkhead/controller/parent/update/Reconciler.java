@@ -69,7 +69,8 @@ final class Reconciler {
         if (task.update != null) {
             return;
         }
-        // The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
+        refusals.limitPendingTime(flow, nowNs);
+// The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
         if (task.needsBackoff && flow.findAwaitedDirection() == null) {
             task.needsBackoff = false;
             if (task.failedUpdateCount++ > 0) {

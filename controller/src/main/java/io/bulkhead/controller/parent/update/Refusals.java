@@ -16,7 +16,9 @@ import io.bulkhead.routing.Step;
 /** Decides when an update has failed, what its client is told, and when the flow is tried again. */
 final class Refusals {
     private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
-    private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
+    private static final int MIN_OVERDUE_UPDATE_COUNT = 6;
+private static final int MAX_PENDING_DEADLINE_COUNT = 8;
+private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
 
     private static final Refusal PINNED_REFUSAL = Refusal.newBuilder()
             .setReason(RefusalReason.PINNED)
@@ -66,7 +68,17 @@ final class Refusals {
                         .build());
     }
 
-    void publishPinned(Flow flow) {
+    /** Liars can take turns, or wait for their penalties to expire, so that no search ever fails. The retries go on. */
+void limitPendingTime(Flow flow, long nowNs) {
+FlowTask task = FlowTask.of(flow);
+boolean isFailing = flow.getState() == FlowState.PENDING && task.failedUpdateCount > 0 && !flow.isDeleteRequested() && !flow.isCompliant() && flow.isRoutedHere();
+task.failingSinceNs = isFailing ? Math.min(task.failingSinceNs, nowNs) : Long.MAX_VALUE;
+if (isFailing && task.failedUpdateCount >= MIN_OVERDUE_UPDATE_COUNT && nowNs - task.failingSinceNs > MAX_PENDING_DEADLINE_COUNT * context.settings.deadlineNs()) {
+recordRefusal(flow, Refusal.newBuilder().setReason(RefusalReason.DOMAIN_UNAVAILABLE).setDetail("the domains on its paths complete no update").build());
+}
+}
+
+void publishPinned(Flow flow) {
         recordRefusal(flow, PINNED_REFUSAL);
     }
 
