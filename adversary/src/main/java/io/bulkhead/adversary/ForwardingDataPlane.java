@@ -120,8 +120,8 @@ public class ForwardingDataPlane implements DataPlane {
         return delegate.pingSwitch(switchNumber, onReply);
     }
 
-@Override
-public void recheckDownPorts() {
-delegate.recheckDownPorts();
-}
+    @Override
+    public void recheckDownPorts() {
+        delegate.recheckDownPorts();
+    }
 }

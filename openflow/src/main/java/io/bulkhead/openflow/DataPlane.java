@@ -137,8 +137,8 @@ public interface DataPlane {
      */
     void flush(Runnable onConfirmed);
 
-/** Has the next {@link #flush} also wait for each switch that has a port down, and so for any repair that it has sent. */
-void recheckDownPorts();
+    /** Has the next {@link #flush} also wait for each switch that has a port down, and so for any repair that it has sent. */
+    void recheckDownPorts();
 
     /** Sends {@code payload}, of at most 1,400 bytes, to the controller at the other end of a boundary link. */
     void sendToNeighbour(int boundaryPort, byte[] payload);

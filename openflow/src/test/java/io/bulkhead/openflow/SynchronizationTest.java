@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import org.projectfloodlight.openflow.protocol.OFPortDescStatsReply;
 import org.junit.jupiter.api.Test;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
 import org.projectfloodlight.openflow.protocol.OFControllerRole;
@@ -31,6 +30,7 @@ import org.projectfloodlight.openflow.protocol.OFFlowStatsReply;
 import org.projectfloodlight.openflow.protocol.OFMessage;
 import org.projectfloodlight.openflow.protocol.OFMeterMod;
 import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
+import org.projectfloodlight.openflow.protocol.OFPortDescStatsReply;
 import org.projectfloodlight.openflow.protocol.OFType;
 
 /** Checks fencing, resynchronization and the reaction to faulty switches. */
@@ -110,26 +110,26 @@ class SynchronizationTest {
     }
 
     @Test
-void portThatWasRepairedDuringTheReadIsNotReportedDown() {
-var device = domain.switches.get(FIRST);
-var port = device.getPort(getPortTo(1));
-device.setPortUp(port, false);
-replica.connections.get(FIRST).replyFilter = message -> {
-if (message instanceof OFPortDescStatsReply) {
-device.setPortUp(port, true);
-}
-return message;
-};
-domain.runEvents();
-domain.setInvariant(() -> assertThat(replica.portStates).doesNotContainValue(false));
+    void portThatWasRepairedDuringTheReadIsNotReportedDown() {
+        var device = domain.switches.get(FIRST);
+        var port = device.getPort(getPortTo(1));
+        device.setPortUp(port, false);
+        replica.connections.get(FIRST).replyFilter = message -> {
+            if (message instanceof OFPortDescStatsReply) {
+                device.setPortUp(port, true);
+            }
+            return message;
+        };
+        domain.runEvents();
+        domain.setInvariant(() -> assertThat(replica.portStates).doesNotContainValue(false));
 
-replica.startTerm(1);
+        replica.startTerm(1);
 
-assertThat(replica.portStates).containsEntry(List.of(FIRST, getPortTo(1)), true);
-}
+        assertThat(replica.portStates).containsEntry(List.of(FIRST, getPortTo(1)), true);
+    }
 
-@Test
-void oldSegmentsStayWhileIngressSwitchIsUnreachable() {
+    @Test
+    void oldSegmentsStayWhileIngressSwitchIsUnreachable() {
         startWithPathVia(replica, 1, 1);
         TestReplica successor = new TestReplica(domain);
         successor.disconnect(FIRST);

@@ -1,7 +1,5 @@
 package io.bulkhead.simulator;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
@@ -19,6 +17,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which flows leave a domain that loses packets, and how soon. Only the busy flows send any. */
 class BlackholeTest {
@@ -84,24 +84,24 @@ class BlackholeTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {300, 400, 500, 600})
-void lossFromBeforeAReleaseIsNoEvidence(int lossMs) {
-ContainmentFixture fixture = createFixture(createHubs());
-IntStream.range(0, SIDE_COUNT).forEach(index -> busyFlows.add(installFlow(fixture, index, index)));
-runTraffic(fixture, 1_000);
-fixture.compromiseDomain("b");
-fixture.dropData(wire -> wire.from().getDomain().equals("b"));
-runTraffic(fixture, lossMs);
+    @ValueSource(ints = {300, 400, 500, 600})
+    void lossFromBeforeAReleaseIsNoEvidence(int lossMs) {
+        ContainmentFixture fixture = createFixture(createHubs());
+        IntStream.range(0, SIDE_COUNT).forEach(index -> busyFlows.add(installFlow(fixture, index, index)));
+        runTraffic(fixture, 1_000);
+        fixture.compromiseDomain("b");
+        fixture.dropData(wire -> wire.from().getDomain().equals("b"));
+        runTraffic(fixture, lossMs);
 
-fixture.dropData(wire -> false);
-fixture.simulation.getOperator().releaseDomain("b");
-fixture.runForMs(1_500);
+        fixture.dropData(wire -> false);
+        fixture.simulation.getOperator().releaseDomain("b");
+        fixture.runForMs(1_500);
 
-assertThat(fixture.getDomainStatus("b").getState()).isEqualTo(TrustState.HEALTHY);
-}
+        assertThat(fixture.getDomainStatus("b").getState()).isEqualTo(TrustState.HEALTHY);
+    }
 
-@Test
-void colludingNeighboursMoveNoFlowThatAvoidsThem() {
+    @Test
+    void colludingNeighboursMoveNoFlowThatAvoidsThem() {
         ContainmentFixture fixture = createFixture(createHubs());
         for (int index = 0; index < SIDE_COUNT; index++) {
             busyFlows.add(installFlow(fixture, index, index % 2));

@@ -69,21 +69,22 @@ class DeadlineEvasionTest {
     }
 
     @Test
-void flowWhoseUpdatesAllFailAtOnceIsRefused() {
-ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
-ScriptedLiar.Script liar = fixture.compromiseDomain("e");
-liar.commandFilter = commands -> {
-commands.getHopsList().forEach(hop -> liar.sendReport(Report.newBuilder().addFailedRoutes(hop.getRouteLabel())));
-return commands;
-};
+    void flowWhoseUpdatesAllFailAtOnceIsRefused() {
+        ContainmentFixture fixture = new ContainmentFixture(createDiamond(500, 1));
+        ScriptedLiar.Script liar = fixture.compromiseDomain("e");
+        liar.commandFilter = commands -> {
+            commands.getHopsList()
+                    .forEach(hop -> liar.sendReport(Report.newBuilder().addFailedRoutes(hop.getRouteLabel())));
+            return commands;
+        };
 
-fixture.putFlow(FLOW, 10_000);
+        fixture.putFlow(FLOW, 10_000);
 
-assertThat(fixture.getRecord(FLOW).getState()).isEqualTo(FlowState.REFUSED);
-}
+        assertThat(fixture.getRecord(FLOW).getState()).isEqualTo(FlowState.REFUSED);
+    }
 
-@Test
-void routeThatFailsAtItsCommitCountsTowardTheDeadline() {
+    @Test
+    void routeThatFailsAtItsCommitCountsTowardTheDeadline() {
         ChainFixture fixture = new ChainFixture("100 a x e", "500 a c e");
         ScriptedLiar.Script liar = fixture.liar.getScript("x");
 

@@ -130,26 +130,27 @@ class LiarRecoveryTest {
     }
 
     @Test
-void disputedFailureEndsWithTheRelease() {
-ContainmentFixture fixture = createFixture(Liar.DOMAIN, 200, 100_000);
-FlowSpec flow = createFlow(1, "a", "e");
-fixture.putFlow(flow, 200);
-int expectedLabel = fixture.getRouteLabel(flow);
-startLie(fixture, "b", Behavior.PHANTOM_PORTS);
-fixture.simulation.cluster().setLie("b", Optional.empty());
-fixture.runForMs(500);
+    void disputedFailureEndsWithTheRelease() {
+        ContainmentFixture fixture = createFixture(Liar.DOMAIN, 200, 100_000);
+        FlowSpec flow = createFlow(1, "a", "e");
+        fixture.putFlow(flow, 200);
+        int expectedLabel = fixture.getRouteLabel(flow);
+        startLie(fixture, "b", Behavior.PHANTOM_PORTS);
+        fixture.simulation.cluster().setLie("b", Optional.empty());
+        fixture.runForMs(500);
 
-fixture.liar.getScript("a").commandFilter = commands -> commands.toBuilder().clearProbes().build();
-fixture.liar.getScript("b").sendReport(Report.newBuilder().addFailedRoutes(expectedLabel));
-fixture.runForMs(50);
-fixture.liar.getScript("a").commandFilter = UnaryOperator.identity();
-releaseLiar(fixture, "b");
+        fixture.liar.getScript("a").commandFilter =
+                commands -> commands.toBuilder().clearProbes().build();
+        fixture.liar.getScript("b").sendReport(Report.newBuilder().addFailedRoutes(expectedLabel));
+        fixture.runForMs(50);
+        fixture.liar.getScript("a").commandFilter = UnaryOperator.identity();
+        releaseLiar(fixture, "b");
 
-assertThat(fixture.getRouteLabel(flow)).isEqualTo(expectedLabel);
-}
+        assertThat(fixture.getRouteLabel(flow)).isEqualTo(expectedLabel);
+    }
 
-@Test
-void flowAboveItsBoundStaysRefusedAfterFailover() {
+    @Test
+    void flowAboveItsBoundStaysRefusedAfterFailover() {
         ContainmentFixture fixture = createFixture(Liar.DOMAIN, 5_000, 100_000);
         FlowSpec flow =
                 createFlow(1, "a", "e").toBuilder().setMaxLatencyUs(2_000).build();

@@ -70,20 +70,20 @@ class PlanActivationTest {
     }
 
     @Test
-void activatedStandbyStaysWhileItsSourceCannotSendProbes() {
-PlanFixture fixture = new PlanFixture(1);
-FlowSpec flow = fixture.addFlow(fixture.createFlow("a").addDiversity(Diversity.LINK));
-fixture.waitUntilPlanned();
-fixture.scheduleAction(Step.ACTIVATE, 0, () -> fixture.dropsProbes = true);
+    void activatedStandbyStaysWhileItsSourceCannotSendProbes() {
+        PlanFixture fixture = new PlanFixture(1);
+        FlowSpec flow = fixture.addFlow(fixture.createFlow("a").addDiversity(Diversity.LINK));
+        fixture.waitUntilPlanned();
+        fixture.scheduleAction(Step.ACTIVATE, 0, () -> fixture.dropsProbes = true);
 
-fixture.cutLinks("c");
-fixture.simulation.scheduler().runFor(4 * SECOND_NS);
+        fixture.cutLinks("c");
+        fixture.simulation.scheduler().runFor(4 * SECOND_NS);
 
-assertThat(fixture.getRecord(flow).getPathsList()).hasSize(2);
-}
+        assertThat(fixture.getRecord(flow).getPathsList()).hasSize(2);
+    }
 
-@Test
-void partialCutMovesOnlyTheBrokenFlows() {
+    @Test
+    void partialCutMovesOnlyTheBrokenFlows() {
         PlanFixture fixture = new PlanFixture(1);
         fixture.installPlannedFlows();
 

@@ -54,8 +54,8 @@ final class PlanFixture implements DomainWrapper {
     private final Map<Step, Runnable> actions = new EnumMap<>(Step.class);
     private int legRequestCount;
 
-/** The domains send no probe, as if their exit switches were disconnected. */
-boolean dropsProbes;
+    /** The domains send no probe, as if their exit switches were disconnected. */
+    boolean dropsProbes;
 
     PlanFixture(long seed) {
         this(seed, WIDE_KBPS, WIDE_KBPS, 20);
@@ -102,8 +102,12 @@ boolean dropsProbes;
             runActionIf(command.hasActivate(), Step.ACTIVATE);
             runActionIf(command.getGoSlotsCount() > 0, Step.GO);
             runActionIf(command.getCloses(), Step.CLOSE);
-}
-return dropsProbes && message.hasCommands() ? message.toBuilder().setCommands(message.getCommands().toBuilder().clearProbes()).build() : message;
+        }
+        return dropsProbes && message.hasCommands()
+                ? message.toBuilder()
+                        .setCommands(message.getCommands().toBuilder().clearProbes())
+                        .build()
+                : message;
     }
 
     private ChildMessage observeReport(ChildMessage message) {

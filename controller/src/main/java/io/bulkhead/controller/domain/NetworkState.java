@@ -70,7 +70,7 @@ final class NetworkState {
         boolean isDead() {
             return session == Session.UNAVAILABLE
                     && !interiorLinks.isEmpty()
-                    && interiorLinks.stream().allMatch(link -> link.damper.isDown());
+                    && interiorLinks.stream().allMatch(link -> link.damper.isReportedDown());
         }
 
         boolean isSettled(boolean requiresReady) {

@@ -80,11 +80,11 @@ final class ParentClient implements Uplink.Child {
     @Override
     public void onCommandsReceived(Commands commands) {
         if (commands.getRepeatsFailures()) {
-// What has delayed the report may have delayed a switch's news of the repair too.
-context.pipeline.addEarlyChange(context.dataPlane::recheckDownPorts);
-context.pipeline.onEarlyChangesConfirmed(() -> repeatsFailures = true);
-context.pipeline.markAwaited();
-}
+            // What has delayed the report may have delayed a switch's news of the repair too.
+            context.pipeline.addEarlyChange(context.dataPlane::recheckDownPorts);
+            context.pipeline.onEarlyChangesConfirmed(() -> repeatsFailures = true);
+            context.pipeline.markAwaited();
+        }
         // A switchover must not wait behind queued searches.
         long nowNs = context.environment.getTimeNs();
         for (int index = 0; index < commands.getFailedRoutesCount(); index++) {

@@ -74,6 +74,8 @@ final class PlanActivator {
 
     void adoptActivePaths(int switchNumber, LongSet activeVersions) {
         if (undecided.adoptActivePaths(switchNumber, activeVersions)) {
+            // An adopted path may be on a link that is already known to be down.
+            interior.network.markFailure();
             deleteRecordsIfUnused();
         }
     }

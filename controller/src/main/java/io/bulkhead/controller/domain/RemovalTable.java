@@ -35,11 +35,14 @@ final class RemovalTable {
 
     /** Notes that the open batch removes the flow's ingress entries. */
     void addRemoval(IngressFlow flow) {
-        StoredRemoval removal = StoredRemoval.newBuilder()
+        StoredRemoval.Builder builder = StoredRemoval.newBuilder()
                 .setFlowKey(flow.key)
                 .setIngressSwitch(flow.getIngressSwitch())
-                .addAllRetiringPaths(flow.retiringPaths)
-                .build();
+                .addAllRetiringPaths(flow.retiringPaths);
+        if (flow.destination != null && !flow.isWithinOneSwitch()) {
+            builder.setDestinationSwitch(flow.destination.getSwitchNumber());
+        }
+        StoredRemoval removal = builder.build();
         pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flow.key, removal));
         awaitSwitch(removal);
     }
@@ -54,19 +57,30 @@ final class RemovalTable {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // A repeated removal may be equal, but has its own confirmation.
     private void awaitSwitch(StoredRemoval removal) {
-        long flowKey = removal.getFlowKey();
-        pendingRemovals.put(flowKey, removal);
+        pendingRemovals.put(removal.getFlowKey(), removal);
         boolean requiresReady = PathResources.needsNoInteriorLink(removal.getRetiringPathsList());
-        pipeline.onConfirmed(() -> network.runWhenSettled(removal.getIngressSwitch(), requiresReady, () -> {
-            if (pendingRemovals.get(flowKey) != removal) {
-                return;
+        Runnable awaitFence =
+                () -> network.runWhenSettled(removal.getIngressSwitch(), requiresReady, () -> confirmRemoval(removal));
+        pipeline.onConfirmed(() -> {
+            if (removal.hasDestinationSwitch() && !network.isSwitchReady(removal.getIngressSwitch())) {
+                // No fence lies between two switches that are cut off together.
+                network.runWhenSettled(removal.getDestinationSwitch(), true, awaitFence);
+                network.runWhenSettled(removal.getIngressSwitch(), true, () -> confirmRemoval(removal));
+            } else {
+                awaitFence.run();
             }
+        });
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A repeated removal may be equal, but has its own confirmation.
+    private void confirmRemoval(StoredRemoval removal) {
+        long flowKey = removal.getFlowKey();
+        if (pendingRemovals.get(flowKey) == removal) {
             pendingRemovals.remove(flowKey);
             pipeline.defer(() -> pipeline.addWrite(StoreTables.createWrite(DOMAIN_TABLE_REMOVALS, flowKey, null)));
             reports.addRemovedFlow(flowKey);
-        }));
+        }
     }
 
     /** Confirms the removal of a flow that is in no table, unless its confirmation is still to come. */

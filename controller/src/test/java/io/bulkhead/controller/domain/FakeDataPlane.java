@@ -173,6 +173,6 @@ final class FakeDataPlane implements DataPlane {
         assertThat(exitCounters.remove(new RouteKey(boundaryPort, routeLabel))).isTrue();
     }
 
-@Override
-public void recheckDownPorts() {}
+    @Override
+    public void recheckDownPorts() {}
 }

@@ -80,6 +80,39 @@ class LocalRoutingTest {
     }
 
     @Test
+    void removalWaitsWhileNoReadySwitchLiesOnThePath() {
+        domain.apply(createLocalIngress(KEY, 1, 100));
+        DataPlane.Listener listener = domain.dataPlane.getListener();
+        for (int branch = 1; branch < DomainFixture.LAST_SWITCH; branch++) {
+            listener.onPortStatus(branch, 1, false);
+            listener.onPortStatus(branch, DomainFixture.LAST_SWITCH + 1, false);
+        }
+        IntStream.rangeClosed(0, DomainFixture.LAST_SWITCH)
+                .forEach(number -> listener.onSwitchUnavailable(number, "is disconnected"));
+        domain.settle();
+
+        domain.apply(Commands.newBuilder().addRemovedFlows(KEY));
+        assertThat(domain.collect(Report::getRemovedFlowsList)).isEmpty();
+
+        listener.onSwitchReady(DomainFixture.LAST_SWITCH);
+        domain.settle();
+        assertThat(domain.collect(Report::getRemovedFlowsList)).containsExactly(KEY);
+    }
+
+    @Test
+    void switchWhoseLinksWereJustRepairedDoesNotSeemDead() {
+        domain.apply(DomainFixture.createIngress(KEY, 1, 100));
+        IntStream.rangeClosed(1, 3).forEach(branch -> domain.setBranchUp(branch, false));
+        IntStream.rangeClosed(1, 3).forEach(branch -> domain.setBranchUp(branch, true));
+        domain.dataPlane.getListener().onSwitchUnavailable(0, "is disconnected");
+        domain.settle();
+
+        domain.apply(Commands.newBuilder().addRemovedFlows(KEY));
+
+        assertThat(domain.collect(Report::getRemovedFlowsList)).isEmpty();
+    }
+
+    @Test
     void changesQueueClassWithPriority() {
         domain.apply(createLocalIngress(KEY, 1, 100));
         assertThat(domain.getRule(KEY).queueClass()).isEqualTo(QueueClasses.BULK);

@@ -187,19 +187,19 @@ class SessionTest {
         assertThat(domain.getReports()).hasSize(reportCount + 1);
     }
 
-@Test
-void repeatsFailureOnlyAfterItsSwitchHasAnswered() {
-domain.installTransitHop(100, 100);
-domain.setBranchUp(1, false);
-domain.settle();
-domain.parent.messages.clear();
+    @Test
+    void repeatsFailureOnlyAfterItsSwitchHasAnswered() {
+        domain.installTransitHop(100, 100);
+        domain.setBranchUp(1, false);
+        domain.settle();
+        domain.parent.messages.clear();
 
-domain.send(Commands.newBuilder().setRepeatsFailures(true));
-domain.runUntilIdle(true, false);
-domain.setBranchUp(1, true);
-domain.runFor(100_000_000);
+        domain.send(Commands.newBuilder().setRepeatsFailures(true));
+        domain.runUntilIdle(true, false);
+        domain.setBranchUp(1, true);
+        domain.runFor(100_000_000);
 
-assertThat(domain.collect(Report::getFailedRoutesList)).isEmpty();
-assertThat(domain.getAppliedSequence()).isEqualTo(domain.sequence);
-}
+        assertThat(domain.collect(Report::getFailedRoutesList)).isEmpty();
+        assertThat(domain.getAppliedSequence()).isEqualTo(domain.sequence);
+    }
 }

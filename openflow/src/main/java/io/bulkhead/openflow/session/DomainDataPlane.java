@@ -196,12 +196,12 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
-public void recheckDownPorts() {
-switches.values().forEach(ManagedSwitch::recheckDownPorts);
-}
+    public void recheckDownPorts() {
+        switches.values().forEach(ManagedSwitch::recheckDownPorts);
+    }
 
-@Override
-public void flush(Runnable onConfirmed) {
+    @Override
+    public void flush(Runnable onConfirmed) {
         if (isRunning()) {
             commitChanges(flushes.addFlush(onConfirmed));
         } else if (!isClosed) {

@@ -68,7 +68,7 @@ final class ManagedSwitch implements SessionHandler {
     private Phase phase = Phase.SUSPENDED;
     private Availability availability = Availability.UNKNOWN;
     private boolean needsBarrier;
-private String unavailableReason = "";
+    private String unavailableReason = "";
 
     /** The role request or segment barrier of the current synchronization. */
     private long stepXid = SwitchSession.NO_XID;
@@ -116,8 +116,11 @@ private String unavailableReason = "";
     int commitChanges(Flush flush, boolean confirmsGeneration) {
         List<byte[]> changes = tables.commit().toMessages();
         // A rule without a meter ID has no message, but its rejection is reported at a barrier reply.
-        if (!changes.isEmpty() || confirmsGeneration || needsBarrier || tables.getCapacity().hasRejections()) {
-needsBarrier = false;
+        if (!changes.isEmpty()
+                || confirmsGeneration
+                || needsBarrier
+                || tables.getCapacity().hasRejections()) {
+            needsBarrier = false;
             holdFlush(flush);
             if (phase == Phase.WRITING) {
                 sendGeneration();
@@ -130,10 +133,10 @@ needsBarrier = false;
     }
 
     void recheckDownPorts() {
-needsBarrier |= monitor.hasDownPort();
-}
+        needsBarrier |= monitor.hasDownPort();
+    }
 
-void startAudit() {
+    void startAudit() {
         if (isAuditable()) {
             auditor.startAudit(getSession());
         }
@@ -343,7 +346,7 @@ void startAudit() {
     }
 
     private void finishRead(TableRead actual) {
-monitor.reportPorts(getSession(), actual.upPorts);
+        monitor.reportPorts(getSession(), actual.upPorts);
         // The listener hears how each read ends, even for the same reason as before.
         unavailableReason = "";
         if (term.listener().onTablesRead(switchNumber, () -> tables.decodeRules(actual.entries, actual.meters))) {
@@ -353,7 +356,7 @@ monitor.reportPorts(getSession(), actual.upPorts);
             comparedRead = actual;
             remainingConnectTicks = CONNECT_TIMEOUT_TICKS;
         }
-}
+    }
 
     private @Nullable TableRead findCurrentRead() {
         TableRead auditRead = auditor.findRead();

@@ -27,10 +27,10 @@ final class SwitchMonitor {
 
     private final IntSet downPorts = new IntOpenHashSet();
 
-/** By port. Linking the first lambda takes milliseconds, which a failure must not wait for. */
-private final Int2ObjectMap<Consumer<byte[]>> echoHandlers = new Int2ObjectOpenHashMap<>();
+    /** By port. Linking the first lambda takes milliseconds, which a failure must not wait for. */
+    private final Int2ObjectMap<Consumer<byte[]>> echoHandlers = new Int2ObjectOpenHashMap<>();
 
-SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener, Consumer<HopId> onProbe) {
+    SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener, Consumer<HopId> onProbe) {
         this.layout = layout;
         this.listener = listener;
         for (int port : layout.getPorts()) {
@@ -56,11 +56,11 @@ SwitchMonitor(SwitchLayout layout, DataPlane.Listener listener, Consumer<HopId> 
         }
         if (isUp) {
             unconfirmedDownPorts.remove(number);
-            reportStatus( number, true);
+            reportStatus(number, true);
         } else if (downPorts.contains(number)) {
-reportStatus(number, false);
-} else {
-unconfirmedDownPorts.add(number);
+            reportStatus(number, false);
+        } else {
+            unconfirmedDownPorts.add(number);
             if (!session.sendQuery(Requests.ECHO, echoHandlers.get(number))) {
                 confirmDownPort(number);
             }
@@ -68,21 +68,21 @@ unconfirmedDownPorts.add(number);
     }
 
     boolean hasDownPort() {
-return !downPorts.isEmpty();
-}
+        return !downPorts.isEmpty();
+    }
 
-private void reportStatus(int port, boolean isUp) {
-if (isUp) {
-downPorts.remove(port);
-} else {
-downPorts.add(port);
-}
-listener.onPortStatus(layout.getEntry().getNumber(), port, isUp);
-}
+    private void reportStatus(int port, boolean isUp) {
+        if (isUp) {
+            downPorts.remove(port);
+        } else {
+            downPorts.add(port);
+        }
+        listener.onPortStatus(layout.getEntry().getNumber(), port, isUp);
+    }
 
-private void confirmDownPort(int number) {
+    private void confirmDownPort(int number) {
         if (unconfirmedDownPorts.remove(number)) {
-            reportStatus( number, false);
+            reportStatus(number, false);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.bulkhead.simulator.check;
 
-import java.util.ArrayList;
 import static io.bulkhead.simulator.check.Violation.Invariant.CONTAINMENT;
 import static io.bulkhead.simulator.check.Violation.Invariant.FAIL_STATIC;
 import static io.bulkhead.simulator.check.Violation.Invariant.WHOLE_PATH;
@@ -16,6 +15,7 @@ import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -54,9 +54,9 @@ final class FlowMonitor {
     private @Nullable Walk demoted;
 
     /** The paths that the ingress switch had when it lost power, until it has any again. */
-private final List<Walk> unpoweredWalks = new ArrayList<>();
+    private final List<Walk> unpoweredWalks = new ArrayList<>();
 
-private long nextPacketNs;
+    private long nextPacketNs;
     private boolean wasLastPacketDelivered;
 
     FlowMonitor(Scheduler scheduler, Fabric fabric, DecisionClocks clocks, FlowKey key, RequestHistory history) {
@@ -94,13 +94,13 @@ private long nextPacketNs;
         checkWalk(newStandby);
         checkTransition(newActive, newStandby, node);
         unpoweredWalks.clear();
-for (Walk previous : getWalks()) {
+        for (Walk previous : getWalks()) {
             if (!hasVersion(newActive, previous) && !hasVersion(newStandby, previous)) {
                 // A standby can lack an entry for one message while it becomes active.
                 getVersion(previous).isRemoved = previous.equals(active);
                 if (ingress.isDown()) {
                     getVersion(previous).setOpen(false);
-unpoweredWalks.add(previous);
+                    unpoweredWalks.add(previous);
                 }
             }
         }
@@ -199,7 +199,7 @@ unpoweredWalks.add(previous);
     }
 
     void recordOutages() {
-unpoweredWalks.forEach(walk -> getVersion(walk).recordOutages());
+        unpoweredWalks.forEach(walk -> getVersion(walk).recordOutages());
         if (active != null) {
             getVersion(active).recordOutages();
         }

@@ -267,13 +267,13 @@ public final class TrustRegistry {
     }
 
     public long getReleasedNs(int domain) {
-return states[domain].releasedNs;
-}
+        return states[domain].releasedNs;
+    }
 
-/** Evidence from before a release may be about a lie that has ended. */
-public boolean hasReleaseSince(int[] domains, long sinceNs) {
-return Arrays.stream(domains).anyMatch(domain -> states[domain].releasedNs > sinceNs);
-}
+    /** Evidence from before a release may be about a lie that has ended. */
+    public boolean hasReleaseSince(int[] domains, long sinceNs) {
+        return Arrays.stream(domains).anyMatch(domain -> states[domain].releasedNs > sinceNs);
+    }
 
     /** Lets exclusion, suspicion and slowness lapse. */
     public void refresh(long nowNs) {

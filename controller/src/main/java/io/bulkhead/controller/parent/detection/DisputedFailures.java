@@ -1,10 +1,10 @@
 package io.bulkhead.controller.parent.detection;
 
-import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.FailureHandler;
@@ -33,12 +33,12 @@ final class DisputedFailures {
 
     private final Environment environment;
     private final Children children;
-private final TrustRegistry trust;
+    private final TrustRegistry trust;
     private final FailureHandler failures;
     private final Int2ObjectMap<Dispute> disputesByLabel = new Int2ObjectLinkedOpenHashMap<>();
 
     DisputedFailures(Environment environment, Children children, TrustRegistry trust, FailureHandler failures) {
-this.trust = trust;
+        this.trust = trust;
         this.environment = environment;
         this.children = children;
         this.failures = failures;
@@ -69,8 +69,8 @@ this.trust = trust;
         for (Dispute dispute : List.copyOf(disputesByLabel.values())) {
             Route route = dispute.route;
             if (trust.hasReleaseSince(route.domains, dispute.startNs)) {
-disputesByLabel.remove(route.label);
-} else if (nowNs - dispute.startNs >= TIMEOUT_NS) {
+                disputesByLabel.remove(route.label);
+            } else if (nowNs - dispute.startNs >= TIMEOUT_NS) {
                 disputesByLabel.remove(route.label);
                 if (!dispute.isRefuted
                         || (dispute.isReportedAgain && route.isInUse() && !disputeFailure(route, nowNs))) {

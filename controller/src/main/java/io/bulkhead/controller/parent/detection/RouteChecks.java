@@ -1,9 +1,9 @@
 package io.bulkhead.controller.parent.detection;
 
-import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.Route;
@@ -83,7 +83,7 @@ final class RouteChecks {
     private final Environment environment;
     private final BoundaryTopology topology;
     private final Children children;
-private final TrustRegistry trust;
+    private final TrustRegistry trust;
     private final CounterRounds rounds;
     private final FailureHandler failures;
     private final LossAttribution attribution;
@@ -105,13 +105,15 @@ private final TrustRegistry trust;
     RouteChecks(
             Environment environment,
             BoundaryTopology topology,
-            Children children, TrustRegistry trust, CounterRounds rounds,
+            Children children,
+            TrustRegistry trust,
+            CounterRounds rounds,
             FailureHandler failures,
             LossAttribution attribution) {
         this.environment = environment;
         this.topology = topology;
         this.children = children;
-this.trust = trust;
+        this.trust = trust;
         this.rounds = rounds;
         this.failures = failures;
         this.attribution = attribution;
@@ -279,13 +281,13 @@ this.trust = trust;
             return;
         }
         if (trust.hasReleaseSince(route.domains, loss.startNs())) {
-// A new check starts from new counts.
-checksByLabel.remove(route.label);
-removeMeasurement(route);
-checkRoute(route, true, nowNs);
-return;
-}
-// A domain that cannot report its cuts explains the loss, and gets no new path anyway.
+            // A new check starts from new counts.
+            checksByLabel.remove(route.label);
+            removeMeasurement(route);
+            checkRoute(route, true, nowNs);
+            return;
+        }
+        // A domain that cannot report its cuts explains the loss, and gets no new path anyway.
         if (!loss.spansTransitDomain(route, this::cannotReportCuts)) {
             if (loss.isConfirmed() && !lossyRoutesByLabel.containsKey(route.label)) {
                 attribution.reportToRegions(route, loss.fromIndex(), loss.toIndex(), loss.kind() == Loss.Kind.STEADY);

@@ -252,9 +252,9 @@ public final class RouteMonitor implements RouteTable.Listener {
         for (Route route : unverifiedRoutes) {
             if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && !route.isReached()) {
                 rounds.requestCounters(route, false);
-if (route.isVerified()) {
-rounds.requestPing(route.getSourceDomain(), nowNs);
-}
+                if (route.isVerified()) {
+                    rounds.requestPing(route.getSourceDomain(), nowNs);
+                }
             }
         }
     }
@@ -284,20 +284,20 @@ rounds.requestPing(route.getSourceDomain(), nowNs);
     }
 
     /** The count proves nothing unless the source's switches could send the probes before it. */
-private void recordZeroCount(Route route, long countNs) {
-if (rounds.findResponsiveSinceNs(route.getSourceDomain(), countNs) + 4 * POLL_INTERVAL_NS > countNs) {
-route.setUnreachedNs(countNs);
-}
-}
+    private void recordZeroCount(Route route, long countNs) {
+        if (rounds.findResponsiveSinceNs(route.getSourceDomain(), countNs) + 4 * POLL_INTERVAL_NS > countNs) {
+            route.setUnreachedNs(countNs);
+        }
+    }
 
-private void applyFindings(CounterAnalysis.Batch closed) {
+    private void applyFindings(CounterAnalysis.Batch closed) {
         isAnalyzing = false;
         long nowNs = environment.getTimeNs();
         for (CounterAnalysis.Progress progress : closed.progress) {
             progress.route().setReached(progress.isReached());
             if (progress.unreachedRound() != 0) {
-recordZeroCount(progress.route(), rounds.getStartNs(progress.unreachedRound()));
-}
+                recordZeroCount(progress.route(), rounds.getStartNs(progress.unreachedRound()));
+            }
             progress.route().setSilentObserverIndex(progress.silentObserverIndex());
         }
         closed.anomalies.forEach(anomaly -> checks.checkRoute(anomaly.route(), anomaly.isSilent(), nowNs));

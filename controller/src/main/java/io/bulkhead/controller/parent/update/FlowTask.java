@@ -29,9 +29,9 @@ final class FlowTask implements Flow.Attachment {
 
     long compliantSinceNs = Long.MIN_VALUE;
     /** When the flow was first reconciled as pending after a failed update. */
-long failingSinceNs = Long.MAX_VALUE;
+    long failingSinceNs = Long.MAX_VALUE;
 
-long lastUpdateNs = Long.MIN_VALUE;
+    long lastUpdateNs = Long.MIN_VALUE;
 
     /** The duration of the update that led to the latest commit; 0 for a planned commit. */
     long lastCommitDelayNs;

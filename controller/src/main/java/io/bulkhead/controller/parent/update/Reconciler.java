@@ -70,7 +70,7 @@ final class Reconciler {
             return;
         }
         refusals.limitPendingTime(flow, nowNs);
-// The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
+        // The first rejection is usually a race with a failure. More would let an ingress make the parent spin.
         if (task.needsBackoff && flow.findAwaitedDirection() == null) {
             task.needsBackoff = false;
             if (task.failedUpdateCount++ > 0) {

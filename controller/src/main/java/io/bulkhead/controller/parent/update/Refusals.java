@@ -17,8 +17,8 @@ import io.bulkhead.routing.Step;
 final class Refusals {
     private static final long FAILOVER_POLL_NS = 40 * Timing.MS;
     private static final int MIN_OVERDUE_UPDATE_COUNT = 6;
-private static final int MAX_PENDING_DEADLINE_COUNT = 8;
-private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
+    private static final int MAX_PENDING_DEADLINE_COUNT = 8;
+    private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
 
     private static final Refusal PINNED_REFUSAL = Refusal.newBuilder()
             .setReason(RefusalReason.PINNED)
@@ -69,16 +69,27 @@ private static final long RESTORATION_POLL_NS = 1_000 * Timing.MS;
     }
 
     /** Liars can take turns, or wait for their penalties to expire, so that no search ever fails. The retries go on. */
-void limitPendingTime(Flow flow, long nowNs) {
-FlowTask task = FlowTask.of(flow);
-boolean isFailing = flow.getState() == FlowState.PENDING && task.failedUpdateCount > 0 && !flow.isDeleteRequested() && !flow.isCompliant() && flow.isRoutedHere();
-task.failingSinceNs = isFailing ? Math.min(task.failingSinceNs, nowNs) : Long.MAX_VALUE;
-if (isFailing && task.failedUpdateCount >= MIN_OVERDUE_UPDATE_COUNT && nowNs - task.failingSinceNs > MAX_PENDING_DEADLINE_COUNT * context.settings.deadlineNs()) {
-recordRefusal(flow, Refusal.newBuilder().setReason(RefusalReason.DOMAIN_UNAVAILABLE).setDetail("the domains on its paths complete no update").build());
-}
-}
+    void limitPendingTime(Flow flow, long nowNs) {
+        FlowTask task = FlowTask.of(flow);
+        boolean isFailing = flow.getState() == FlowState.PENDING
+                && task.failedUpdateCount > 0
+                && !flow.isDeleteRequested()
+                && !flow.isCompliant()
+                && flow.isRoutedHere();
+        task.failingSinceNs = isFailing ? Math.min(task.failingSinceNs, nowNs) : Long.MAX_VALUE;
+        if (isFailing
+                && task.failedUpdateCount >= MIN_OVERDUE_UPDATE_COUNT
+                && nowNs - task.failingSinceNs > MAX_PENDING_DEADLINE_COUNT * context.settings.deadlineNs()) {
+            recordRefusal(
+                    flow,
+                    Refusal.newBuilder()
+                            .setReason(RefusalReason.DOMAIN_UNAVAILABLE)
+                            .setDetail("the domains on its paths complete no update")
+                            .build());
+        }
+    }
 
-void publishPinned(Flow flow) {
+    void publishPinned(Flow flow) {
         recordRefusal(flow, PINNED_REFUSAL);
     }
 
