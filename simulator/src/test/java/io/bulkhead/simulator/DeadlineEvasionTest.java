@@ -122,6 +122,21 @@ class DeadlineEvasionTest {
     }
 
     @Test
+    void domainWhosePortsFlapBecomesALastResortBeforeAnyProbeIsLost() {
+        ChainFixture fixture = new ChainFixture("100 a x e", "500 a c e");
+        List.of("a-x", "x-e").forEach(fixture::cutLink);
+        fixture.runForMs(100);
+        List.of("a-x", "x-e").forEach(fixture::repairLink);
+        fixture.runForMs(2_000);
+
+        FlowSpec avoiding = fixture.putFlow(fixture.createFlow("a", "e"), 0);
+        FlowSpec dependent = fixture.putFlow(fixture.createFlow("a", "e").addExcludeDomains("c"), 400);
+
+        assertThat(fixture.isRoutedThrough(avoiding, "c")).isTrue();
+        assertThat(fixture.isRoutedThrough(dependent, "x")).isTrue();
+    }
+
+    @Test
     void diverseFlowThatNeedsTheLiarGetsOnePathAfterOneDeadline() {
         NetworkBuilder builder = new NetworkBuilder();
         Switch source = builder.addDomain("a", 1).get(0);

@@ -192,6 +192,8 @@ public final class ReportHandler {
             if (status.getDown() && !downPorts.get(status.getPort())) {
                 downPorts.set(status.getPort());
                 engine.failureReports.onLinkDown(child, status.getPort(), isCurrent, nowNs);
+            } else if (!status.getDown()) {
+                engine.failureReports.onLinkUp(child, status.getPort(), nowNs);
             }
         }
     }

@@ -248,7 +248,9 @@ public final class TrustRegistry {
         boolean wasSlow = isSlow(domain, nowNs);
         states[domain].slowUntilNs = nowNs + SLOWNESS_NS;
         if (!wasSlow) {
-            LOG.warn("Domain {} missed a deadline, and is a last resort", children.getChild(domain).id);
+            LOG.warn(
+                    "Domain {} missed a deadline or failed repeatedly, and is a last resort",
+                    children.getChild(domain).id);
             refresh(nowNs);
         }
     }

@@ -276,7 +276,8 @@ final class PlanSet implements RouteTable.Listener {
         if (builders.isEmpty() || !parent.routes().hasRoomForPlans()) {
             return;
         }
-        PlanBuilder largest = builders.getOrDefault(largestPlanId, builders.get(builders.firstLongKey()));
+        PlanBuilder largest =
+                builders.get(builders.containsKey(largestPlanId) ? largestPlanId : builders.firstLongKey());
         largest.startInitialAttempts(
                 Math.min(
                         LARGEST_PLAN_ATTEMPT_COUNT - largest.getAttemptCount(),

@@ -43,6 +43,7 @@ final class Avoidance {
         FlowTask task = FlowTask.of(flow);
         if (task.history != null) {
             task.history.removeExpired(nowNs);
+            task.history.raisePenalties(domain -> implications.isFaulty(domain, nowNs));
             task.history.removeExplained(
                     domain -> parent.trust().isSuspect(domain) || implications.isFaulty(domain, nowNs));
             task.history = task.history.isEmpty() || task.history.isObsolete(parent.trust()) ? null : task.history;

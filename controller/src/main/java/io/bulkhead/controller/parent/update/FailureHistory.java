@@ -46,13 +46,13 @@ final class FailureHistory {
         return (isRegion ? 2 : 1) * DEADLINE_PENALTY;
     }
 
-    /** Returns whether {@code child} has just used up its time for the flow. One that {@code isFaulty} has half a deadline less. */
+    /** Returns whether {@code child} has just used up its time for the flow. */
     static boolean isOverdue(Flow flow, Child child, boolean isFaulty, long nowNs) {
         FailureHistory history = FlowTask.of(flow).history;
         Penalty penalty = history == null ? null : history.penalties.get(child.number);
         return penalty != null
-                && (isFaulty || penalty.hasTimedOut())
-                && penalty.value() >= getAllowedPenalty(child.isRegion) - (isFaulty ? DEADLINE_PENALTY / 2 : 0)
+                && penalty.hasTimedOut()
+                && penalty.value() >= getAllowedPenalty(child.isRegion)
                 && nowNs - penalty.atNs() < (isFaulty ? FAULTY_LIFETIME_NS : OVERDUE_LIFETIME_NS);
     }
 
@@ -119,6 +119,13 @@ final class FailureHistory {
                     .removeIf(entry -> !isSuspect.test(entry.getIntKey())
                             && entry.getValue().value() < EXCLUDING_PENALTY);
         }
+    }
+
+    /** One failed attempt is enough at a domain that is known to be at fault. */
+    void raisePenalties(IntPredicate isFaulty) {
+        penalties.replaceAll((domain, penalty) -> isFaulty.test(domain)
+                ? new Penalty(Math.max(penalty.value(), DEADLINE_PENALTY), true, penalty.atNs())
+                : penalty);
     }
 
     /** An operator has released a domain since it failed, which excuses the neighbours and links that were blamed with it. */

@@ -37,6 +37,7 @@ public final class FailureReports {
 
     private final RouteTable routes;
     private final FailureHandler failures;
+    private final Implications implications;
     private final PathEditor paths;
     private final ParentContext parent;
     private final DelayQueue<Route> unansweredRoutes;
@@ -54,6 +55,7 @@ public final class FailureReports {
         parent = context.parent;
         paths = context.paths;
         this.failures = failures;
+        implications = context.implications;
         routes = parent.routes();
         unansweredRoutes = new DelayQueue<>(parent.getSettings().deadlineNs() / 4);
         routes.addListener(new RouteTable.Listener() {
@@ -67,11 +69,16 @@ public final class FailureReports {
 
     /** A report beyond the child's allowance waits for it, and then counts as a late one. */
     public void onLinkDown(Child child, int link, boolean isCurrent, long nowNs) {
+        implications.onPortDown(child.number, link, nowNs);
         if (!tryScanLink(child, link, isCurrent, nowNs)) {
             deferredLinks
                     .computeIfAbsent(child, unused -> new IntLinkedOpenHashSet())
                     .add(link);
         }
+    }
+
+    public void onLinkUp(Child child, int link, long nowNs) {
+        implications.onPortUp(child.number, link, nowNs);
     }
 
     /** Either end can cause the loss of signal that the other reports, so both are implicated. */

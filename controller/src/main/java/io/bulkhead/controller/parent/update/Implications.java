@@ -3,13 +3,14 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.routing.BoundaryTopology;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * A decaying count, by domain, of the routes that lost probes or data in or next to it. One loss implicates several domains,
- * but a liar cannot raise another's score by more than its own. So a domain that leads has a fault of its own, and
- * becomes a last resort for all flows.
+ * A decaying count, by domain, of its links' flaps, and of the routes that lost packets in or next to it. Each implicates
+ * several domains, but a liar cannot raise another's score by more than its own. So a domain that leads has a fault of its
+ * own, and becomes a last resort for all flows.
  */
 final class Implications {
     private static final long DECAY_NS = 5_000 * Timing.MS;
@@ -19,21 +20,48 @@ final class Implications {
 
     private final ParentContext parent;
     private final double[] scores;
+
+    /** By directed link: when its first domain reported it down, unless it has reported it up since. */
+    private final long[] downTimesNs;
+
     private long decayedNs;
 
     Implications(ParentContext parent) {
         this.parent = parent;
         scores = new double[parent.topology().getDomainCount()];
         decayedNs = parent.getTimeNs();
+        downTimesNs = new long[parent.topology().getDirectedLinkCount()];
+        Arrays.fill(downTimesNs, Long.MIN_VALUE);
     }
 
     /** Any of {@code route.domains[fromIndex]} to {@code domains[toIndex]} may be the cause. */
     void recordLoss(Route route, int fromIndex, int toIndex, long nowNs) {
+        implicateDomains(
+                Arrays.stream(route.domains, fromIndex, toIndex + 1).distinct().toArray(), nowNs);
+    }
+
+    void onPortDown(int domain, int link, long nowNs) {
+        int exit = parent.topology().findExit(domain, link);
+        if (downTimesNs[exit] == Long.MIN_VALUE) {
+            downTimesNs[exit] = nowNs;
+        }
+    }
+
+    /** A cut fiber is not repaired this soon. */
+    void onPortUp(int domain, int link, long nowNs) {
+        BoundaryTopology topology = parent.topology();
+        int exit = topology.findExit(domain, link);
+        if (downTimesNs[exit] > nowNs - parent.getSettings().deadlineNs()) {
+            implicateDomains(new int[] {topology.getFromDomain(exit), topology.getToDomain(exit)}, nowNs);
+        }
+        downTimesNs[exit] = Long.MIN_VALUE;
+    }
+
+    private void implicateDomains(int[] domains, long nowNs) {
         Arrays.setAll(scores, domain -> getScore(domain, nowNs));
         decayedNs = nowNs;
-        Arrays.stream(route.domains, fromIndex, toIndex + 1).distinct().forEach(domain -> scores[domain]++);
-        for (int index = fromIndex; index <= toIndex; index++) {
-            int domain = route.domains[index];
+        Arrays.stream(domains).forEach(domain -> scores[domain]++);
+        for (int domain : domains) {
             if (IntStream.range(0, scores.length).allMatch(other -> other == domain || hasLead(domain, other, nowNs))) {
                 parent.trust().markSlow(domain, nowNs);
             }

@@ -203,6 +203,8 @@ final class Refusals {
                 context.schedule.invalidateFlow(update.flow);
             }
         }
+        updates.findUpdates(update -> repeatsFaultyDomain(update, nowNs))
+                .forEach(update -> context.schedule.invalidateFlow(update.flow));
         for (Update update : updates.findUpdates(candidate -> hasUsedUpDeadline(candidate, nowNs))) {
             int domain = update.avoidance.findUnavoidableCulprit();
             publishUnavailable(update.flow, children.getChild(domain), "completes no update in time");
@@ -212,6 +214,17 @@ final class Refusals {
             // Without a backoff, since a diverse flow can now get a single path.
             context.schedule.invalidateFlow(update.flow);
         }
+    }
+
+    /** Returns whether a domain of the update, which has failed the flow before, has since been found at fault. */
+    private boolean repeatsFaultyDomain(Update update, long nowNs) {
+        return FlowTask.of(update.flow).history != null
+                && update.domains.stream().anyMatch(domain -> {
+                    int penalty = FailureHistory.getPenalty(update.flow, domain);
+                    return penalty > 0
+                            && penalty < FailureHistory.DEADLINE_PENALTY
+                            && context.implications.isFaulty(domain, nowNs);
+                });
     }
 
     /** A domain at which earlier attempts lost their probes, and that the flow cannot avoid, has only the rest of its deadline. */
