@@ -25,8 +25,6 @@ What falls short today. All reviews named here are model-made.
 
 ## Containment
 
-- A liar that withholds rules keeps its dormant entries, which pass probes and drop data. After an activation only counters find
-  that, and never on an idle standby.
 - A contract's bandwidth ceiling applies to each leg, not to their sum. See [Known weaknesses](known-weaknesses.md).
 - The relay of a region's child is tested with real replicas and a scripted child, but not under load. The simulator only models it.
 - A lying child can make each new leader of its region survey all children once, which delays that region's updates by up to two deadlines.
@@ -80,4 +78,3 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 - Nobody has reviewed the relaxations of the simulator's new checks, the judge's fix for states of one microsecond, or the changed
   expectations for a standby swap and a repaired pinned flow.
 - Fragmented datagrams are not handled.
-- A domain that rejects or delays an activation can force a cut to be negotiated.

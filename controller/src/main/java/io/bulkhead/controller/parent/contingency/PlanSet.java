@@ -219,7 +219,7 @@ final class PlanSet implements RouteTable.Listener {
             if (builder != null && !builder.plan.needsRebuild(nowNs) && !builder.isOutgrown(ranked.flowCount())) {
                 unselectedPlans.remove(ranked.risk());
             } else if (missing == null
-                    && (!hasBacklog || ranked.risk().equals(largest))
+                    && (!hasBacklog || Objects.equals(ranked.risk(), largest))
                     && mayOpen(ranked.risk(), nowNs)) {
                 missing = ranked;
             }
@@ -229,7 +229,7 @@ final class PlanSet implements RouteTable.Listener {
             openPlan(missing);
         }
         for (PlanBuilder builder : builders.values()) {
-            if (builder.plan.overlay.risk.equals(largest)) {
+            if (Objects.equals(builder.plan.overlay.risk, largest)) {
                 largestPlanId = builder.plan.id;
             }
         }
@@ -276,8 +276,7 @@ final class PlanSet implements RouteTable.Listener {
         if (builders.isEmpty() || !parent.routes().hasRoomForPlans()) {
             return;
         }
-        PlanBuilder largest =
-                builders.get(builders.containsKey(largestPlanId) ? largestPlanId : builders.firstLongKey());
+        PlanBuilder largest = builders.getOrDefault(largestPlanId, builders.get(builders.firstLongKey()));
         largest.startInitialAttempts(
                 Math.min(
                         LARGEST_PLAN_ATTEMPT_COUNT - largest.getAttemptCount(),
