@@ -137,6 +137,19 @@ class DeadlineEvasionTest {
     }
 
     @Test
+    void cutDuringAStallChargesTheWaitToTheStallingDomain() {
+        ChainFixture fixture = new ChainFixture("100 a h e", "500 a x e");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 3_000);
+        fixture.cluster.setLie("x", Optional.of(Lie.of(Behavior.STALL)));
+        fixture.putFlow(flow.toBuilder().addExcludeDomains("h"), 900);
+
+        fixture.cutLink("h");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getState() == FlowState.REFUSED))
+                .isLessThan(PlanContainmentTest.MAX_REROUTE_MS);
+    }
+
+    @Test
     void diverseFlowThatNeedsTheLiarGetsOnePathAfterOneDeadline() {
         NetworkBuilder builder = new NetworkBuilder();
         Switch source = builder.addDomain("a", 1).get(0);

@@ -80,14 +80,34 @@ public final class FailureHandler {
             // The failure of an old path ends the flow's update too, and only the first failure does.
             if (task.update == null ? isNew : task.update.generation == task.generation) {
                 task.failedUpdateCount += isNew ? 1 : 0;
-                long lostNs = computeLostTimeNs(path, route, nowNs);
+                long lostNs = computeLostTimeNs(path, route, nowNs) - chargeOpenRound(task.update, nowNs);
                 for (int index = fromIndex; index <= toIndex; index++) {
                     int domain = route.domains[index];
                     FailureHistory.recordInterruption(
-                            path.flow, domain, updates.computeFailurePenalty(domain, lostNs, nowNs), nowNs);
+                            path.flow,
+                            domain,
+                            task.update == null || isNew || task.update.hasDomain(domain)
+                                    ? updates.computeFailurePenalty(domain, lostNs, nowNs)
+                                    : 0,
+                            nowNs);
                 }
             }
         }
+    }
+
+    /** Charges a long round to the domain that it waits for, and returns the time that this explains. */
+    private long chargeOpenRound(@Nullable Update update, long nowNs) {
+        int domain = update == null ? -1 : update.findOutstandingDomain(candidate -> true);
+        if (update == null || domain < 0) {
+            return 0;
+        }
+        long waitNs = nowNs - update.roundStartNs;
+        int penalty = updates.computePenalty(waitNs);
+        if (penalty < FailureHistory.LAST_RESORT_PENALTY) {
+            return 0;
+        }
+        FailureHistory.recordInterruption(update.flow, domain, penalty, nowNs);
+        return waitNs;
     }
 
     /** A flow waits from the start of its update or activation until a probe has crossed the new route. */
