@@ -113,9 +113,15 @@ final class BlackholeDetector implements RouteChecks.Listener {
     }
 
     @Override
-    public void onDelivery(Route route, int index, long foundNs) {
+    public long getEvidenceStartNs(int domain) {
+        TransitSurvey survey = surveysByDomain.get(domain);
+        return survey == null ? Long.MAX_VALUE : survey.evidenceStartNs;
+    }
+
+    @Override
+    public void onDelivery(Route route, int index, long startNs) {
         TransitSurvey survey = surveysByDomain.get(route.domains[index]);
-        if (survey != null && foundNs >= survey.startNs) {
+        if (survey != null && startNs >= survey.evidenceStartNs) {
             survey.losses.remove(route);
             survey.hasNewFindings |= survey.deliveries.put(route, route.record.getLegIds(index - 1)) == null;
         }
@@ -169,12 +175,13 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     private void checkWitnesses(int domain, long nowNs) {
         TransitSurvey previous = surveysByDomain.get(domain);
-        // Deliveries from before a silence began would block the exclusion.
+
         boolean isNewSilence =
                 domainsWithSilentSentinel.get(domain) && nowNs - silenceTimesNs.put(domain, nowNs) > MIN_SILENCE_GAP_NS;
         if (previous == null || isNewSilence || nowNs - previous.startNs >= MIN_SURVEY_INTERVAL_NS) {
             List<CounterAnalysis.Witness> witnesses = witnessesByDomain.getOrDefault(domain, List.of());
-            TransitSurvey survey = new TransitSurvey(witnesses, nowNs);
+            TransitSurvey survey = new TransitSurvey(
+                    witnesses, previous == null || isNewSilence ? nowNs : previous.evidenceStartNs, nowNs);
             if (previous != null) {
                 // The routes that lost packets first have been left since, and cannot testify again.
                 survey.losses.putAll(previous.losses);
@@ -182,7 +189,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
                 survey.passesProbes = previous.passesProbes && !survey.losses.isEmpty();
             }
             surveysByDomain.put(domain, survey);
-            witnesses.forEach(witness -> checks.checkWitness(witness.route(), isNewSilence, nowNs));
+            witnesses.forEach(witness -> checks.checkWitness(witness.route(), survey.evidenceStartNs, nowNs));
         }
     }
 

@@ -45,7 +45,13 @@ final class LossMeter {
      * @param probeCount the probes of all kinds that had been issued for the route at {@code receivedNs}
      * @param inFlightProbeCount those of them that the count may lack: see {@link #countProbesInFlight}
      */
-    record Reading(long packetCount, long asOfNs, long receivedNs, long probeCount, int inFlightProbeCount) {}
+    record Reading(
+            long packetCount,
+            long asOfNs,
+            long requestedNs,
+            long receivedNs,
+            long probeCount,
+            int inFlightProbeCount) {}
 
     /** Decides when packets between two observers have timed out. */
     interface Timeouts {
@@ -64,7 +70,7 @@ final class LossMeter {
         /** The least upper bound of the offset, and the upstream reading that gave it. */
         long bound = NO_BOUND;
 
-        Reading boundReading = new Reading(0, 0, 0, 0, 0);
+        Reading boundReading = new Reading(0, 0, 0, 0, 0, 0);
 
         /** The same since the first loss. One burst of losses does not exceed both bounds. */
         long secondBound = NO_BOUND;
@@ -251,18 +257,18 @@ final class LossMeter {
 
     /** Returns whether the observer has counted more packets than probes can explain, one of them in flight at first. */
     boolean hasCountedData(int observerIndex) {
-        return countRecentData(observerIndex) > 1;
+        return countDataSince(observerIndex, dataStartNs) > 1;
     }
 
     /** As {@link #hasCountedData}, but a few packets among many sent may be probes that nothing accounts for. */
-    boolean hasForwardedData(int observerIndex) {
-        return hasCountedData(observerIndex)
-                && MAX_SENT_PER_FORWARDED * countRecentData(observerIndex) > countRecentData(observerIndex - 1);
+    boolean hasForwardedData(int observerIndex, long startNs) {
+        long dataCount = countDataSince(observerIndex, startNs);
+        return dataCount > 1 && MAX_SENT_PER_FORWARDED * dataCount > countDataSince(observerIndex - 1, startNs);
     }
 
-    private long countRecentData(int observerIndex) {
+    private long countDataSince(int observerIndex, long startNs) {
         List<Reading> history = readings.get(observerIndex);
-        int firstIndex = Iterables.indexOf(history, reading -> reading.asOfNs() >= dataStartNs);
+        int firstIndex = Iterables.indexOf(history, reading -> reading.requestedNs() >= startNs);
         return firstIndex < 0 ? 0 : countData(history, firstIndex);
     }
 
@@ -272,7 +278,7 @@ final class LossMeter {
     }
 
     void ignoreDataBefore(long startNs) {
-        dataStartNs = startNs;
+        dataStartNs = Math.max(dataStartNs, startNs);
     }
 
     /** Returns whether {@code packetCount} packets have crossed the span since it last lost any beyond the tolerance. */

@@ -152,6 +152,7 @@ final class RouteCheck {
                     new LossMeter.Reading(
                             packetCount,
                             asOfNs,
+                            requestedNs,
                             rounds.createTimestampNs(nowNs),
                             route.getProbeCount(),
                             countProbesInFlight(asOfNs)));

@@ -59,8 +59,11 @@ final class RouteChecks {
 
         void onLoss(Route route, Loss loss, boolean passesProbes, long nowNs);
 
-        /** Data had crossed the transit domain {@code route.domains[index]} by {@code foundNs}. */
-        void onDelivery(Route route, int index, long foundNs);
+        /** Returns the time from which data that crosses {@code domain} is of interest, or {@link Long#MAX_VALUE}. */
+        long getEvidenceStartNs(int domain);
+
+        /** Data has crossed the transit domain {@code route.domains[index]} after {@code startNs}. */
+        void onDelivery(Route route, int index, long startNs);
     }
 
     /** A route that is impaired for packet loss. */
@@ -142,13 +145,11 @@ final class RouteChecks {
     }
 
     /** A domain has few witnesses, and they decide about all its routes, so their checks are active at once. */
-    void checkWitness(Route route, boolean ignoresEarlierData, long nowNs) {
+    void checkWitness(Route route, long evidenceStartNs, long nowNs) {
         checkRoute(route, true, nowNs);
         RouteCheck check = measuringByLabel.get(route.label);
         if (check != null) {
-            if (ignoresEarlierData) {
-                check.meter.ignoreDataBefore(nowNs);
-            }
+            check.meter.ignoreDataBefore(evidenceStartNs);
             quota.addActiveCheck(check);
             activateCheck(check, nowNs);
         }
@@ -221,7 +222,7 @@ final class RouteChecks {
         if (check.isEvaluationDue(nowNs)) {
             List<Loss> losses = check.evaluateReadings(
                     (fromIndex, toIndex, endNs) -> findOverdueNs(check, fromIndex, toIndex, endNs, nowNs), listener);
-            queueFindings(check, losses, listener, nowNs);
+            queueFindings(check, losses, listener);
             check.endCycle(nowNs);
         }
         check.advanceMeasurement(nowNs);
@@ -256,7 +257,7 @@ final class RouteChecks {
         return Math.min(overdueNs, endNs - PACKET_TIMEOUT_NS - latencyNs);
     }
 
-    private void queueFindings(RouteCheck check, List<Loss> losses, Listener listener, long foundNs) {
+    private void queueFindings(RouteCheck check, List<Loss> losses, Listener listener) {
         Route route = check.route;
         Loss loss =
                 losses.stream().filter(Loss::isConfirmed).findFirst().orElse(losses.isEmpty() ? null : losses.get(0));
@@ -264,9 +265,10 @@ final class RouteChecks {
             boolean isSilent = loss == null
                     ? check.hasMissingPackets()
                     : loss.kind() != Loss.Kind.STEADY && index + 1 >= loss.toIndex();
-            if (!isSilent && check.meter.hasForwardedData(index + 1)) {
+            long startNs = listener.getEvidenceStartNs(route.domains[index]);
+            if (!isSilent && startNs != Long.MAX_VALUE && check.meter.hasForwardedData(index + 1, startNs)) {
                 int transitIndex = index;
-                pendingFindings.add(nowNs -> listener.onDelivery(route, transitIndex, foundNs));
+                pendingFindings.add(nowNs -> listener.onDelivery(route, transitIndex, startNs));
             }
         }
         if (loss != null) {

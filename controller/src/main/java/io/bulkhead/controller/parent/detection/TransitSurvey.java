@@ -24,6 +24,9 @@ final class TransitSurvey {
 
     final long startNs;
 
+    /** Earlier deliveries may be from before a blackhole began. A repeated survey keeps the time of the first. */
+    final long evidenceStartNs;
+
     /** The routes that deliver no data across the domain. */
     final Map<Route, Loss> losses = new LinkedHashMap<>();
 
@@ -39,7 +42,8 @@ final class TransitSurvey {
 
     private final List<CounterAnalysis.Witness> witnesses;
 
-    TransitSurvey(List<CounterAnalysis.Witness> witnesses, long startNs) {
+    TransitSurvey(List<CounterAnalysis.Witness> witnesses, long evidenceStartNs, long startNs) {
+        this.evidenceStartNs = evidenceStartNs;
         this.witnesses = witnesses;
         this.startNs = startNs;
     }

@@ -63,6 +63,7 @@ class LossMeterTest {
                     new LossMeter.Reading(
                             observers[index].counts().applyAsLong(asOfMs),
                             asOfMs * Timing.MS,
+                            timeMs * Timing.MS,
                             (timeMs + STEP_MS - 1) * Timing.MS,
                             0,
                             0));
@@ -156,9 +157,27 @@ class LossMeterTest {
             meter.addReading(
                     1,
                     new LossMeter.Reading(
-                            1 + 3 * index, asOfNs, asOfNs + 300 * Timing.MS, 4, meter.countProbesInFlight(asOfNs)));
+                            1 + 3 * index,
+                            asOfNs,
+                            asOfNs,
+                            asOfNs + 300 * Timing.MS,
+                            4,
+                            meter.countProbesInFlight(asOfNs)));
         }
 
         assertThat(meter.hasCountedData(1)).isFalse();
+    }
+
+    @Test
+    void dataFromBeforeASurveyIsNoDelivery() {
+        LossMeter meter = new LossMeter(2);
+        Observer silent = new Observer(timeMs -> Math.min(timeMs, FAULT_MS) / 20);
+
+        for (long timeMs = START_MS; timeMs <= FAULT_MS + 250; timeMs += 250) {
+            readCounters(meter, new Observer[] {SENDER, silent}, timeMs);
+        }
+
+        assertThat(meter.hasForwardedData(1, START_MS * Timing.MS)).isTrue();
+        assertThat(meter.hasForwardedData(1, FAULT_MS * Timing.MS)).isFalse();
     }
 }
