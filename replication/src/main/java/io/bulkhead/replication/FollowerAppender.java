@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * The leader's thread for one follower. Unlike Ratis's own appenders, it assumes nothing about the follower's log
  * after a lost connection, and so repairs a follower that returns with an old or empty disk.
  *
- * <p>Only the followers that a majority needs get each entry at once. The others get entries with the next heartbeat,
+ * <p>Only the followers that a majority needs get each entry at once. The others get entries with a later heartbeat,
  * or as soon as a commit is late, which saves a third of the group's work under load.
  */
 final class FollowerAppender extends LogAppenderBase {
@@ -43,6 +43,11 @@ final class FollowerAppender extends LogAppenderBase {
 
     /** How long an entry may stay uncommitted before it goes to the followers that the majority did not seem to need. */
     private static final long HEDGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    /** A request through Ratis costs five times as much as a heartbeat, so only one heartbeat in this many carries a few changes. */
+    private static final int HEARTBEATS_PER_UPDATE = 4;
+
+    private static final int MAX_UNANNOUNCED_ENTRY_COUNT = 8;
 
     private final PeerClient client;
     private final Collection<FollowerInfo> allFollowers;
@@ -62,6 +67,7 @@ final class FollowerAppender extends LogAppenderBase {
     private long dueIndex;
 
     private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
+    private int heartbeatCount;
     private volatile boolean awaitingEntries;
 
     /** The commit index in the last request that the follower accepted. */
@@ -101,9 +107,7 @@ final class FollowerAppender extends LogAppenderBase {
                 long idleNs = heartbeatDueNs - System.nanoTime();
                 if (idleNs <= 0) {
                     heartbeatDueNs = System.nanoTime() + heartbeatIntervalNs;
-                    // A follower applies entries when it learns of their commit, which is cheaper in bulk.
-                    announcedCommitIndex = getRaftLog().getLastCommittedIndex();
-                    dueIndex = getRaftLog().getNextIndex();
+                    updateDueIndexes();
                     sendNext();
                 } else if (!logsMatch || getFollower().getNextIndex() < dueIndex) {
                     sendNext();
@@ -157,6 +161,14 @@ final class FollowerAppender extends LogAppenderBase {
         return CallId.getComparator();
     }
 
+    /** A follower applies entries when it learns of their commit, which is cheaper in bulk. */
+    private void updateDueIndexes() {
+        if (heartbeatCount++ % HEARTBEATS_PER_UPDATE == 0 || getRaftLog().getNextIndex() - announcedCommitIndex > MAX_UNANNOUNCED_ENTRY_COUNT) {
+            announcedCommitIndex = getRaftLog().getLastCommittedIndex();
+            dueIndex = getRaftLog().getNextIndex();
+        }
+    }
+
     private void awaitDueEntries(long timeoutNs) {
         awaitingEntries = true;
         long endIndex = getRaftLog().getNextIndex();
@@ -195,7 +207,7 @@ final class FollowerAppender extends LogAppenderBase {
     private void sendNext() throws RaftLogIOException, InterruptedException {
         try {
             SnapshotInfo snapshot = shouldInstallSnapshot();
-            if (logsMatch && deliveredCommitIndex == getRaftLog().getNextIndex() - 1) {
+            if (logsMatch && deliveredCommitIndex == announcedCommitIndex && getFollower().getMatchIndex() >= dueIndex - 1) {
                 // With nothing new to tell, a heartbeat can bypass Ratis on both sides.
                 client.sendHeartbeat(term);
             } else if (snapshot == null) {
@@ -219,6 +231,7 @@ final class FollowerAppender extends LogAppenderBase {
             // Probing from the end of the log finds the follower's position without reading a snapshot for nothing.
             getFollower().setNextIndex(getRaftLog().getLastCommittedIndex() + 1);
             logsMatch = false;
+            dueIndex = getRaftLog().getNextIndex();
             TimeUnit.MILLISECONDS.sleep(RETRY_DELAY_MS);
         }
     }
