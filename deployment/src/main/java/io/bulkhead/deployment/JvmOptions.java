@@ -24,6 +24,7 @@ public enum JvmOptions {
             "-XX:InlineSmallCode=1000",
             "-XX:MaxInlineLevel=6",
             // A reroute changes most old objects. Concurrent refinement of their cards would take a core meanwhile.
+            // JDK 20 and later lack these two options.
             "-XX:+IgnoreUnrecognizedVMOptions",
             "-XX:-G1UseAdaptiveConcRefinement",
             "-XX:G1ConcRefinementGreenZone=8192",
@@ -81,10 +82,11 @@ public enum JvmOptions {
             // Otherwise the compiler omits the branches that only a failure takes, and recompiles in the storm.
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
-
             // A cut makes much code hot at once. At this niceness the compilers take the cores that the reroute leaves.
             "-XX:ThreadPriorityPolicy=1",
-            "-XX:CompilerThreadPriority=10");
+            "-XX:CompilerThreadPriority=10",
+            // That policy warns every user but root, although a lower priority needs no privilege.
+            "-XX:-PrintWarnings");
 
     /** Overrides the options that spend memory and CPU time at the start to shorten a reroute storm. */
     private static final List<String> CHEAP_START = List.of(
