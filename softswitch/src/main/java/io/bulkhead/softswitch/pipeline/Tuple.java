@@ -4,19 +4,17 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 
 /**
- * A class of entries that one hash probe can search: those with the same mask, Ethernet type and MPLS traffic class. So a labelled
- * frame skips the probes for IP entries and for other classes. Instances are shared by all switches, so they stay in cache.
+ * A class of entries that one hash probe can search: those with the same mask and Ethernet type. Including the type
+ * lets a labelled frame skip the probes for IP entries. Instances are shared by all switches, so they stay in cache.
  *
  * @param ethTypeBits the Ethernet type at its position in a key; 0 if the mask does not examine it
- * @param trafficClassBits the same for the traffic class
  */
-public record Tuple(Mask mask, long ethTypeBits, long trafficClassBits) {
- private static final long TRAFFIC_CLASS_MASK = Field.MPLS_TC.maxValue << Field.MPLS_TC.shift;
+public record Tuple(Mask mask, long ethTypeBits) {
     private static final long ETH_TYPE_MASK = Field.ETH_TYPE.maxValue << Field.ETH_TYPE.shift;
     private static final Interner<Tuple> INSTANCES = Interners.newWeakInterner();
 
     static Tuple of(FlowMatch match) {
-        return new Tuple(match.mask, match.key[1] & ETH_TYPE_MASK, match.key[0] & TRAFFIC_CLASS_MASK);
+        return new Tuple(match.mask, match.key[1] & ETH_TYPE_MASK);
     }
 
     Tuple intern() {
@@ -25,6 +23,6 @@ public record Tuple(Mask mask, long ethTypeBits, long trafficClassBits) {
 
     /** Returns false if no entry of this tuple can match {@code key}. */
     public boolean canMatch(long[] key) {
-        return (key[1] & mask.word1() & ETH_TYPE_MASK) == ethTypeBits && (key[0] & mask.word0() & TRAFFIC_CLASS_MASK) == trafficClassBits;
+        return (key[1] & mask.word1() & ETH_TYPE_MASK) == ethTypeBits;
     }
 }
