@@ -163,7 +163,8 @@ final class FollowerAppender extends LogAppenderBase {
 
     /** A follower applies entries when it learns of their commit, which is cheaper in bulk. */
     private void updateDueIndexes() {
-        if (heartbeatCount++ % HEARTBEATS_PER_UPDATE == 0 || getRaftLog().getNextIndex() - announcedCommitIndex > MAX_UNANNOUNCED_ENTRY_COUNT) {
+        if (heartbeatCount++ % HEARTBEATS_PER_UPDATE == 0
+                || getRaftLog().getNextIndex() - announcedCommitIndex > MAX_UNANNOUNCED_ENTRY_COUNT) {
             announcedCommitIndex = getRaftLog().getLastCommittedIndex();
             dueIndex = getRaftLog().getNextIndex();
         }
@@ -207,7 +208,9 @@ final class FollowerAppender extends LogAppenderBase {
     private void sendNext() throws RaftLogIOException, InterruptedException {
         try {
             SnapshotInfo snapshot = shouldInstallSnapshot();
-            if (logsMatch && deliveredCommitIndex == announcedCommitIndex && getFollower().getMatchIndex() >= dueIndex - 1) {
+            if (logsMatch
+                    && deliveredCommitIndex == announcedCommitIndex
+                    && getFollower().getMatchIndex() >= dueIndex - 1) {
                 // With nothing new to tell, a heartbeat can bypass Ratis on both sides.
                 client.sendHeartbeat(term);
             } else if (snapshot == null) {

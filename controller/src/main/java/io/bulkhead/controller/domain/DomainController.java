@@ -143,7 +143,8 @@ public final class DomainController implements Controller {
 
     @Override
     public boolean isUrgent() {
-        return context.environment.getTimeNs() - failedAtNs < context.settings.stormDurationNs();
+        long nowNs = context.environment.getTimeNs();
+        return nowNs - failedAtNs < context.settings.stormDurationNs() || plans.isActivationRecent(nowNs);
     }
 
     /** Returns whether the network changed or a route failed. */

@@ -54,6 +54,7 @@ final class PlanTable {
         risks = new RiskCatalog(context, hops, resources);
         reviewedNs = context.environment.getTimeNs();
         nextTimeoutStartNs = reviewedNs;
+        expectedUntilNs = reviewedNs;
         context.legs.setInstallListener(leg -> plans.values().forEach(plan -> plan.reportIfBroken(leg)));
     }
 
@@ -159,9 +160,13 @@ final class PlanTable {
         expectedUntilNs = nowNs + ACTIVATION_TIMEOUT_NS;
     }
 
+    boolean isActivationRecent(long nowNs) {
+        return nowNs - expectedUntilNs < 0;
+    }
+
     /** Returns whether an activation is likely or in progress. It needs the CPU time and the switches, so other work waits. */
     boolean isActivationExpected(long nowNs) {
-        if (nowNs - expectedUntilNs >= 0) {
+        if (!isActivationRecent(nowNs)) {
             expectedPlans.clear();
         }
         return !expectedPlans.isEmpty();
