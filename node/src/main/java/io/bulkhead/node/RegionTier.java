@@ -70,7 +70,7 @@ final class RegionTier implements Tier {
     public void endTerm() {
         children.detachHandler();
         parents.detachHandler();
-        stopRelay();
+        closeRelay();
     }
 
     @Override
@@ -78,14 +78,20 @@ final class RegionTier implements Tier {
         if (relayClient == null
                 || relayClient.isClosed()
                 || (relayClient.isIdle() && !relayClient.followerId.equals(followerId))) {
-            stopRelay();
+            closeRelay();
             relayClient = new RelayClient(followerId, replica, term, transport, loop, children);
         }
         relayClient.relayOtherChildren(Sets.union(reachedChildren, blocklist.listBlockedChildren()));
     }
 
     @Override
-    public void stopRelay() {
+    public void stopRelay(Set<String> reachedChildren) {
+if (relayClient != null && !relayClient.closeConnections(reachedChildren)) {
+closeRelay();
+}
+}
+
+private void closeRelay() {
         if (relayClient != null) {
             relayClient.close();
             relayClient = null;

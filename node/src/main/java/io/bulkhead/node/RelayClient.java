@@ -63,7 +63,13 @@ final class RelayClient {
                 .setReachedChildren(ReachedChildren.newBuilder().addAllIds(reachedChildren)));
     }
 
-    boolean isIdle() {
+    /** Closes the connections of {@code children}, and returns whether another child has one. */
+boolean closeConnections(Set<String> children) {
+connectionsById.values().stream().filter(connection -> children.contains(connection.childId)).forEach(connection -> connection.close("the leader reaches the child again"));
+return connectionsById.values().stream().anyMatch(connection -> connection.isOpen);
+}
+
+boolean isIdle() {
         return connectionsById.isEmpty();
     }
 
@@ -113,7 +119,9 @@ final class RelayClient {
         long id = event.getConnectionId();
         RelayedConnection connection = connectionsById.computeIfAbsent(id, RelayedConnection::new);
         if (event.hasPeer()) {
-            listener.onConnected(connection, Identity.fromSubject(new X500Principal(event.getPeer())));
+            Identity peer = Identity.fromSubject(new X500Principal(event.getPeer()));
+connection.childId = peer.getPeerName();
+listener.onConnected(connection, peer);
         } else if (event.hasCloseReason()) {
             connectionsById.remove(id);
             listener.onDisconnected(connection);
@@ -124,7 +132,8 @@ final class RelayClient {
 
     private final class RelayedConnection implements Connection<ParentMessage> {
         private final long id;
-        private boolean isOpen = true;
+        private String childId = "";
+private boolean isOpen = true;
 
         RelayedConnection(long id) {
             this.id = id;

@@ -61,8 +61,8 @@ final class RoleTicker implements HandoverPolicy.Followers {
     }
 
     @Override
-    public void stopRelay() {
-        tier.stopRelay();
+    public void stopRelay(Set<String> reachedChildren) {
+tier.stopRelay(reachedChildren);
     }
 
     private void runTick() {

@@ -28,7 +28,7 @@ interface Tier {
     /** See {@link HandoverPolicy.Followers#startRelay}. Only a region has children. */
     default void startRelay(Replica replica, long term, String followerId, Set<String> reachedChildren) {}
 
-    default void stopRelay() {}
+    default void stopRelay(Set<String> reachedChildren) {}
 
     InventoryRules getInventoryRules();
 

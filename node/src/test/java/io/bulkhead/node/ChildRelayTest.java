@@ -39,6 +39,7 @@ final class ChildRelayTest {
     /** Answers a Welcome with a Hello that takes several calls to relay. */
     private static final class Child implements ConnectionListener<ParentMessage, ChildMessage> {
         volatile boolean hasSession;
+volatile boolean wasDisconnected;
 
         @Override
         public void onConnected(Connection<ChildMessage> connection, Identity peer) {}
@@ -66,6 +67,7 @@ final class ChildRelayTest {
         @Override
         public void onDisconnected(Connection<ChildMessage> connection) {
             hasSession = false;
+wasDisconnected = true;
         }
     }
 
@@ -108,7 +110,9 @@ final class ChildRelayTest {
 
         try (Credentials credentials =
                         deployment.getProcess("controller-west-1").loadCredentials();
-                Transport transport = new Transport(credentials, 1)) {
+                Transport transport = new Transport(credentials, 1);
+Credentials otherCredentials = deployment.getProcess("controller-carrier-1").loadCredentials();
+Transport otherTransport = new Transport(otherCredentials, 1)) {
             for (String name : ProcessNames.getReplicaNames("north")) {
                 if (!name.equals(leader)) {
                     connectChild(transport, name, relayed);
@@ -117,7 +121,12 @@ final class ChildRelayTest {
             await().atMost(TIMEOUT).until(() -> relayed.hasSession);
             assertThat(leaders).containsExactly(leader);
 
-            connectChild(transport, leader, direct);
+            Child other = new Child();
+connectChild(otherTransport, leader, other);
+await().atMost(TIMEOUT).during(Duration.ofSeconds(4)).until(() -> other.hasSession);
+assertThat(relayed.wasDisconnected).as("another child's connection ended the relay").isFalse();
+
+connectChild(transport, leader, direct);
             await().atMost(TIMEOUT).during(Duration.ofSeconds(1)).until(() -> direct.hasSession && !relayed.hasSession);
         }
     }

@@ -64,8 +64,8 @@ public final class HandoverPolicy {
         /** Has a follower relay the sessions of the children other than {@code reachedChildren}. It is repeated while it applies. */
         void startRelay(String replicaId, Set<String> reachedChildren);
 
-        /** Ends the relay, if there is one. */
-        void stopRelay();
+        /** Ends the relayed sessions of {@code reachedChildren}, if they have any. */
+void stopRelay(Set<String> reachedChildren);
     }
 
     private final Supplier<PeerLinks> linkSource;
@@ -142,7 +142,7 @@ public final class HandoverPolicy {
                 lossTick = tick;
             }
             if (reachability.downstreamCount() > previous.downstreamCount()) {
-                followers.stopRelay();
+                followers.stopRelay(monitor.listReachedPeers(linkSource.get()));
             }
             if (updateBaseline()) {
                 candidateId = null;
@@ -179,7 +179,8 @@ public final class HandoverPolicy {
                 candidateTick = -1;
             }
             boolean allowsMinorGain = !hasRecentLoss() && tick >= nextMinorTick;
-            survey = new Survey(number, tick, allowsMinorGain ? reachability.getScore() + 1 : getMajorScore());
+            int minScore = allowsMinorGain ? reachability.getScore() + 1 : getMajorScore();
+survey = downstream.liarCount == 0 ? new Survey(number, tick, minScore) : new Survey(number, tick, minScore, getScoreWithoutLiar(), monitor.listReachedPeers(linkSource.get()));
             candidateId = null;
             candidateScore = survey.minScore() - 1;
             isSurveyDue = true;
@@ -220,7 +221,7 @@ public final class HandoverPolicy {
 
         /** A gain that one lying child explains deposes nobody. */
         private void useCandidate(String replicaId) {
-            if (candidateScore == getScoreWithoutLiar()) {
+            if (candidateScore == survey.relayScore() || candidateScore == getScoreWithoutLiar()) {
                 followers.startRelay(replicaId, monitor.listReachedPeers(linkSource.get()));
             } else if (candidateScore > reachability.getScore()) {
                 transferLeadership(replicaId);

@@ -22,7 +22,7 @@ public final class SurveyResponder {
     public int answerSurvey(Survey survey) {
         PeerLinks links = linkSource.get();
         if (!survey.equals(currentSurvey)) {
-            if (computeScore(links) < survey.minScore()) {
+            if (computeScore(links, survey) < survey.minScore()) {
                 return Survey.DECLINED;
             }
             currentSurvey = survey;
@@ -34,11 +34,14 @@ public final class SurveyResponder {
                 link.sendPing();
             }
         }
-        return computeScore(links);
+        return computeScore(links, survey);
     }
 
-    private int computeScore(PeerLinks links) {
-        return links.computeReachability(this::hasNoPendingPing).getScore();
+    /** A child that answers only the leader must not cancel out one that only this follower reaches. */
+private int computeScore(PeerLinks links, Survey survey) {
+int score = links.computeReachability(this::hasNoPendingPing).getScore();
+boolean offersRelay = score < survey.minScore() && survey.relayScore() > 0 && links.downlinks().stream().anyMatch(link -> hasNoPendingPing(link) && !survey.reachedChildren().contains(link.getPeerName()));
+return offersRelay ? survey.relayScore() : score;
     }
 
     private boolean hasNoPendingPing(ControlLink link) {

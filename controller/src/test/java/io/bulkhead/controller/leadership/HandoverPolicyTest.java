@@ -198,6 +198,17 @@ final class HandoverPolicyTest {
     }
 
     @Test
+    void childThatIgnoresTheFollowersDoesNotPreventTheRelayOfAnother() {
+        startGroup(Downstream.CHILDREN, 8);
+
+        isSilent = (replica, peer) -> peer.equals(replica == leaderIndex ? "d0" : "d1");
+        runFor(10_000);
+
+        assertThat(isRelaying).isTrue();
+        assertThat(handoverTimesMs).isEmpty();
+    }
+
+    @Test
     void backsOffWhenTheSilenceFollowsTheLeader() {
         startGroup(Downstream.SWITCHES, 2);
 
@@ -270,8 +281,8 @@ final class HandoverPolicyTest {
         }
 
         @Override
-        public void stopRelay() {
-            isRelaying = false;
+        public void stopRelay(Set<String> reachedChildren) {
+            isRelaying &= !reachedChildren.contains("d0");
         }
 
         private List<Link> createLinks(String prefix, int count) {

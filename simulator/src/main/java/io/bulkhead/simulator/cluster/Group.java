@@ -237,7 +237,7 @@ public final class Group {
             }
 
             @Override
-            public void stopRelay() {}
+            public void stopRelay(Set<String> reachedChildren) {}
 
             @Override
             public void transferLeadership(String replicaId, String reason) {
