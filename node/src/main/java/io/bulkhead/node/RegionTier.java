@@ -86,12 +86,12 @@ final class RegionTier implements Tier {
 
     @Override
     public void stopRelay(Set<String> reachedChildren) {
-if (relayClient != null && !relayClient.closeConnections(reachedChildren)) {
-closeRelay();
-}
-}
+        if (relayClient != null && !relayClient.closeConnections(reachedChildren)) {
+            closeRelay();
+        }
+    }
 
-private void closeRelay() {
+    private void closeRelay() {
         if (relayClient != null) {
             relayClient.close();
             relayClient = null;

@@ -64,12 +64,14 @@ final class RelayClient {
     }
 
     /** Closes the connections of {@code children}, and returns whether another child has one. */
-boolean closeConnections(Set<String> children) {
-connectionsById.values().stream().filter(connection -> children.contains(connection.childId)).forEach(connection -> connection.close("the leader reaches the child again"));
-return connectionsById.values().stream().anyMatch(connection -> connection.isOpen);
-}
+    boolean closeConnections(Set<String> children) {
+        connectionsById.values().stream()
+                .filter(connection -> children.contains(connection.childId))
+                .forEach(connection -> connection.close("the leader reaches the child again"));
+        return connectionsById.values().stream().anyMatch(connection -> connection.isOpen);
+    }
 
-boolean isIdle() {
+    boolean isIdle() {
         return connectionsById.isEmpty();
     }
 
@@ -120,8 +122,8 @@ boolean isIdle() {
         RelayedConnection connection = connectionsById.computeIfAbsent(id, RelayedConnection::new);
         if (event.hasPeer()) {
             Identity peer = Identity.fromSubject(new X500Principal(event.getPeer()));
-connection.childId = peer.getPeerName();
-listener.onConnected(connection, peer);
+            connection.childId = peer.getPeerName();
+            listener.onConnected(connection, peer);
         } else if (event.hasCloseReason()) {
             connectionsById.remove(id);
             listener.onDisconnected(connection);
@@ -133,7 +135,7 @@ listener.onConnected(connection, peer);
     private final class RelayedConnection implements Connection<ParentMessage> {
         private final long id;
         private String childId = "";
-private boolean isOpen = true;
+        private boolean isOpen = true;
 
         RelayedConnection(long id) {
             this.id = id;

@@ -62,7 +62,7 @@ final class RoleTicker implements HandoverPolicy.Followers {
 
     @Override
     public void stopRelay(Set<String> reachedChildren) {
-tier.stopRelay(reachedChildren);
+        tier.stopRelay(reachedChildren);
     }
 
     private void runTick() {

@@ -39,7 +39,7 @@ final class ChildRelayTest {
     /** Answers a Welcome with a Hello that takes several calls to relay. */
     private static final class Child implements ConnectionListener<ParentMessage, ChildMessage> {
         volatile boolean hasSession;
-volatile boolean wasDisconnected;
+        volatile boolean wasDisconnected;
 
         @Override
         public void onConnected(Connection<ChildMessage> connection, Identity peer) {}
@@ -67,7 +67,7 @@ volatile boolean wasDisconnected;
         @Override
         public void onDisconnected(Connection<ChildMessage> connection) {
             hasSession = false;
-wasDisconnected = true;
+            wasDisconnected = true;
         }
     }
 
@@ -111,8 +111,9 @@ wasDisconnected = true;
         try (Credentials credentials =
                         deployment.getProcess("controller-west-1").loadCredentials();
                 Transport transport = new Transport(credentials, 1);
-Credentials otherCredentials = deployment.getProcess("controller-carrier-1").loadCredentials();
-Transport otherTransport = new Transport(otherCredentials, 1)) {
+                Credentials otherCredentials =
+                        deployment.getProcess("controller-carrier-1").loadCredentials();
+                Transport otherTransport = new Transport(otherCredentials, 1)) {
             for (String name : ProcessNames.getReplicaNames("north")) {
                 if (!name.equals(leader)) {
                     connectChild(transport, name, relayed);
@@ -122,11 +123,13 @@ Transport otherTransport = new Transport(otherCredentials, 1)) {
             assertThat(leaders).containsExactly(leader);
 
             Child other = new Child();
-connectChild(otherTransport, leader, other);
-await().atMost(TIMEOUT).during(Duration.ofSeconds(4)).until(() -> other.hasSession);
-assertThat(relayed.wasDisconnected).as("another child's connection ended the relay").isFalse();
+            connectChild(otherTransport, leader, other);
+            await().atMost(TIMEOUT).during(Duration.ofSeconds(4)).until(() -> other.hasSession);
+            assertThat(relayed.wasDisconnected)
+                    .as("another child's connection ended the relay")
+                    .isFalse();
 
-connectChild(transport, leader, direct);
+            connectChild(transport, leader, direct);
             await().atMost(TIMEOUT).during(Duration.ofSeconds(1)).until(() -> direct.hasSession && !relayed.hasSession);
         }
     }

@@ -19,22 +19,31 @@ public record Survey(long term, long id, int minScore, int relayScore, Set<Strin
     public static final int DECLINED = 0;
 
     public Survey(long term, long id, int minScore) {
-this(term, id, minScore, 0, Set.of());
-}
+        this(term, id, minScore, 0, Set.of());
+    }
 
-static Survey parse(byte[] bytes) {
+    static Survey parse(byte[] bytes) {
         ByteBuffer input = ByteBuffer.wrap(bytes);
         Survey survey = new Survey(input.getLong(), input.getLong(), input.getInt());
-// A survey of an earlier version ends here.
-return !input.hasRemaining() ? survey : new Survey(survey.term, survey.id, survey.minScore, input.getInt(), UTF_8.decode(input).toString().lines().collect(Collectors.toSet()));
+        // A survey of an earlier version ends here.
+        return !input.hasRemaining()
+                ? survey
+                : new Survey(
+                        survey.term,
+                        survey.id,
+                        survey.minScore,
+                        input.getInt(),
+                        UTF_8.decode(input).toString().lines().collect(Collectors.toSet()));
     }
 
     byte[] toByteArray() {
         byte[] children = String.join("\n", reachedChildren).getBytes(UTF_8);
-return ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + children.length)
+        return ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + children.length)
                 .putLong(term)
                 .putLong(id)
-                .putInt(minScore).putInt(relayScore).put(children)
+                .putInt(minScore)
+                .putInt(relayScore)
+                .put(children)
                 .array();
     }
 }

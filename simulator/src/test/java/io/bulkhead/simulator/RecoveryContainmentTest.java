@@ -35,7 +35,8 @@ class RecoveryContainmentTest {
     private static ChainFixture createFixture(String memberIds) {
         Map<String, String> regionIds = new HashMap<>();
         List.of(memberIds.split(" ")).forEach(id -> regionIds.put(id, "middle"));
-        return new ChainFixture(Conditions.FAST, regionIds, "200 a h e", "200 b x f", "200 x h", "200 h k");
+        // The route from b to k leaves the region, and enters it again.
+        return new ChainFixture(Conditions.FAST, regionIds, "200 a h e", "200 b x f k", "200 x h", "60000 h k");
     }
 
     /** {@code helloFilter} applies to the Hellos after the claim. */
@@ -104,12 +105,12 @@ class RecoveryContainmentTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"b", "x"})
-    void falseRateRaisesNoMeterOfAnotherDomain(String sourceDomain) {
+    @CsvSource({"b, e", "x, e", "b, k"})
+    void falseRateRaisesNoMeterOfAnotherDomain(String sourceDomain, String destinationDomain) {
         ChainFixture fixture = createFixture("h k x");
-        FlowSpec own = fixture.putFlow(fixture.createFlow(sourceDomain, "e"), 1_000);
+        FlowSpec own = fixture.putFlow(fixture.createFlow(sourceDomain, destinationDomain), 1_000);
         List<Hop> hops = new ArrayList<>();
-        fixture.liar.getScript("h").commandFilter = commands -> {
+        fixture.liar.getScript(destinationDomain.equals("k") ? "k" : "h").commandFilter = commands -> {
             hops.addAll(commands.getHopsList());
             return commands;
         };

@@ -3,7 +3,9 @@ package io.bulkhead.simulator;
 import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Hello;
+import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.ScriptedLiar.Script;
@@ -65,6 +67,32 @@ class ReportCostTest {
                 commands -> commands.toBuilder().clearHops().clearRemovedFlows().build();
         liar.getConnection().close("reconnecting");
         return measureCpuTimeNs(fixture, 2_000);
+    }
+
+    @Test
+    void repeatedStatusOfAnAdoptedFlowGetsOneAssignment() {
+        ChainFixture chain = new ChainFixture("200 x e");
+        Script source = chain.liar.getScript("x");
+        List<Ingress> requests = new ArrayList<>();
+        AtomicInteger assignmentCount = new AtomicInteger();
+        source.commandFilter = commands -> {
+            requests.addAll(commands.getIngressesList());
+            assignmentCount.addAndGet(commands.getAssignmentsCount());
+            return commands.toBuilder().clearAssignments().build();
+        };
+        chain.putFlow(chain.createFlow("x", "e"), 500);
+        source.helloFilter = message -> {
+            ChildMessage.Builder forged = message.toBuilder();
+            Report.Builder report =
+                    forged.getHelloBuilder().addAdoptedFlows(requests.get(0)).getReportBuilder();
+            report.addAllIngresses(Collections.nCopies(1_000, report.getIngresses(0)));
+            return forged.build();
+        };
+
+        source.getConnection().close("reconnecting");
+        chain.runForMs(1_000);
+
+        assertThat(assignmentCount).hasValue(1);
     }
 
     /** Returns a network with 256 routes through the first port of x. */

@@ -65,7 +65,7 @@ public final class HandoverPolicy {
         void startRelay(String replicaId, Set<String> reachedChildren);
 
         /** Ends the relayed sessions of {@code reachedChildren}, if they have any. */
-void stopRelay(Set<String> reachedChildren);
+        void stopRelay(Set<String> reachedChildren);
     }
 
     private final Supplier<PeerLinks> linkSource;
@@ -180,7 +180,10 @@ void stopRelay(Set<String> reachedChildren);
             }
             boolean allowsMinorGain = !hasRecentLoss() && tick >= nextMinorTick;
             int minScore = allowsMinorGain ? reachability.getScore() + 1 : getMajorScore();
-survey = downstream.liarCount == 0 ? new Survey(number, tick, minScore) : new Survey(number, tick, minScore, getScoreWithoutLiar(), monitor.listReachedPeers(linkSource.get()));
+            survey = downstream.liarCount == 0
+                    ? new Survey(number, tick, minScore)
+                    : new Survey(
+                            number, tick, minScore, getScoreWithoutLiar(), monitor.listReachedPeers(linkSource.get()));
             candidateId = null;
             candidateScore = survey.minScore() - 1;
             isSurveyDue = true;

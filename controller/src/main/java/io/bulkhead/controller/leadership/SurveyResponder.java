@@ -38,10 +38,14 @@ public final class SurveyResponder {
     }
 
     /** A child that answers only the leader must not cancel out one that only this follower reaches. */
-private int computeScore(PeerLinks links, Survey survey) {
-int score = links.computeReachability(this::hasNoPendingPing).getScore();
-boolean offersRelay = score < survey.minScore() && survey.relayScore() > 0 && links.downlinks().stream().anyMatch(link -> hasNoPendingPing(link) && !survey.reachedChildren().contains(link.getPeerName()));
-return offersRelay ? survey.relayScore() : score;
+    private int computeScore(PeerLinks links, Survey survey) {
+        int score = links.computeReachability(this::hasNoPendingPing).getScore();
+        boolean offersRelay = score < survey.minScore()
+                && survey.relayScore() > 0
+                && links.downlinks().stream()
+                        .anyMatch(link -> hasNoPendingPing(link)
+                                && !survey.reachedChildren().contains(link.getPeerName()));
+        return offersRelay ? survey.relayScore() : score;
     }
 
     private boolean hasNoPendingPing(ControlLink link) {

@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -88,8 +89,17 @@ public final class ChildSurveys {
         @Nullable
         RouteRecord prefix;
 
-        long hopRateKbps;
+        @Nullable
+        Long minHopRateKbps;
+
         long pathsKbps;
+
+        /** The least rate counts, so that no child can raise the meter of another. */
+        void addHopRates(Trace trace) {
+            if (!trace.hops.isEmpty() && (minHopRateKbps == null || trace.minRateKbps < minHopRateKbps)) {
+                minHopRateKbps = trace.minRateKbps;
+            }
+        }
     }
 
     ChildSurveys(ParentContext context) {
@@ -319,7 +329,7 @@ public final class ChildSurveys {
                 visits.entering.forEach(route::mergeFrom);
                 routes.add(InheritedRouteRecord.newBuilder()
                         .setRoute(route)
-                        .setRateKbps(Math.max(visits.hopRateKbps, visits.pathsKbps))
+                        .setRateKbps(Objects.requireNonNullElse(visits.minHopRateKbps, visits.pathsKbps))
                         .build());
             }
         });
@@ -327,7 +337,6 @@ public final class ChildSurveys {
         return routes;
     }
 
-    /** A visit has the least rate of its hops, so that no child can raise the meter of another. */
     private void addVisits(Child child, Predicate<RouteRecord> isPossibleVisit, Map<Integer, Visits> visitsByLabel) {
         for (SurveyedFlow flow : listFlows(child)) {
             for (SurveyedPath path : flow.getPathsList()) {
@@ -336,8 +345,8 @@ public final class ChildSurveys {
                 if (prefix != null && isPossibleVisit.test(prefix)) {
                     Visits visits = visitsByLabel.computeIfAbsent(prefix.getLabel(), unused -> new Visits());
                     visits.prefix = prefix;
-                    visits.hopRateKbps = Math.max(visits.hopRateKbps, trace.hops.isEmpty() ? 0 : trace.minRateKbps);
-                    visits.pathsKbps += trace.hops.isEmpty() ? path.getBandwidthKbps() : 0;
+                    visits.addHopRates(trace);
+                    visits.pathsKbps += path.getBandwidthKbps();
                 }
             }
         }
@@ -351,7 +360,7 @@ public final class ChildSurveys {
             if (visit != null && isPossibleVisit.test(visit)) {
                 Visits visits = visitsByLabel.computeIfAbsent(visit.getLabel(), unused -> new Visits());
                 visits.entering.add(visit);
-                visits.hopRateKbps = Math.max(visits.hopRateKbps, trace.minRateKbps);
+                visits.addHopRates(trace);
             }
         }
     }

@@ -62,7 +62,7 @@ final class DomainRecovery {
                     && child.ingressFlows.contains(keyed)
                     && !keyed.isRemoved()
                     && matches.containsKey(keyed.key)
-                    && new EntryMatch(keyed).equals(matches.get(keyed.key))) {
+                    && matches.remove(keyed.key, new EntryMatch(keyed))) {
                 assigned.add(assignFlow(keyed, status));
                 continue;
             }
