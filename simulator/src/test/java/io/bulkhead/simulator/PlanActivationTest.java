@@ -110,20 +110,23 @@ class PlanActivationTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"a", "f", "c", "d", "e", Network.PARENT_GROUP})
-void leaderCrashesAfterTwoConsecutiveActivations(String groupId) {
-PlanFixture fixture = new PlanFixture(SEED);
-fixture.installPlannedFlows();
-fixture.scheduleAction(Step.ACTIVATE, 0, () -> fixture.cutLinks("b-e"));
-fixture.scheduleAction(Step.CLOSE, 0, () -> fixture.scheduleAction(Step.GO, 0, () -> fixture.killLeader(groupId)));
+    @ValueSource(strings = {"a", "f", "c", "d", "e", Network.PARENT_GROUP})
+    void leaderCrashesAfterTwoConsecutiveActivations(String groupId) {
+        PlanFixture fixture = new PlanFixture(SEED);
+        fixture.installPlannedFlows();
+        fixture.scheduleAction(Step.ACTIVATE, 0, () -> fixture.cutLinks("b-e"));
+        fixture.scheduleAction(
+                Step.CLOSE, 0, () -> fixture.scheduleAction(Step.GO, 0, () -> fixture.killLeader(groupId)));
 
-fixture.cutLinks("a-c");
-fixture.waitUntilResolved();
+        fixture.cutLinks("a-c");
+        fixture.waitUntilResolved();
 
-assertThat(fixture.flows).allMatch(flow -> fixture.getRecord(flow).getPathsCount() > 0);
-fixture.deleteFlows(); }
+        assertThat(fixture.flows).allMatch(flow -> fixture.getRecord(flow).getPathsCount() > 0);
+        fixture.deleteFlows();
+    }
 
-@ParameterizedTest @CsvSource({"0, 0", "3, 18", "6, 36"})
+    @ParameterizedTest
+    @CsvSource({"0, 0", "3, 18", "6, 36"})
     void budgetLimitsTheEntries(int planBudget, int entryCount) {
         PlanFixture fixture = new PlanFixture(1, 6 * FLOW_KBPS, 6 * FLOW_KBPS, planBudget);
         fixture.installPlannedFlows();

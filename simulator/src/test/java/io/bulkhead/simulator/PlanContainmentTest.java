@@ -173,6 +173,20 @@ class PlanContainmentTest {
                 .isLessThan(MAX_REROUTE_MS);
     }
 
+    @Test
+    void plannedRouteThatIsOnlyImpairedCountsTowardTheDeadline() {
+        ChainFixture fixture = createFixture(3, "200/1000000/duct a b", "200 b f", "400 a x h f");
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "f"), 5_000);
+        fixture.cluster.setLie("x", Optional.of(Lie.of(Behavior.FALSE_ACK)));
+        fixture.liar.getScript("f").reportFilter =
+                report -> report.toBuilder().clearCounters().build();
+
+        fixture.cutLink("a-b");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getState() == FlowState.REFUSED))
+                .isLessThan(MAX_REROUTE_MS);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {336, 338, 340, 342, 345})
     void failuresThatNeighboursReportDoNotKeepTheEngineSuspended(int intervalMs) {

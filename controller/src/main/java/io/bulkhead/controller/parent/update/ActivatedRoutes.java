@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.controller.parent.state.Validity;
 import io.bulkhead.protocol.FlowHealth;
 import java.util.List;
 
@@ -20,8 +21,10 @@ final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
     final RouteVerifier<Route> verifier;
     private final EngineContext context;
     private final FailureHandler failures;
+    private final PathValidator validator;
 
-    ActivatedRoutes(EngineContext context, FailureHandler failures) {
+    ActivatedRoutes(EngineContext context, FailureHandler failures, PathValidator validator) {
+        this.validator = validator;
         this.context = context;
         this.failures = failures;
         verifier = new RouteVerifier<>(context.parent, this);
@@ -55,9 +58,22 @@ final class ActivatedRoutes implements RouteVerifier.Listener<Route> {
             return;
         }
         if (hasLiveEnds && route.getImpairment() == null) {
-            failures.impairRoute(route, new Impairment(UNVERIFIED, 0, route.links.length));
+            impairRoute(route, nowNs);
         }
         verifier.verifyRoute(route, route, nowNs);
+    }
+
+    /** Where a counter shows the loss too, a flow that finds no other paths is refused, as it would be without the plan. */
+    private void impairRoute(Route route, long nowNs) {
+        int silentIndex = route.getSilentObserverIndex();
+        int fromIndex = Math.max(0, silentIndex - 1);
+        int toIndex = silentIndex > 0 ? silentIndex : route.links.length;
+        failures.chargeDomains(route, fromIndex, toIndex, nowNs);
+        failures.impairRoute(route, new Impairment(UNVERIFIED, fromIndex, toIndex));
+        if (silentIndex > 0) {
+            context.parent.routes().closeRoute(route);
+            List.copyOf(route.paths).forEach(path -> validator.invalidatePath(path, Validity.NONCOMPLIANT));
+        }
     }
 
     /** A silent controller sends and reports no probe, which says nothing about the route. */

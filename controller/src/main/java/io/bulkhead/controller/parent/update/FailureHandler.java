@@ -66,7 +66,7 @@ public final class FailureHandler {
     }
 
     /** Each domain that may be the cause is charged the time that the route's flows have lost. */
-    private void chargeDomains(Route route, int fromIndex, int toIndex, long nowNs) {
+    void chargeDomains(Route route, int fromIndex, int toIndex, long nowNs) {
         if (!route.isInUse()) {
             return;
         }

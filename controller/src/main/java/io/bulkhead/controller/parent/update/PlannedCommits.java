@@ -21,11 +21,11 @@ public final class PlannedCommits {
     private final FailureHandler failures;
     final ActivatedRoutes activatedRoutes;
 
-    PlannedCommits(EngineContext context, FailureHandler failures) {
+    PlannedCommits(EngineContext context, FailureHandler failures, PathValidator validator) {
         this.context = context;
         this.failures = failures;
         paths = context.paths;
-        activatedRoutes = new ActivatedRoutes(context, failures);
+        activatedRoutes = new ActivatedRoutes(context, failures, validator);
     }
 
     /** Returns a route that is equal to {@code agreed}. A new one is dormant: its hops pass only probes. */

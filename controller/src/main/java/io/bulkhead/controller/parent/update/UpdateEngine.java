@@ -55,7 +55,7 @@ public final class UpdateEngine {
         failures = new FailureHandler(context, updates, lossListener);
         validator = new PathValidator(context);
         failureReports = new FailureReports(context, failures);
-        plannedCommits = new PlannedCommits(context, failures);
+        plannedCommits = new PlannedCommits(context, failures, validator);
         refusals = new Refusals(context, updates);
         installer = new Installer(context, updates, committer, failures, refusals);
         planner = new Planner(context, updates, installer, refusals);
