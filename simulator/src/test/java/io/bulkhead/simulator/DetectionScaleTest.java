@@ -26,14 +26,18 @@ class DetectionScaleTest {
     private static ChainFixture createLossyRoutes() {
         ChainFixture fixture = new ChainFixture(
                 Conditions.FAST, Map.of(), Map.of("x", LOSSY_ROUTE_COUNT), "200 a b e", "600 a c e", "200 s x");
-        for (int index = 0; index < LOSSY_ROUTE_COUNT; index++) {
-            FlowKey key = FlowKey.of(fixture.putFlow(
-                    fixture.createFlow("s", "x").setDestination(NetworkBuilder.getEndpointId("x", 2 + index)), 1));
-            fixture.repeatTask(250, () -> fixture.fabric.sendPacket(key, (wires, outcome) -> {}));
-        }
+        startSlowFlows(fixture, LOSSY_ROUTE_COUNT, 250);
         fixture.runForMs(500);
         fixture.dropPackets(true, fixture.getWire("s-x")::equals);
         return fixture;
+    }
+
+    private static void startSlowFlows(ChainFixture fixture, int flowCount, long packetIntervalMs) {
+        for (int index = 0; index < flowCount; index++) {
+            FlowKey key = FlowKey.of(fixture.putFlow(
+                    fixture.createFlow("s", "x").setDestination(NetworkBuilder.getEndpointId("x", 2 + index)), 1));
+            fixture.repeatTask(packetIntervalMs, () -> fixture.fabric.sendPacket(key, (wires, outcome) -> {}));
+        }
     }
 
     private static ChainFixture createBusyTransit() {
@@ -120,5 +124,15 @@ class DetectionScaleTest {
 
         assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(idle, "y")))
                 .isBetween(1L, 2_000L);
+    }
+
+    @Test
+    void slowFlowsInPhaseWithTheSweepsStartNoCheck() {
+        ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of(), Map.of("x", 200), "30000 s x");
+        startSlowFlows(fixture, 200, 205);
+
+        fixture.runForMs(10_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_route_checks_total")).isZero();
     }
 }

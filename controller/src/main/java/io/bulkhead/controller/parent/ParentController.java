@@ -215,7 +215,7 @@ public final class ParentController implements Controller {
         }
         monitor.advanceRound(nowNs);
         auditor.advanceAudits(nowNs);
-        boolean isStepUrgent = monitor.hasUrgentCommands();
+        boolean isStepUrgent = monitor.hasUrgentCommands(nowNs);
         boolean hasMore = engine.advanceFlows(!isStepUrgent && !childSessions.isWarmingUp(nowNs), nowNs);
         if (region != null) {
             region.serveParent(childSessions.isWarmingUp(nowNs), nowNs);

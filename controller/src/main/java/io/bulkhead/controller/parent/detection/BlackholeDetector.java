@@ -216,7 +216,7 @@ final class BlackholeDetector implements RouteChecks.Listener {
         if (isCulprit && isLossTotal && (isKnownLiar || hypotheses.justifiesExclusion(findNeighbours(domain)))) {
             trust.exclude(domain, survey.passesProbes, nowNs);
             surveysByDomain.remove(domain);
-            shutdown.addBlackhole(domain);
+            shutdown.addBlackhole(domain, nowNs);
             excludedDomains.set(domain);
         } else if (trust.isSilent(domain) && survey.losses.size() > 1 + survey.evacuatedLossCount * 3 / 2) {
             survey.evacuatedLossCount = survey.losses.size();

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  */
 final class CheckQuota {
     /** The groups take turns for these. An active check costs about 50 counters and 10 probes a second. */
-    static final int SHARED_SLOT_COUNT = 256;
+    private static final int SHARED_SLOT_COUNT = 256;
 
     private static final class Group {
         final ObjectLinkedOpenHashSet<RouteCheck> passiveChecks = new ObjectLinkedOpenHashSet<>(1);

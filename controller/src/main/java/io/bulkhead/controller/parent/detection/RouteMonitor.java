@@ -110,8 +110,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     }
 
     /** Returns whether this step has told sources of a blackhole, which no other work should delay. */
-    public boolean hasUrgentCommands() {
-        return shutdown.hasAnnouncedRoutes();
+    public boolean hasUrgentCommands(long nowNs) { return shutdown.hasNewBlackhole(nowNs);
     }
 
     public long getCheckCount() {
