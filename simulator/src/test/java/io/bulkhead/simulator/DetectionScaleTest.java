@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.simulator.network.FlowKey;
+import io.bulkhead.simulator.network.Wire;
 import io.bulkhead.simulator.runtime.Conditions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,11 +41,11 @@ class DetectionScaleTest {
         }
     }
 
-    private static ChainFixture createBusyTransit() {
-        ChainFixture fixture = new ChainFixture(IntStream.range(0, 6)
+    private static ChainFixture createBusyTransit(int routeCount) {
+        ChainFixture fixture = new ChainFixture(IntStream.range(0, routeCount)
                 .mapToObj(index -> "200 s%d x d%d".formatted(index, index))
                 .toArray(String[]::new));
-        IntStream.range(0, 6).forEach(index -> fixture.startFlow("s" + index, "d" + index));
+        IntStream.range(0, routeCount).forEach(index -> fixture.startFlow("s" + index, "d" + index));
         return fixture;
     }
 
@@ -78,7 +79,7 @@ class DetectionScaleTest {
     @ParameterizedTest
     @CsvSource({"100, true", "400, true", "200, false"})
     void blackholeIsShutWithinSixRoundTrips(long roundTripMs, boolean passesProbes) {
-        ChainFixture fixture = createBusyTransit();
+        ChainFixture fixture = createBusyTransit(6);
         fixture.cluster.getGroup(Network.PARENT_GROUP).setMessageDelay(roundTripMs * MILLISECOND_NS / 2);
         fixture.runForMs(3_000);
 
@@ -91,7 +92,7 @@ class DetectionScaleTest {
     @ParameterizedTest
     @ValueSource(ints = {300})
     void surveyJustBeforeABlackholeDoesNotDelayItsExclusion(int deliveryMs) {
-        ChainFixture fixture = createBusyTransit();
+        ChainFixture fixture = createBusyTransit(6);
         fixture.runForMs(3_000);
         fixture.dropPackets(true, fixture.getWire("x")::equals);
         fixture.measureMsUntil(() -> fixture.getParentMetric("bulkhead_route_checks_active") >= 6);
@@ -127,12 +128,31 @@ class DetectionScaleTest {
     }
 
     @Test
-    void slowFlowsInPhaseWithTheSweepsStartNoCheck() {
+    void slowFlowsInPhaseWithTheSweepsStartFewChecks() {
         ChainFixture fixture = new ChainFixture(Conditions.FAST, Map.of(), Map.of("x", 200), "30000 s x");
         startSlowFlows(fixture, 200, 205);
 
         fixture.runForMs(10_000);
 
-        assertThat(fixture.getParentMetric("bulkhead_route_checks_total")).isZero();
+        assertThat(fixture.getParentMetric("bulkhead_route_checks_total")).isLessThan(20);
+    }
+
+    @Test
+    void blackholeThatSpreadsIsExcludedWithoutASecondSurvey() {
+        ChainFixture fixture = createBusyTransit(10);
+        fixture.runForMs(3_000);
+        Wire lastExit = fixture.getWire("x-d9");
+        fixture.dropPackets(
+                true,
+                wire -> wire.to().getDomain().startsWith("d")
+                        && wire.from().getDomain().equals("x")
+                        && !wire.equals(lastExit));
+        fixture.measureMsUntil(() -> fixture.getParentMetric("bulkhead_route_checks_active") >= 10);
+        fixture.runForMs(130);
+
+        fixture.cutLink("x-d9");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.getParentMetric("bulkhead_failed_routes_total") >= 10))
+                .isLessThan(400);
     }
 }

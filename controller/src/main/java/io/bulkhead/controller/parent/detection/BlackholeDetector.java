@@ -29,6 +29,9 @@ final class BlackholeDetector implements RouteChecks.Listener {
     /** Longer than the interval of polls. After such a gap, a silent sentinel may show a new blackhole. */
     private static final long MIN_SILENCE_GAP_NS = 300 * Timing.MS;
 
+    /** Moving a carrier's flows make-before-break would slow down the last checks of its proof, so it waits this long. */
+    private static final long EVACUATION_DELAY_NS = 500 * Timing.MS;
+
     /** With cached counters, the findings of one survey come this far apart. */
     private static final long MAX_SURVEY_NS = 12_000 * Timing.MS;
 
@@ -186,7 +189,10 @@ final class BlackholeDetector implements RouteChecks.Listener {
                 // The routes that lost packets first have been left since, and cannot testify again.
                 survey.losses.putAll(previous.losses);
                 survey.losses.values().removeIf(loss -> nowNs - loss.endNs() > LossAttribution.WINDOW_NS);
-                survey.passesProbes = previous.passesProbes && !survey.losses.isEmpty();
+                if (!survey.losses.isEmpty()) {
+                    survey.passesProbes = previous.passesProbes;
+                    survey.nearlyProvenNs = previous.nearlyProvenNs;
+                }
             }
             surveysByDomain.put(domain, survey);
             witnesses.forEach(witness -> checks.checkWitness(witness.route(), survey.evidenceStartNs, nowNs));
@@ -195,6 +201,9 @@ final class BlackholeDetector implements RouteChecks.Listener {
 
     private void applyFindings(Child child, TransitSurvey survey, long nowNs) {
         int domain = child.number;
+        if (survey.losses.size() > survey.deliveries.size()) {
+            recheckDeliveries(survey, nowNs);
+        }
         if (!survey.isMostlySilent()) {
             if (survey.deliveries.size() > survey.losses.size()) {
                 trust.clearSilence(domain);
@@ -212,12 +221,15 @@ final class BlackholeDetector implements RouteChecks.Listener {
             reportSilence(domain, culpritSets);
         }
         FaultHypotheses hypotheses = new FaultHypotheses(domain, culpritSets);
-        boolean isLossTotal = deliversNothing && survey.isLossTotal();
-        if (isCulprit && isLossTotal && (isKnownLiar || hypotheses.justifiesExclusion(findNeighbours(domain)))) {
+        boolean mayExclude = isKnownLiar || (isCulprit && hypotheses.justifiesExclusion(findNeighbours(domain)));
+        survey.nearlyProvenNs = mayExclude ? Math.min(survey.nearlyProvenNs, nowNs) : Long.MAX_VALUE;
+        if (mayExclude && deliversNothing && survey.isLossTotal()) {
             trust.exclude(domain, survey.passesProbes, nowNs);
             surveysByDomain.remove(domain);
             shutdown.addBlackhole(domain, nowNs);
             excludedDomains.set(domain);
+        } else if (mayExclude && nowNs - survey.nearlyProvenNs < EVACUATION_DELAY_NS) {
+            survey.hasNewFindings = true;
         } else if (trust.isSilent(domain) && survey.losses.size() > 1 + survey.evacuatedLossCount * 3 / 2) {
             survey.evacuatedLossCount = survey.losses.size();
             impairTransitRoutes(
@@ -225,6 +237,20 @@ final class BlackholeDetector implements RouteChecks.Listener {
                     (route, index) -> hypotheses.implicatesRoute(route.domains)
                             && !survey.isPresumedToDeliver(route)
                             && !survey.hasDeliveringLeg(route, index));
+        }
+    }
+
+    /** A blackhole may have reached these routes last. Each stays a delivery until it loses packets or goes out of use. */
+    private void recheckDeliveries(TransitSurvey survey, long nowNs) {
+        survey.deliveries.keySet().removeIf(route -> !route.isInUse());
+        for (Route route : survey.deliveries.keySet()) {
+            if (!checks.hasActiveCheck(route)) {
+                if (survey.isPresumedToDeliver(route)) {
+                    checks.checkWitness(route, nowNs, nowNs);
+                } else {
+                    checks.checkRoute(route, true, nowNs);
+                }
+            }
         }
     }
 

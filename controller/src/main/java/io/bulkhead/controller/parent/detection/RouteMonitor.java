@@ -110,7 +110,8 @@ public final class RouteMonitor implements RouteTable.Listener {
     }
 
     /** Returns whether this step has told sources of a blackhole, which no other work should delay. */
-    public boolean hasUrgentCommands(long nowNs) { return shutdown.hasNewBlackhole(nowNs);
+    public boolean hasUrgentCommands(long nowNs) {
+        return shutdown.hasNewBlackhole(nowNs);
     }
 
     public long getCheckCount() {

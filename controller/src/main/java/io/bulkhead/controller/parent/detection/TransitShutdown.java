@@ -25,7 +25,8 @@ final class TransitShutdown {
     private final List<Route> unscreenedRoutes = new ArrayList<>();
 
     private final List<Route> announcedRoutes = new ArrayList<>();
-    private long announcedNs; private long excludedNs = Long.MIN_VALUE;
+    private long announcedNs;
+    private long excludedNs = Long.MIN_VALUE;
     private long shutRouteCount;
 
     TransitShutdown(Children children, RouteTable routes, TrustRegistry trust, FailureHandler failures) {
@@ -49,9 +50,12 @@ final class TransitShutdown {
         return shutRouteCount;
     }
 
-    boolean hasNewBlackhole(long nowNs) { return nowNs == excludedNs; }
+    boolean hasNewBlackhole(long nowNs) {
+        return nowNs == excludedNs;
+    }
 
-    void addBlackhole(int domain, long nowNs) { excludedNs = nowNs;
+    void addBlackhole(int domain, long nowNs) {
+        excludedNs = nowNs;
         blackholes.set(domain);
         unscreenedRoutes.addAll(routes.getRoutes());
     }

@@ -37,6 +37,9 @@ final class TransitSurvey {
 
     boolean hasNewFindings;
 
+    /** When only deliveries or incomplete proofs first kept the domain from being excluded. */
+    long nearlyProvenNs = Long.MAX_VALUE;
+
     /** The size of {@link #losses} when the domain's other routes were last impaired. */
     int evacuatedLossCount;
 
