@@ -137,6 +137,11 @@ public interface DataPlane {
      */
     void flush(Runnable onConfirmed);
 
+    /** Sends the changes of one switch. It may leave the barrier, and so the switch's reply, to the next flush or tick. */
+    default void sendChanges(int switchNumber) {
+        flush(() -> {});
+    }
+
     /** Has the next {@link #flush} also wait for each switch that has a port down, and so for any repair that it has sent. */
     void recheckDownPorts();
 

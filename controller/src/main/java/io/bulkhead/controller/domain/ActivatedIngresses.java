@@ -124,7 +124,7 @@ final class ActivatedIngresses {
                     putEntriesIfIntact(candidate);
                 }
             }
-            context.dataPlane.flush(() -> {});
+            context.dataPlane.sendChanges(candidates.get(0).flow.getIngressSwitch());
         }
         candidatesBySwitch
                 .values()
@@ -165,6 +165,7 @@ final class ActivatedIngresses {
             }
         }
         finishFlows(candidates);
+        context.dataPlane.flush(() -> {});
         return true;
     }
 
@@ -182,7 +183,6 @@ final class ActivatedIngresses {
             }
             updater.endStagedUpdate(flow, candidate.newPaths);
         }
-        context.dataPlane.flush(() -> {});
     }
 
     /** Frees the paths of the flows that had no Go. */

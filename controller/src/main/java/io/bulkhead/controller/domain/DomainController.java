@@ -34,6 +34,7 @@ public final class DomainController implements Controller {
     private final GatewayService gateways;
     private final SwitchListener switchListener;
 
+    private boolean hasNetworkChange;
     private long cleanedAtNs;
     private long failedAtNs;
     private long notifiedAtNs;
@@ -96,6 +97,15 @@ public final class DomainController implements Controller {
         if (adopter.replaceLoggedState(nowNs)) {
             parent.getUplink().markStateLost("the domain has replaced its logged state of a switch");
         }
+        if (context.interior.network.update(nowNs)) {
+            hasNetworkChange = true;
+            if (plans.onNetworkChanged(nowNs)) {
+                parent.sendPlanReports();
+            }
+        }
+        if (plans.isAwaitingPortReports(nowNs)) {
+            return false;
+        }
         if (applyFailures(nowNs) || failures.hasQueuedPaths()) {
             failures.removeQueuedPaths(parent.isSessionOpen());
             context.neighbours.sendDueFrames(nowNs);
@@ -150,14 +160,12 @@ public final class DomainController implements Controller {
     /** Returns whether the network changed or a route failed. */
     private boolean applyFailures(long nowNs) {
         NetworkState network = context.interior.network;
-        boolean isNetworkChanged = network.update(nowNs);
+        boolean isNetworkChanged = hasNetworkChange;
+        hasNetworkChange = false;
         if (!isNetworkChanged && !context.routes.hasNewFailure()) {
             return false;
         }
         if (isNetworkChanged) {
-            if (plans.onNetworkChanged(nowNs)) {
-                parent.sendPlanReports();
-            }
             fences.updateFences();
         }
         if (network.takeNewRepair()) {

@@ -156,7 +156,7 @@ final class PlanPart {
         return downCount > previousCount && !isTrial;
     }
 
-    private boolean isFailed() {
+    boolean isFailed() {
         return downCount > 0 && downCount == getElementCount();
     }
 

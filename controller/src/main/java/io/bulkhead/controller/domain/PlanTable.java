@@ -21,6 +21,9 @@ final class PlanTable {
     /** A neighbour can take a port down at will, so failures start at most one such timeout in this time. */
     private static final long MIN_TIMEOUT_INTERVAL_NS = 5 * ACTIVATION_TIMEOUT_NS;
 
+    /** The switches report the links of one cut within this time. */
+    private static final long COALESCING_TIME_NS = 8_000_000;
+
     private static final long REVIEW_INTERVAL_NS = 500_000_000;
 
     final RiskCatalog risks;
@@ -162,6 +165,13 @@ final class PlanTable {
 
     boolean isActivationRecent(long nowNs) {
         return nowNs - expectedUntilNs < 0;
+    }
+
+    /** Returns whether part of a risk has just failed. The report of the rest must not wait until that part is handled. */
+    boolean isAwaitingPortReports(long nowNs) {
+        return nowNs - (nextTimeoutStartNs - MIN_TIMEOUT_INTERVAL_NS) < COALESCING_TIME_NS
+                && !expectedPlans.isEmpty()
+                && expectedPlans.stream().noneMatch(PlanPart::isFailed);
     }
 
     /** Returns whether an activation is likely or in progress. It needs the CPU time and the switches, so other work waits. */

@@ -210,6 +210,14 @@ final class DomainDataPlane implements DataPlane {
     }
 
     @Override
+    public void sendChanges(int switchNumber) {
+        if (isRunning()) {
+            audits.recordChanges(switches.get(switchNumber).sendChanges());
+            driver.flushOutput();
+        }
+    }
+
+    @Override
     public void sendToNeighbour(int boundaryPort, byte[] payload) {
         sendFrame(getBoundaryPort(boundaryPort), Frames.encodeNeighbourMessage(payload));
     }

@@ -76,6 +76,9 @@ final class ManagedSwitch implements SessionHandler {
     /** Increases with each synchronization, so that a late confirmation of leadership is ignored. */
     private long attempt;
 
+    /** No barrier has followed the last {@link #sendChanges}. */
+    private boolean hasOpenChanges;
+
     private long sentGeneration;
     private boolean hasRejectedChange;
     private boolean hasStaleSegments;
@@ -114,6 +117,7 @@ final class ManagedSwitch implements SessionHandler {
 
     /** Commits the staged changes, and counts them. In any phase but WRITING, the coming comparison will find them. */
     int commitChanges(Flush flush, boolean confirmsGeneration) {
+        closeChanges();
         List<byte[]> changes = tables.commit().toMessages();
         // A rule without a meter ID has no message, but its rejection is reported at a barrier reply.
         if (!changes.isEmpty()
@@ -134,6 +138,28 @@ final class ManagedSwitch implements SessionHandler {
 
     void recheckDownPorts() {
         needsBarrier |= monitor.hasDownPort();
+    }
+
+    /** As {@link #commitChanges}, which the next flush must call to confirm them. */
+    int sendChanges() {
+        closeChanges();
+        List<byte[]> changes = tables.commit().toMessages();
+        needsBarrier = true;
+        if (phase == Phase.WRITING) {
+            sendGeneration();
+            getSession().sendAll(changes);
+            hasOpenChanges = !changes.isEmpty();
+        }
+        auditor.recordChanges(changes);
+        return changes.size();
+    }
+
+    /** A switch may reorder the messages between two barriers. */
+    private void closeChanges() {
+        if (hasOpenChanges && phase == Phase.WRITING) {
+            barriers.sendBarrier(getSession());
+        }
+        hasOpenChanges = false;
     }
 
     void startAudit() {
@@ -204,6 +230,7 @@ final class ManagedSwitch implements SessionHandler {
     }
 
     void onTick() {
+        closeChanges();
         sendGeneration();
         if (session == null || phase == Phase.WAITING_FOR_ADOPTION) {
             if (remainingConnectTicks > 0 && --remainingConnectTicks == 0) {

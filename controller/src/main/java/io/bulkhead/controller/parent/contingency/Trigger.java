@@ -23,6 +23,9 @@ final class Trigger {
     /** The parts of one risk fail together, so a longer pause in the reports means that no more will follow. */
     private static final long REPORT_GAP_NS = 40 * Timing.MS;
 
+    /** The time that the domains and the switches need for Go. The flows catch up afterwards, since they may share machines. */
+    private static final long GO_TIME_PER_ENTRY_NS = 1_000;
+
     private enum State {
         IDLE,
         /** Waits for the reports that tell one risk from the others that share a link with it. */
@@ -54,6 +57,7 @@ final class Trigger {
     private int failedWitnessCount;
     private boolean isSecondActivation;
 
+    private long settlementStartNs;
     private long firstReportNs;
     private long lastReportNs;
     private long activationCount;
@@ -80,7 +84,8 @@ final class Trigger {
     }
 
     boolean hasWork() {
-        return state == State.SETTLING || (activation != null && activation.hasDueRefusals());
+        return (state == State.SETTLING && parent.getTimeNs() >= settlementStartNs)
+                || (activation != null && activation.hasDueRefusals());
     }
 
     /** A domain has lost some or all of its part of a planned risk. */
@@ -114,6 +119,7 @@ final class Trigger {
             // The step that sends the last Go does nothing else.
             if (!activation.advanceCommit(engine.plannedCommits, nowNs)) {
                 state = State.SETTLING;
+                settlementStartNs = nowNs + GO_TIME_PER_ENTRY_NS * activation.getCommittedCount();
                 committedCount += activation.getCommittedCount();
                 LOG.info(
                         "Committed {} entries of plan {}, {} ms after the first report",
@@ -121,7 +127,7 @@ final class Trigger {
                         activation.plan.id,
                         (nowNs - firstReportNs) / Timing.MS);
             }
-        } else if (activation != null && activation.settle(engine, nowNs)) {
+        } else if (activation != null && nowNs >= settlementStartNs && activation.settle(engine, nowNs)) {
             plans.closePlan(activation.plan);
             activation = null;
             endActivation(nowNs);
