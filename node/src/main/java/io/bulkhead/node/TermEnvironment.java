@@ -16,12 +16,14 @@ final class TermEnvironment implements Environment, LeaderLog {
     private final LeaderLog log;
     private final Executor loop;
     private final Executor workers;
+    private final ForkedTasks forkedTasks;
     private volatile boolean hasEnded;
 
     TermEnvironment(LeaderLog log, Executor loop, Executor workers) {
         this.log = log;
         this.loop = loop;
         this.workers = workers;
+        forkedTasks = new ForkedTasks(workers);
     }
 
     void end() {
@@ -73,7 +75,7 @@ final class TermEnvironment implements Environment, LeaderLog {
 
     @Override
     public Runnable forkTask(Runnable task) {
-        return ForkedTasks.forkTask(task, workers);
+        return forkedTasks.forkTask(task);
     }
 
     /** Returns what the controller's thread should run next. */

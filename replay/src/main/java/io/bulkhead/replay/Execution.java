@@ -31,7 +31,7 @@ final class Execution implements Generation, LeaderLog {
     private final StoreMirror store;
 
     private final TaskTable tasks;
-    private final Executor helpers;
+    private final ForkedTasks forkedTasks;
     private final GroupAlarms alarms;
     private final StateMachine machine;
     private final SessionTable sessions;
@@ -48,7 +48,8 @@ final class Execution implements Generation, LeaderLog {
         random = new SeededRandom(start.seed());
         store = new StoreMirror(contents, context.executors().workers());
         tasks = new TaskTable(context.executors(), onFinished);
-        helpers = context.executors().helpers();
+        Executor helpers = context.executors().helpers();
+        forkedTasks = new ForkedTasks(helpers);
         alarms = new GroupAlarms(context.replicaNames());
         machine = context.factory().createMachine(store.readContents(), this);
         sessions = new SessionTable(machine, context.factory(), alarms, helpers);
@@ -150,7 +151,7 @@ final class Execution implements Generation, LeaderLog {
 
     @Override
     public Runnable forkTask(Runnable task) {
-        return ForkedTasks.forkTask(task, helpers);
+        return forkedTasks.forkTask(task);
     }
 
     @Override

@@ -1,21 +1,33 @@
 package io.bulkhead.replay;
 
-import com.google.common.util.concurrent.Futures;
+import java.util.ArrayDeque;
 import io.bulkhead.controller.Environment;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
-
-/** Implements {@link Environment#forkTask} over a thread pool. */
+import com.google.common.util.concurrent.Futures;
+import java.util.Iterator;
+/** Implements {@link Environment#forkTask} over a thread pool. Only the controller's thread calls it. */
 public final class ForkedTasks {
-    private ForkedTasks() {}
+    private final Executor executor;
+    private final ArrayDeque<FutureTask<?>> unjoinedTasks = new ArrayDeque<>();
 
-    /** The returned join runs {@code task} itself if {@code executor} has not started it. */
-    public static Runnable forkTask(Runnable task, Executor executor) {
+    public ForkedTasks(Executor executor) {
+        this.executor = executor;
+    }
+
+    public Runnable forkTask(Runnable task) {
         FutureTask<?> future = new FutureTask<>(task, null);
+        unjoinedTasks.add(future);
         executor.execute(future);
-        return () -> {
-            future.run();
-            Futures.getUnchecked(future);
-        };
+        return () -> joinTask(future);
+    }
+
+    /** Runs the tasks that no other thread has started instead of sleeping, since a wake-up on a busy machine takes milliseconds. */
+    private void joinTask(FutureTask<?> future) {
+        for (Iterator<FutureTask<?>> tasks = unjoinedTasks.iterator(); tasks.hasNext() && !future.isDone(); ) {
+            tasks.next().run();
+        }
+        unjoinedTasks.remove(future);
+        Futures.getUnchecked(future);
     }
 }
