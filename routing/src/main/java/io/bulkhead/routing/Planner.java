@@ -184,7 +184,9 @@ final class Planner {
     void recordContention(long[] residualKbps) {
         IntPredicate hasCapacity = createCapacityTest(residualKbps);
         for (int link = 0; link < residualKbps.length; link++) {
-            contestedLinks.set(link, !hasCapacity.test(link));
+            if (Math.min(residualKbps[link], residualKbps[link ^ 1]) < demand.bandwidthKbps() && !hasCapacity.test(link)) {
+                contestedLinks.set(link);
+            }
         }
     }
 

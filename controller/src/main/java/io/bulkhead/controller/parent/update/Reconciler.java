@@ -125,11 +125,6 @@ final class Reconciler {
     }
 
     private void queueFlow(Flow flow, FlowTask task, long nowNs) {
-        if (task.isRefusedByPlan && flow.getState() == FlowState.REFUSED) {
-            // The plan's negotiation was the first attempt.
-            task.failedUpdateCount = Math.max(1, task.failedUpdateCount);
-            context.log.setCause(flow, ChangeCause.RETRY);
-        }
         if (FlowDamper.isDamped(flow, nowNs) || nowNs < task.pausedUntilNs) {
             context.queue.remove(flow);
             context.retries.postpone(flow, Math.max(task.dampedUntilNs, task.pausedUntilNs));

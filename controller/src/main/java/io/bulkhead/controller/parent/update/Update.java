@@ -61,6 +61,9 @@ final class Update extends Attempt {
     /** It was queued behind all first attempts. */
     final boolean isRetry;
 
+    /** It is the first update since a contingency plan refused the flow. */
+    final boolean checksPlannedRefusal;
+
     /** Seeks one path for a disconnected flow that has no diverse pair. */
     boolean isSinglePath;
 
@@ -101,7 +104,12 @@ final class Update extends Attempt {
         seenVersion = parent.changes().getVersion();
         retry = task.dueRetry;
         task.dueRetry = null;
+        checksPlannedRefusal = task.isRefusedByPlan && flow.getState() == FlowState.REFUSED;
         task.isRefusedByPlan = false;
+        if (checksPlannedRefusal) {
+            // The plan's negotiation was the first attempt.
+            task.failedUpdateCount = Math.max(1, task.failedUpdateCount);
+        }
         earlierShortage = retry == null
                         || retry.shortage == null
                         || retry.cause == RetryCauses.OBSOLETE
@@ -111,7 +119,7 @@ final class Update extends Attempt {
         avoidance = new Avoidance(parent, context.implications, flow, nowNs);
         isRetry = PlanningQueue.isRetry(flow);
         // Most retries fail, and their holds would keep the last capacity from the few flows that can use it.
-        setTrial(flow.getCause() == ChangeCause.RETRY
+        setTrial((checksPlannedRefusal || flow.getCause() == ChangeCause.RETRY)
                 && flow.getState() == FlowState.REFUSED
                 && task.failedUpdateCount > 0
                 && !hasReleasedEndpoint(parent, task.lastUpdateNs));
