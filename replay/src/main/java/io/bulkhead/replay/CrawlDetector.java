@@ -25,6 +25,8 @@ final class CrawlDetector {
     private int eventCount;
     private int lateEventCount;
     private int lateWindowCount;
+    private long executionLagNs;
+    private long priorExecutionLagNs;
 
     /** @param events names the events in the evidence */
     CrawlDetector(String events, Ordering ordering) {
@@ -52,14 +54,22 @@ final class CrawlDetector {
         }
     }
 
+    /** Records how far this replica's execution is behind the order. The leader's is probably as far behind. */
+    void recordExecutionLag(long lagNs) {
+        executionLagNs = Math.max(executionLagNs, lagNs);
+    }
+
     /** Records an event of the present batch that the leader could have known of from {@code dueNs} on. */
     void recordEvent(long dueNs) {
         eventCount++;
-        lateEventCount += batchTimesNs.element() - dueNs > MAX_DELAY_NS ? 1 : 0;
+        long toleranceNs = MAX_DELAY_NS + 2 * Math.max(executionLagNs, priorExecutionLagNs);
+        lateEventCount += batchTimesNs.element() - dueNs > toleranceNs ? 1 : 0;
     }
 
     private void startWindow(long nowNs) {
         windowStartNs = nowNs;
+        priorExecutionLagNs = executionLagNs;
+        executionLagNs = 0;
         eventCount = 0;
         lateEventCount = 0;
     }

@@ -54,6 +54,7 @@ final class GenerationRunner {
     private volatile boolean awaitsCommit;
     private volatile boolean isUrgent;
     private volatile long lastBatchTimeNs;
+    private volatile long executedTimeNs;
     private volatile long lastStepTimeNs;
 
     /** Belongs to the controller's thread. */
@@ -64,6 +65,7 @@ final class GenerationRunner {
         generation = start.generation();
         lastBatchTimeNs = start.timeNs();
         lastStepTimeNs = start.timeNs();
+        executedTimeNs = start.timeNs();
         gates = context.executors().outputs().stream()
                 .map(executor -> new OutputGate(generation, peers, executor))
                 .toList();
@@ -83,6 +85,7 @@ final class GenerationRunner {
 
     void addBatch(OrderedBatch batch) {
         LeaderData data = decodeLeaderData(batch.leaderData());
+        commitDelays.recordExecutionLag(lastBatchTimeNs - executedTimeNs);
         lastBatchTimeNs = batch.timeNs();
         measureAnnouncements(batch, data);
         long byteCount = BATCH_OVERHEAD_BYTES
@@ -99,6 +102,7 @@ final class GenerationRunner {
         backlogCount.incrementAndGet();
         runOnController(() -> {
             executeBatch(batch, data, hasStep);
+            executedTimeNs = batch.timeNs();
             backlogStepCount.addAndGet(hasStep ? -1 : 0);
             backlogBytes.addAndGet(-byteCount);
             if (backlogCount.decrementAndGet() > 0 || hasWork()) {

@@ -99,6 +99,24 @@ final class ReplayTest {
     }
 
     @Test
+    void overloadedReplicaDoesNotSuspectALeaderThatIsAsSlow() {
+        fixture.onRequest = this::storeAndReply;
+        List<Runnable> backlog = new ArrayList<>();
+        fixture.controller = backlog::add;
+
+        for (int count = 1; count <= 12; count++) {
+            fixture.addRequest("put");
+            fixture.advanceTime(400);
+            backlog.forEach(Runnable::run);
+            backlog.clear();
+            fixture.replay.onCommitted(count);
+        }
+
+        assertThat(fixture.replies).hasSize(12);
+        assertThat(fixture.events).isEmpty();
+    }
+
+    @Test
     void completesATaskOnceAndOnlyInTheOrderedBatch() {
         fixture.onRequest = this::searchAndReply;
         fixture.replay.onLeadershipChanged(true);
