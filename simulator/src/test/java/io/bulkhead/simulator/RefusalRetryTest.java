@@ -1,5 +1,6 @@
 package io.bulkhead.simulator;
 
+import static io.bulkhead.simulator.ChainFixture.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.controller.Settings;
@@ -25,6 +26,8 @@ class RefusalRetryTest {
 
     /** An interior link has room for ten such flows. */
     private static final int BANDWIDTH_KBPS = 100_000;
+
+    private static final Conditions ONE_RETRY_AT_A_TIME = Conditions.FAST.withSettings(new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 0, 4_096, 1, 0, 50));
 
     @ParameterizedTest
     @CsvSource({"false, costs", "true, costs", "false, tokens", "true, tokens"})
@@ -81,15 +84,7 @@ class RefusalRetryTest {
     @Test
     void falseNoticesOfCapacityAreRateLimited() {
         ChainFixture fixture = new ChainFixture("200/9000000 a e");
-        // Without conditions, each notice is a reason to retry every flow.
-        for (String domain : List.of("a", "e")) {
-            fixture.liar.getScript(domain).commandFilter = commands -> {
-                var builder = commands.toBuilder();
-                builder.getReservesBuilderList()
-                        .forEach(reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
-                return builder.build();
-            };
-        }
+        disableConditions(fixture);
         putFlows(fixture, 10 + REFUSED_COUNT, 3_000);
         fixture.quarantineDomain("a");
         fixture.repeatTask(
@@ -127,6 +122,53 @@ class RefusalRetryTest {
         assertThat(fixture.getParentMetric("bulkhead_plan_activations_total")).isOne();
         assertThat(flows).filteredOn(fixture::isForwarding).hasSize(1);
         assertThat(reserves).hasSize(flows.size() - 1).allMatch(Reserve::getDryRun);
+    }
+
+    @Test
+    void failingRetriesDoNotStarveALowerPriority() {
+        ChainFixture fixture = new ChainFixture(ONE_RETRY_AT_A_TIME, "200/9000000 a e", "200 s t");
+        disableConditions(fixture);
+        // One pass over these takes about 5 s.
+        for (int index = 0; index < REFUSED_COUNT / 2; index++) {
+            fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(BANDWIDTH_KBPS).setPriority(7), 0);
+        }
+        FlowSpec.Builder wide = fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS);
+        fixture.putFlow(wide, 500);
+        FlowSpec refused = fixture.putFlow(fixture.createFlow("s", "t").setPriority(0), 500);
+        fixture.repeatTask(50, () -> List.of("a", "s").forEach(domain -> fixture.liar.getScript(domain).sendReport(Report.newBuilder().setUnblockedBandwidths(-1))));
+        fixture.putFlow(wide.setMaxLatencyUs(40_000), 3_000);
+
+        fixture.deleteFlow(wide.build(), 0);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(refused))).isLessThan(10_000);
+    }
+
+    @Test
+    void flowsThatNeedAReleasedDomainDoNotWaitForEachOther() {
+        ChainFixture fixture = new ChainFixture(ONE_RETRY_AT_A_TIME, "200 a x e", "200 e y z");
+        fixture.quarantineDomain("x");
+        List<FlowSpec> flows = new ArrayList<>();
+        for (int index = 0; index < REFUSED_COUNT; index++) {
+            flows.add(fixture.putFlow(fixture.createFlow("a", "e"), 5));
+        }
+        // Their second failure makes each further attempt a retry.
+        fixture.liar.getScript("y").getConnection().close("new costs cause an attempt");
+        fixture.runForMs(2_000);
+
+        fixture.cluster.getOperator().releaseDomain("x");
+
+        assertThat(fixture.measureMsUntil(() -> flows.stream().allMatch(fixture::isForwarding))).isLessThan(1_000);
+    }
+
+    /** Without conditions, each notice is a reason to retry every flow. */
+    private static void disableConditions(ChainFixture fixture) {
+        for (String domain : List.of("a", "e")) {
+            fixture.liar.getScript(domain).commandFilter = commands -> {
+                var builder = commands.toBuilder();
+                builder.getReservesBuilderList().forEach(reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
+                return builder.build();
+            };
+        }
     }
 
     private static List<FlowSpec> putFlows(ChainFixture fixture, int count, long durationMs) {

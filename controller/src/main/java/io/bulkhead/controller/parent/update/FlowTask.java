@@ -31,7 +31,7 @@ final class FlowTask implements Flow.Attachment {
     /** When the flow was first reconciled as pending after a failed update. */
     long failingSinceNs = Long.MAX_VALUE;
 
-    long lastUpdateNs = Long.MIN_VALUE;
+    
 
     /** The duration of the update that led to the latest commit; 0 for a planned commit. */
     long lastCommitDelayNs;
@@ -41,6 +41,11 @@ final class FlowTask implements Flow.Attachment {
 
     /** A contingency plan has refused the flow since its last update began. */
     boolean isRefusedByPlan;
+
+    /** The next update is the first since the release of a domain that the flow may need. */
+    boolean isResumed;
+
+    long resumedNs = Long.MIN_VALUE;
 
     @Nullable
     FailureHistory history;

@@ -26,6 +26,8 @@ final class PlanningQueue {
         DISCONNECTED,
         DEGRADED,
         REQUESTED,
+        /** See {@link FlowTask#isResumed}. */
+        RESUMED,
         RETRIED
     }
 
@@ -41,7 +43,7 @@ final class PlanningQueue {
 
     PlanningQueue(Settings settings) {
         maxTurnWaitNs = settings.deadlineNs() / 4;
-        for (int index = 0; index < Urgency.values().length * QUEUES_PER_URGENCY; index++) {
+        for (int index = 0; index <= FIRST_RETRY_INDEX; index++) {
             queues.add(new ArrayDeque<>());
         }
     }
@@ -68,6 +70,10 @@ final class PlanningQueue {
     }
 
     private static int computeIndex(Flow flow) {
+        if (isRetry(flow)) {
+            // In the order of arrival, or flows that fail again and again would starve the lower priorities.
+            return FIRST_RETRY_INDEX;
+        }
         int bandwidthClass = flow.getCause() == ChangeCause.PATH_FAILURE
                 ? Shortage.getBandwidthClass(flow.getSpec().getBandwidthKbps())
                 : 0;
@@ -129,6 +135,9 @@ final class PlanningQueue {
         if (flow.getCause() == ChangeCause.PATH_FAILURE) {
             return flow.getPaths().isEmpty() ? Urgency.DISCONNECTED : Urgency.DEGRADED;
         }
-        return flow.getCause() == ChangeCause.REQUEST ? Urgency.REQUESTED : Urgency.RETRIED;
+        if (flow.getCause() == ChangeCause.REQUEST) {
+            return Urgency.REQUESTED;
+        }
+        return FlowTask.of(flow).isResumed ? Urgency.RESUMED : Urgency.RETRIED;
     }
 }

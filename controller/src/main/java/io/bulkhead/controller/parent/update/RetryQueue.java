@@ -1,5 +1,7 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.child.Child;
@@ -55,6 +57,9 @@ final class RetryQueue {
     private static final int MAX_REFUSALS_PER_STEP = 512;
 
     private static final long MAX_BACKLOG_WAIT_NS = 1_000 * Timing.MS;
+
+    /** A released domain opens a new session, and is unavailable until then. */
+    private static final long MAX_RETURN_DELAY_NS = 10_000 * Timing.MS;
 
     private static final Comparator<Retry> BY_DUE_TIME = Comparator.comparingLong(retry -> retry.dueNs);
 
@@ -171,12 +176,30 @@ final class RetryQueue {
             FlowTask task = FlowTask.of(retry.flow);
             task.retry = null;
             task.dueRetry = retry;
+            if (mayNeedReleasedDomain(retry.flow, Math.max(task.resumedNs, nowNs - MAX_RETURN_DELAY_NS))) {
+                task.isResumed = true;
+                task.resumedNs = nowNs;
+            }
             retryCount++;
             if (retry.flow.getState() == FlowState.REFUSED && task.failedUpdateCount > 1) {
                 log.setCause(retry.flow, ChangeCause.RETRY);
             }
             schedule.scheduleFlow(retry.flow);
         }
+    }
+
+    /** Most such flows fit, so a trial, or a wait for other retries, would only delay them. */
+    private boolean mayNeedReleasedDomain(Flow flow, long sinceNs) {
+        Refusal refusal = flow.getRefusal();
+        for (Child child : parent.children().getAll()) {
+            if (parent.trust().getReleasedNs(child.number) > sinceNs
+                    && parent.network().isAvailable(child.number)
+                    && refusal != null
+                    && (refusal.getReason() == RefusalReason.DOMAIN_UNAVAILABLE || flow.hasEndpointIn(child.number))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void scanWaitingRetries(long nowNs) {

@@ -122,15 +122,11 @@ final class Update extends Attempt {
         setTrial((checksPlannedRefusal || flow.getCause() == ChangeCause.RETRY)
                 && flow.getState() == FlowState.REFUSED
                 && task.failedUpdateCount > 0
-                && !hasReleasedEndpoint(parent, task.lastUpdateNs));
-        task.lastUpdateNs = nowNs;
+                && !task.isResumed);
+        task.isResumed = false;
     }
 
-    /** Most of those flows fit, and a trial would double the time of the recovery. */
-    private boolean hasReleasedEndpoint(ParentContext parent, long sinceNs) {
-        return parent.trust().getReleasedNs(flow.source.getDomain()) > sinceNs
-                || parent.trust().getReleasedNs(flow.destination.getDomain()) > sinceNs;
-    }
+
 
     /** A trial holds nothing, and only finds out whether a real attempt is worthwhile. */
     void setTrial(boolean isTrial) {
