@@ -1,11 +1,12 @@
 package io.bulkhead.replay;
 
-import java.util.ArrayDeque;
+import com.google.common.util.concurrent.Futures;
 import io.bulkhead.controller.Environment;
+import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
-import com.google.common.util.concurrent.Futures;
-import java.util.Iterator;
+
 /** Implements {@link Environment#forkTask} over a thread pool. Only the controller's thread calls it. */
 public final class ForkedTasks {
     private final Executor executor;

@@ -184,7 +184,8 @@ final class Planner {
     void recordContention(long[] residualKbps) {
         IntPredicate hasCapacity = createCapacityTest(residualKbps);
         for (int link = 0; link < residualKbps.length; link++) {
-            if (Math.min(residualKbps[link], residualKbps[link ^ 1]) < demand.bandwidthKbps() && !hasCapacity.test(link)) {
+            if (Math.min(residualKbps[link], residualKbps[link ^ 1]) < demand.bandwidthKbps()
+                    && !hasCapacity.test(link)) {
                 contestedLinks.set(link);
             }
         }

@@ -27,7 +27,8 @@ class RefusalRetryTest {
     /** An interior link has room for ten such flows. */
     private static final int BANDWIDTH_KBPS = 100_000;
 
-    private static final Conditions ONE_RETRY_AT_A_TIME = Conditions.FAST.withSettings(new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 0, 4_096, 1, 0, 50));
+    private static final Conditions ONE_RETRY_AT_A_TIME = Conditions.FAST.withSettings(
+            new Settings(100 * MS, 5 * MS, 1_000 * MS, 3_000 * MS, 1_500 * MS, 400 * MS, 0, 4_096, 1, 0, 50));
 
     @ParameterizedTest
     @CsvSource({"false, costs", "true, costs", "false, tokens", "true, tokens"})
@@ -130,12 +131,21 @@ class RefusalRetryTest {
         disableConditions(fixture);
         // One pass over these takes about 5 s.
         for (int index = 0; index < REFUSED_COUNT / 2; index++) {
-            fixture.putFlow(fixture.createFlow("a", "e").setBandwidthKbps(BANDWIDTH_KBPS).setPriority(7), 0);
+            fixture.putFlow(
+                    fixture.createFlow("a", "e")
+                            .setBandwidthKbps(BANDWIDTH_KBPS)
+                            .setPriority(7),
+                    0);
         }
         FlowSpec.Builder wide = fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS);
         fixture.putFlow(wide, 500);
         FlowSpec refused = fixture.putFlow(fixture.createFlow("s", "t").setPriority(0), 500);
-        fixture.repeatTask(50, () -> List.of("a", "s").forEach(domain -> fixture.liar.getScript(domain).sendReport(Report.newBuilder().setUnblockedBandwidths(-1))));
+        fixture.repeatTask(
+                50,
+                () -> List.of("a", "s")
+                        .forEach(domain -> fixture.liar
+                                .getScript(domain)
+                                .sendReport(Report.newBuilder().setUnblockedBandwidths(-1))));
         fixture.putFlow(wide.setMaxLatencyUs(40_000), 3_000);
 
         fixture.deleteFlow(wide.build(), 0);
@@ -157,7 +167,8 @@ class RefusalRetryTest {
 
         fixture.cluster.getOperator().releaseDomain("x");
 
-        assertThat(fixture.measureMsUntil(() -> flows.stream().allMatch(fixture::isForwarding))).isLessThan(1_000);
+        assertThat(fixture.measureMsUntil(() -> flows.stream().allMatch(fixture::isForwarding)))
+                .isLessThan(1_000);
     }
 
     /** Without conditions, each notice is a reason to retry every flow. */
@@ -165,7 +176,8 @@ class RefusalRetryTest {
         for (String domain : List.of("a", "e")) {
             fixture.liar.getScript(domain).commandFilter = commands -> {
                 var builder = commands.toBuilder();
-                builder.getReservesBuilderList().forEach(reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
+                builder.getReservesBuilderList()
+                        .forEach(reserve -> reserve.getRequestBuilder().setNeedsConditions(false));
                 return builder.build();
             };
         }

@@ -31,8 +31,6 @@ final class FlowTask implements Flow.Attachment {
     /** When the flow was first reconciled as pending after a failed update. */
     long failingSinceNs = Long.MAX_VALUE;
 
-    
-
     /** The duration of the update that led to the latest commit; 0 for a planned commit. */
     long lastCommitDelayNs;
 

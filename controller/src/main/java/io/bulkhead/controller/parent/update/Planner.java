@@ -118,7 +118,8 @@ final class Planner implements Negotiator.Listener<Update> {
     /** A storm has no time for proofs, and many of its refusals end with its holds. Only an update's last search needs one. */
     private boolean needsProof(Update update) {
         return FlowTask.of(update.flow).failedUpdateCount > 0
-                && (update.checksPlannedRefusal || updates.getCount() - updates.getRetryCount() <= context.settings.maxRetryCount())
+                && (update.checksPlannedRefusal
+                        || updates.getCount() - updates.getRetryCount() <= context.settings.maxRetryCount())
                 && update.avoidance.admitsLastResorts()
                 && !maySeekSinglePath(update);
     }

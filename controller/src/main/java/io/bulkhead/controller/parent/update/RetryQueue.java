@@ -1,7 +1,5 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.model.Refusal;
-import io.bulkhead.model.RefusalReason;
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Longs;
 import io.bulkhead.controller.parent.child.Child;
@@ -12,6 +10,8 @@ import io.bulkhead.controller.parent.state.FlowLog;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.Retry.VersionedProof;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.model.Refusal;
+import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.routing.RefusalProof;
 import io.bulkhead.routing.Shortage;

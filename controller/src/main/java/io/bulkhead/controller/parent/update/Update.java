@@ -126,8 +126,6 @@ final class Update extends Attempt {
         task.isResumed = false;
     }
 
-
-
     /** A trial holds nothing, and only finds out whether a real attempt is worthwhile. */
     void setTrial(boolean isTrial) {
         isDryRun = isTrial;
