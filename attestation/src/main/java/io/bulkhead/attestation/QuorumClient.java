@@ -152,7 +152,11 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
 
     @Override
     public void onDisconnected(Connection<SignedInput> connection) {
-        links.removeConnection(connection);
+        String replica = links.findReplica(connection);
+links.removeConnection(connection);
+if (replica != null && session != null && stallTimer.recordConnectionLoss(replica)) {
+session.end("the connections to two replicas were lost");
+}
         updateSession();
     }
 

@@ -1,5 +1,7 @@
 package io.bulkhead.attestation;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -13,14 +15,20 @@ final class StallTimer {
 
     private static final long MAX_TIMEOUT_TICKS = 8 * MIN_TIMEOUT_TICKS;
 
-    private final Set<String> reconnectedReplicas = new HashSet<>();
-    private long timeoutTicks = MIN_TIMEOUT_TICKS;
+    /** As long as the replicas remember a lost connection. */
+private static final long LOSS_LIFETIME_TICKS = 30_000 / QuorumClient.TICK_INTERVAL_MS;
+
+private final Set<String> reconnectedReplicas = new HashSet<>();
+    private final Map<String, Long> lossTicksByReplica = new HashMap<>();
+private long tickCount;
+private long timeoutTicks = MIN_TIMEOUT_TICKS;
     private long stalledTicks;
 
     /** For how long the shortest timeout would have sufficed for this session. */
     private long timelyTicks;
 
     void startSession() {
+lossTicksByReplica.clear();
         stalledTicks = 0;
         timelyTicks = 0;
     }
@@ -36,9 +44,17 @@ final class StallTimer {
         }
     }
 
-    /** Returns whether the timeout has expired, and then doubles it. */
+    /** Returns whether this is the second replica. The parent then closes the session, and its notice may be lost too. */
+boolean recordConnectionLoss(String replica) {
+lossTicksByReplica.values().removeIf(tick -> tickCount - tick > LOSS_LIFETIME_TICKS);
+lossTicksByReplica.put(replica, tickCount);
+return lossTicksByReplica.size() >= QuorumClient.QUORUM_SIZE;
+}
+
+/** Returns whether the timeout has expired, and then doubles it. */
     boolean advanceTick() {
-        stalledTicks++;
+        tickCount++;
+stalledTicks++;
         timelyTicks = stalledTicks > MIN_TIMEOUT_TICKS ? 0 : timelyTicks + 1;
         if (timelyTicks >= MAX_TIMEOUT_TICKS) {
             timeoutTicks = MIN_TIMEOUT_TICKS;
