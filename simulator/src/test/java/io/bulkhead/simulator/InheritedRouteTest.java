@@ -1,5 +1,9 @@
 package io.bulkhead.simulator;
 
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.ImpairedRoute;
+import io.bulkhead.protocol.Report;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -72,4 +76,18 @@ class InheritedRouteTest {
         assertThat(fixture.getRouteLabel(flow)).isEqualTo(firstFreeLabel);
         assertThat(fixture.deliversPacket(flow)).isTrue();
     }
+
+@Test
+void flowIsNotMovedOntoItsOwnImpairedReversePath() {
+FlowSpec bidirectional = createFlow(1, "a", "b").toBuilder().setBidirectional(true).addExcludeDomains("c").build();
+ContainmentFixture joined = new ContainmentFixture(createDiamond(100, 1), Map.of("a", "west", "b", "west", "c", "east", "e", "east"));
+joined.installFlow(bidirectional);
+FlowRecord expected = joined.getRecord(bidirectional);
+
+joined.liar.getScript("west").sendReport(Report.newBuilder().addImpairedRoutes(ImpairedRoute.newBuilder()
+.setRouteLabel(expected.getReverse().getPaths(0).getRoute().getLabel()).setCause(FlowHealth.Cause.PACKET_LOSS)));
+joined.runForMs(2_000);
+
+assertThat(joined.getRecord(bidirectional).getPathsList()).isEqualTo(expected.getPathsList());
+}
 }
