@@ -153,10 +153,10 @@ public final class QuorumClient<I extends Message, O extends MessageLite>
     @Override
     public void onDisconnected(Connection<SignedInput> connection) {
         String replica = links.findReplica(connection);
-links.removeConnection(connection);
-if (replica != null && session != null && stallTimer.recordConnectionLoss(replica)) {
-session.end("the connections to two replicas were lost");
-}
+        links.removeConnection(connection);
+        if (replica != null && session != null && stallTimer.recordConnectionLoss(replica)) {
+            session.end("the connections to two replicas were lost");
+        }
         updateSession();
     }
 

@@ -1,8 +1,8 @@
 package io.bulkhead.attestation;
 
 import java.util.HashMap;
-import java.util.Map;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,19 +16,19 @@ final class StallTimer {
     private static final long MAX_TIMEOUT_TICKS = 8 * MIN_TIMEOUT_TICKS;
 
     /** As long as the replicas remember a lost connection. */
-private static final long LOSS_LIFETIME_TICKS = 30_000 / QuorumClient.TICK_INTERVAL_MS;
+    private static final long LOSS_LIFETIME_TICKS = 30_000 / QuorumClient.TICK_INTERVAL_MS;
 
-private final Set<String> reconnectedReplicas = new HashSet<>();
+    private final Set<String> reconnectedReplicas = new HashSet<>();
     private final Map<String, Long> lossTicksByReplica = new HashMap<>();
-private long tickCount;
-private long timeoutTicks = MIN_TIMEOUT_TICKS;
+    private long tickCount;
+    private long timeoutTicks = MIN_TIMEOUT_TICKS;
     private long stalledTicks;
 
     /** For how long the shortest timeout would have sufficed for this session. */
     private long timelyTicks;
 
     void startSession() {
-lossTicksByReplica.clear();
+        lossTicksByReplica.clear();
         stalledTicks = 0;
         timelyTicks = 0;
     }
@@ -45,16 +45,16 @@ lossTicksByReplica.clear();
     }
 
     /** Returns whether this is the second replica. The parent then closes the session, and its notice may be lost too. */
-boolean recordConnectionLoss(String replica) {
-lossTicksByReplica.values().removeIf(tick -> tickCount - tick > LOSS_LIFETIME_TICKS);
-lossTicksByReplica.put(replica, tickCount);
-return lossTicksByReplica.size() >= QuorumClient.QUORUM_SIZE;
-}
+    boolean recordConnectionLoss(String replica) {
+        lossTicksByReplica.values().removeIf(tick -> tickCount - tick > LOSS_LIFETIME_TICKS);
+        lossTicksByReplica.put(replica, tickCount);
+        return lossTicksByReplica.size() >= QuorumClient.QUORUM_SIZE;
+    }
 
-/** Returns whether the timeout has expired, and then doubles it. */
+    /** Returns whether the timeout has expired, and then doubles it. */
     boolean advanceTick() {
         tickCount++;
-stalledTicks++;
+        stalledTicks++;
         timelyTicks = stalledTicks > MIN_TIMEOUT_TICKS ? 0 : timelyTicks + 1;
         if (timelyTicks >= MAX_TIMEOUT_TICKS) {
             timeoutTicks = MIN_TIMEOUT_TICKS;

@@ -114,20 +114,20 @@ final class QuorumClientTest implements ConnectionListener<StringValue, StringVa
     }
 
     @Test
-void endsASessionAtOnceWhenTwoReplicasAreLost() {
-List.of(first, second).forEach(replica -> replica.sendMessage(0, "a"));
-client.onDisconnected(liar);
-new FakeReplica("liar").offer(GENERATION, 0);
-assertThat(events).containsExactly("connected", "a");
+    void endsASessionAtOnceWhenTwoReplicasAreLost() {
+        List.of(first, second).forEach(replica -> replica.sendMessage(0, "a"));
+        client.onDisconnected(liar);
+        new FakeReplica("liar").offer(GENERATION, 0);
+        assertThat(events).containsExactly("connected", "a");
 
-client.onDisconnected(first);
-runTasks();
+        client.onDisconnected(first);
+        runTasks();
 
-assertThat(events).endsWith("disconnected");
-}
+        assertThat(events).endsWith("disconnected");
+    }
 
-@Test
-void eachStallDoublesTheTimeoutUntilTheParentKeepsUp() {
+    @Test
+    void eachStallDoublesTheTimeoutUntilTheParentKeepsUp() {
         for (long expectedMs : List.of(5_000L, 10_000L, 20_000L, 40_000L, 40_000L)) {
             List.of(first, second).forEach(replica -> replica.sendMessage(0, "opened"));
             List.of(first, second).forEach(replica -> replica.sendMessage(1, "caught up"));

@@ -129,6 +129,26 @@ class SynchronizationTest {
     }
 
     @Test
+    void lateEchoReplyConfirmsNoLossOfSignal() {
+        replica.startTerm(1);
+        var device = domain.switches.get(FIRST);
+        var port = device.getPort(getPortTo(1));
+        var connection = replica.connections.get(FIRST);
+        connection.pause();
+        device.setPortUp(port, false);
+        replica.advanceTime(2_000);
+        connection.replyFilter = message -> {
+            device.setPortUp(port, true);
+            return message;
+        };
+        domain.setInvariant(() -> assertThat(replica.portStates).doesNotContainValue(false));
+
+        connection.resume();
+
+        assertThat(replica.portStates).containsEntry(List.of(FIRST, getPortTo(1)), true);
+    }
+
+    @Test
     void oldSegmentsStayWhileIngressSwitchIsUnreachable() {
         startWithPathVia(replica, 1, 1);
         TestReplica successor = new TestReplica(domain);

@@ -1,9 +1,5 @@
 package io.bulkhead.simulator;
 
-import io.bulkhead.protocol.FlowHealth;
-import io.bulkhead.protocol.FlowRecord;
-import io.bulkhead.protocol.ImpairedRoute;
-import io.bulkhead.protocol.Report;
 import static io.bulkhead.simulator.ContainmentFixture.createDiamond;
 import static io.bulkhead.simulator.ContainmentFixture.createFlow;
 import static io.bulkhead.simulator.runtime.Scheduler.MILLISECOND_NS;
@@ -12,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.FlowHealth;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.ImpairedRoute;
+import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.network.Fabric;
@@ -77,17 +77,28 @@ class InheritedRouteTest {
         assertThat(fixture.deliversPacket(flow)).isTrue();
     }
 
-@Test
-void flowIsNotMovedOntoItsOwnImpairedReversePath() {
-FlowSpec bidirectional = createFlow(1, "a", "b").toBuilder().setBidirectional(true).addExcludeDomains("c").build();
-ContainmentFixture joined = new ContainmentFixture(createDiamond(100, 1), Map.of("a", "west", "b", "west", "c", "east", "e", "east"));
-joined.installFlow(bidirectional);
-FlowRecord expected = joined.getRecord(bidirectional);
+    @Test
+    void flowIsNotMovedOntoItsOwnImpairedReversePath() {
+        FlowSpec bidirectional = createFlow(1, "a", "b").toBuilder()
+                .setBidirectional(true)
+                .addExcludeDomains("c")
+                .build();
+        ContainmentFixture joined = new ContainmentFixture(
+                createDiamond(100, 1), Map.of("a", "west", "b", "west", "c", "east", "e", "east"));
+        joined.installFlow(bidirectional);
+        FlowRecord expected = joined.getRecord(bidirectional);
 
-joined.liar.getScript("west").sendReport(Report.newBuilder().addImpairedRoutes(ImpairedRoute.newBuilder()
-.setRouteLabel(expected.getReverse().getPaths(0).getRoute().getLabel()).setCause(FlowHealth.Cause.PACKET_LOSS)));
-joined.runForMs(2_000);
+        joined.liar
+                .getScript("west")
+                .sendReport(Report.newBuilder()
+                        .addImpairedRoutes(ImpairedRoute.newBuilder()
+                                .setRouteLabel(expected.getReverse()
+                                        .getPaths(0)
+                                        .getRoute()
+                                        .getLabel())
+                                .setCause(FlowHealth.Cause.PACKET_LOSS)));
+        joined.runForMs(2_000);
 
-assertThat(joined.getRecord(bidirectional).getPathsList()).isEqualTo(expected.getPathsList());
-}
+        assertThat(joined.getRecord(bidirectional).getPathsList()).isEqualTo(expected.getPathsList());
+    }
 }

@@ -144,10 +144,14 @@ final class NetworkState {
             this.link = link;
         }
 
-        /** An unavailable switch cannot report a repair, so a later report from the other end counts, unless that end drops its packets. */
+        /**
+         * An unavailable switch cannot report a repair. So its boundary ports are left to the neighbouring domains, and a later report
+         * from an interior link's other end counts, unless that end drops its packets.
+         */
         boolean provesFailure() {
             LinkEnd latest = link.lastReporter;
-            return isDown && !(isStale && !owner.isFenced && latest != null && latest.isUp);
+            boolean isOverridden = link.ends.size() == 1 || (!owner.isFenced && latest != null && latest.isUp);
+            return isDown && !(isStale && isOverridden);
         }
     }
 
@@ -354,7 +358,7 @@ final class NetworkState {
         }
         for (Switch candidate : switches.values()) {
             if (candidate.session != Session.READY) {
-                candidate.interiorLinks.forEach(link -> reviewDamper(link, nowNs));
+                candidate.ends.values().forEach(end -> reviewDamper(end.link, nowNs));
             }
             if (candidate.isSettled(false)) {
                 runActions(candidate.settledActions);

@@ -202,4 +202,19 @@ class SessionTest {
         assertThat(domain.collect(Report::getFailedRoutesList)).isEmpty();
         assertThat(domain.getAppliedSequence()).isEqualTo(domain.sequence);
     }
+
+    @Test
+    void repeatsNoFailureOfABoundaryPortWhoseSwitchIsDisconnected() {
+        domain.installTransitHop(100, 100);
+        domain.dataPlane.getListener().onPortStatus(0, DomainFixture.WEST, false);
+        domain.settle();
+        domain.dataPlane.getListener().onSwitchUnavailable(0, "is disconnected");
+        domain.settle();
+        domain.parent.messages.clear();
+
+        domain.apply(Commands.newBuilder().setRepeatsFailures(true));
+
+        assertThat(domain.collect(Report::getFailedRoutesList)).isEmpty();
+        assertThat(domain.getPortStatus(DomainFixture.WEST).getDown()).isFalse();
+    }
 }

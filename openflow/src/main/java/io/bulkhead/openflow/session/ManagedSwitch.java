@@ -231,6 +231,7 @@ final class ManagedSwitch implements SessionHandler {
 
     void onTick() {
         closeChanges();
+        monitor.onTick();
         sendGeneration();
         if (session == null || phase == Phase.WAITING_FOR_ADOPTION) {
             if (remainingConnectTicks > 0 && --remainingConnectTicks == 0) {

@@ -9,23 +9,33 @@ import io.bulkhead.openflow.pipeline.SwitchLayout;
 import io.bulkhead.openflow.wire.PacketMessages;
 import io.bulkhead.openflow.wire.PortStatistics;
 import io.bulkhead.openflow.wire.Wire;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes what one switch observes to the listener: port states, and frames for the controller. */
 final class SwitchMonitor {
+    private static final int MAX_ECHO_TICKS = SwitchDriver.toTicks(500);
+
     private final SwitchLayout layout;
     private final DataPlane.Listener listener;
     private final Consumer<HopId> onProbe;
-    private final IntSet unconfirmedDownPorts = new IntOpenHashSet();
+
+    /** By port whose loss of signal is unconfirmed: the last tick at which an echo reply confirms it. */
+    private final Int2LongMap echoDeadlines = new Int2LongOpenHashMap();
 
     private final IntSet downPorts = new IntOpenHashSet();
+    private @Nullable SwitchSession echoSession;
+    private long tickCount;
 
     /** By port. Linking the first lambda takes milliseconds, which a failure must not wait for. */
     private final Int2ObjectMap<Consumer<byte[]>> echoHandlers = new Int2ObjectOpenHashMap<>();
@@ -34,7 +44,7 @@ final class SwitchMonitor {
         this.layout = layout;
         this.listener = listener;
         for (int port : layout.getPorts()) {
-            echoHandlers.put(port, reply -> confirmDownPort(port));
+            echoHandlers.put(port, reply -> onEchoReply(port));
         }
         this.onProbe = onProbe;
     }
@@ -55,16 +65,25 @@ final class SwitchMonitor {
             return;
         }
         if (isUp) {
-            unconfirmedDownPorts.remove(number);
+            echoDeadlines.remove(number);
             reportStatus(number, true);
         } else if (downPorts.contains(number)) {
             reportStatus(number, false);
         } else {
-            unconfirmedDownPorts.add(number);
-            if (!session.sendQuery(Requests.ECHO, echoHandlers.get(number))) {
-                confirmDownPort(number);
-            }
+            sendEcho(session, number, tickCount + MAX_ECHO_TICKS);
         }
+    }
+
+    private void sendEcho(SwitchSession session, int port, long deadlineTick) {
+        echoSession = session;
+        echoDeadlines.put(port, deadlineTick);
+        if (!session.sendQuery(Requests.ECHO, echoHandlers.get(port))) {
+            onEchoReply(port);
+        }
+    }
+
+    void onTick() {
+        tickCount++;
     }
 
     boolean hasDownPort() {
@@ -80,9 +99,15 @@ final class SwitchMonitor {
         listener.onPortStatus(layout.getEntry().getNumber(), port, isUp);
     }
 
-    private void confirmDownPort(int number) {
-        if (unconfirmedDownPorts.remove(number)) {
-            reportStatus(number, false);
+    /** A late reply may itself be older than the repair. The second counts however late, since the channel may just be slow. */
+    private void onEchoReply(int port) {
+        if (!echoDeadlines.containsKey(port)) {
+            return;
+        }
+        if (echoDeadlines.remove(port) >= tickCount) {
+            reportStatus(port, false);
+        } else {
+            sendEcho(Objects.requireNonNull(echoSession), port, Long.MAX_VALUE);
         }
     }
 

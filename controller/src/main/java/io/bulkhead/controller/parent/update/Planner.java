@@ -213,14 +213,18 @@ final class Planner implements Negotiator.Listener<Update> {
         beginNegotiation(update);
     }
 
-private static boolean repeatsImpairedPath(Flow flow, Step.Agreed agreed) {
-Flow reverse = flow.getReverse();
-return flow.isCompliant() && (hasImpairedPathIn(flow, agreed.newPaths()) || (reverse != null && hasImpairedPathIn(reverse, agreed.reversePaths())));
-}
+    private static boolean repeatsImpairedPath(Flow flow, Step.Agreed agreed) {
+        Flow reverse = flow.getReverse();
+        return flow.isCompliant()
+                && (hasImpairedPathIn(flow, agreed.newPaths())
+                        || (reverse != null && hasImpairedPathIn(reverse, agreed.reversePaths())));
+    }
 
-private static boolean hasImpairedPathIn(Flow direction, List<PathRecord> candidates) {
-return direction.getPaths().stream().anyMatch(path -> path.findImpairment() != null && candidates.stream().anyMatch(path::hasSameLegs));
-}
+    private static boolean hasImpairedPathIn(Flow direction, List<PathRecord> candidates) {
+        return direction.getPaths().stream()
+                .anyMatch(path ->
+                        path.findImpairment() != null && candidates.stream().anyMatch(path::hasSameLegs));
+    }
 
     /** A domain may have been excluded since the negotiation began. */
     private boolean hasExcludedTransit(Update update) {
