@@ -24,14 +24,7 @@ public record Survey(long term, long id, int minScore, int relayScore, Set<Strin
 
     static Survey parse(byte[] bytes) {
         ByteBuffer input = ByteBuffer.wrap(bytes);
-        Survey survey = new Survey(input.getLong(), input.getLong(), input.getInt());
-        // A survey of an earlier version ends here.
-        return !input.hasRemaining()
-                ? survey
-                : new Survey(
-                        survey.term,
-                        survey.id,
-                        survey.minScore,
+        return new Survey(input.getLong(), input.getLong(), input.getInt(),
                         input.getInt(),
                         UTF_8.decode(input).toString().lines().collect(Collectors.toSet()));
     }

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Domain x falsely tells its region's new leader that the log has lost state. The bystanders need h, in the same region. */
+/** Domain x lies in a recovery of its region, which it can also cause. The bystanders need h, in the same region. */
 class RecoveryContainmentTest {
     private static final ChildMessage EMPTY_REPORT =
             ChildMessage.newBuilder().setReport(Report.getDefaultInstance()).build();
@@ -53,13 +53,11 @@ class RecoveryContainmentTest {
     }
 
     private static void forgeSurveys(ChainFixture fixture, Consumer<Hello.Builder> editor) {
-        claimLostState(fixture, message -> {
-            ChildMessage.Builder forged = message.toBuilder();
-            if (message.getHello().hasSurvey()) {
-                editor.accept(forged.getHelloBuilder());
-            }
-            return forged.build();
-        });
+        claimLostState(fixture, createSurveyFilter(editor));
+}
+
+private static UnaryOperator<ChildMessage> createSurveyFilter(Consumer<Hello.Builder> editor) {
+return message -> { ChildMessage.Builder forged = message.toBuilder(); if (message.getHello().hasSurvey()) { editor.accept(forged.getHelloBuilder()); } return forged.build(); };
     }
 
     private static List<Integer> recordHelloSizes(ChainFixture fixture) {
@@ -115,17 +113,16 @@ class RecoveryContainmentTest {
             return commands;
         };
 
-        forgeSurveys(fixture, hello -> {
-            hello.getSurveyBuilder()
-                    .getHopsBuilderList()
+        fixture.liar.getScript("x").helloFilter = createSurveyFilter(hello -> { hello.getSurveyBuilder() .getHopsBuilderList()
                     .forEach(surveyed -> surveyed.getHopBuilder().setRateKbps(999_900));
             hello.getSurveyBuilder()
                     .getFlowsBuilderList()
-                    .forEach(flow -> flow.getPathsBuilder(0).setBandwidthKbps(999_900));
-        });
-        fixture.runForMs(5_000);
+                    .forEach(flow -> flow.getPathsBuilder(0).setBandwidthKbps(999_900)); });
+fixture.cluster.getGroup("middle").loseDisks(false, 500 * MS);
+fixture.runForMs(8_000);
 
-        assertThat(hops).noneMatch(hop -> hop.getRateKbps() > own.getBandwidthKbps());
+        assertThat(fixture.isRoutedThrough(own, destinationDomain)).isTrue();
+assertThat(hops).noneMatch(hop -> hop.getRateKbps() > own.getBandwidthKbps());
     }
 
     /** The parent disconnects a region whose Hello is too large, and the region would then send the same one again. */
