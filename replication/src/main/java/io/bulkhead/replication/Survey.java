@@ -24,9 +24,12 @@ public record Survey(long term, long id, int minScore, int relayScore, Set<Strin
 
     static Survey parse(byte[] bytes) {
         ByteBuffer input = ByteBuffer.wrap(bytes);
-        return new Survey(input.getLong(), input.getLong(), input.getInt(),
-                        input.getInt(),
-                        UTF_8.decode(input).toString().lines().collect(Collectors.toSet()));
+        return new Survey(
+                input.getLong(),
+                input.getLong(),
+                input.getInt(),
+                input.getInt(),
+                UTF_8.decode(input).toString().lines().collect(Collectors.toSet()));
     }
 
     byte[] toByteArray() {

@@ -16,12 +16,18 @@ import io.bulkhead.protocol.TrustState;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.FlowKey;
 import io.bulkhead.simulator.network.Walk;
+import io.bulkhead.simulator.network.Wire;
+import io.bulkhead.simulator.runtime.Conditions;
 import io.bulkhead.simulator.runtime.Scheduler;
+import io.bulkhead.softswitch.pipeline.Frame;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Domain b tells the lab's lies that stay just inside the parent's limits. */
@@ -146,6 +152,83 @@ class DeadlineEvasionTest {
         fixture.cutLink("h");
 
         assertThat(fixture.measureMsUntil(() -> fixture.getRecord(flow).getState() == FlowState.REFUSED))
+                .isLessThan(PlanContainmentTest.MAX_REROUTE_MS);
+    }
+
+    /** With one real flap, h has flapping links to two neighbours, as a liar would. */
+    @Test
+    void flapsOfANeighbourDoNotDelayARerouteThroughAnHonestDomain() {
+        ChainFixture fixture = new ChainFixture("100 a h n e", "500 h m e", "100 x h");
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow("a", "e"), 300);
+        for (String link : List.of("h-m", "x-h")) {
+            fixture.cutLink(link);
+            fixture.runForMs(100);
+            fixture.repairLink(link);
+        }
+        fixture.runForMs(1_000);
+
+        fixture.cutLink("h-n");
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isForwarding(bystander)))
+                .isLessThan(PlanContainmentTest.MAX_REROUTE_MS);
+    }
+
+    /** The link from h to n passes no labelled frame. Together with the lies of x, that points at h or its region. */
+    @ParameterizedTest
+    @CsvSource({
+        "flaps, false, a, a",
+        "flaps, true, a, a",
+        "flaps, false, a, h",
+        "losses, false, a, a",
+        "losses, false, h, a"
+    })
+    void liesOfANeighbourDoNotKeepAFlowOnASilentlyBrokenLink(
+            String lie, boolean hasRegion, String lossySource, String source) {
+        assertThat(measureDetourMs(lie, hasRegion, lossySource, source))
+                .isLessThan(
+                        measureDetourMs("none", hasRegion, lossySource, source) + PlanContainmentTest.MAX_REROUTE_MS);
+    }
+
+    /** The flows that x drops start in {@code lossySource}, and the measured one in {@code source}. */
+    private static long measureDetourMs(String lie, boolean hasRegion, String lossySource, String source) {
+        ChainFixture fixture = new ChainFixture(
+                Conditions.FAST,
+                hasRegion ? Map.of("h", "middle", "x", "middle") : Map.of(),
+                "100 a h n e",
+                "500 h m e",
+                "100 h x b",
+                "100 x c",
+                "100 x d",
+                "100 x f");
+        List<Wire> lossyWires = new ArrayList<>(List.of(fixture.getWire("h-n")));
+        fixture.fabric.setFrameFilter(
+                (wire, frame) -> !lossyWires.contains(wire) || frame.getEthType() != Frame.ETH_TYPE_MPLS);
+        if (lie.equals("losses")) {
+            List.of("b", "c", "d", "f").forEach(destination -> fixture.startFlow(lossySource, destination));
+            lossyWires.add(fixture.getWire("h-x"));
+        } else if (lie.equals("flaps")) {
+            for (String link : hasRegion ? List.of("x-b", "x-c") : List.of("h-x")) {
+                fixture.repeatTask(400, () -> {
+                    fixture.cutLink(link);
+                    fixture.scheduler.schedule(100 * Scheduler.MILLISECOND_NS, () -> fixture.repairLink(link));
+                });
+            }
+        }
+        fixture.runForMs(1_500);
+
+        FlowSpec bystander = fixture.putFlow(fixture.createFlow(source, "e"), 0);
+        return fixture.measureMsUntil(() -> fixture.isRoutedThrough(bystander, "m"));
+    }
+
+    @Test
+    void portFlapInARegionDelaysFlowByOneDeadlineAtMost() {
+        ChainFixture fixture =
+                new ChainFixture(Conditions.FAST, Map.of("h", "middle", "x", "middle"), "100 a x e", "500 a h e");
+        fixture.cluster.setLie("x", Optional.of(Lie.of(Behavior.PORT_FLAP)));
+
+        FlowSpec flow = fixture.putFlow(fixture.createFlow("a", "e"), 0);
+
+        assertThat(fixture.measureMsUntil(() -> fixture.isRoutedThrough(flow, "h")))
                 .isLessThan(PlanContainmentTest.MAX_REROUTE_MS);
     }
 

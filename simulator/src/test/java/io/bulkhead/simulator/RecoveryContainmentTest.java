@@ -54,10 +54,16 @@ class RecoveryContainmentTest {
 
     private static void forgeSurveys(ChainFixture fixture, Consumer<Hello.Builder> editor) {
         claimLostState(fixture, createSurveyFilter(editor));
-}
+    }
 
-private static UnaryOperator<ChildMessage> createSurveyFilter(Consumer<Hello.Builder> editor) {
-return message -> { ChildMessage.Builder forged = message.toBuilder(); if (message.getHello().hasSurvey()) { editor.accept(forged.getHelloBuilder()); } return forged.build(); };
+    private static UnaryOperator<ChildMessage> createSurveyFilter(Consumer<Hello.Builder> editor) {
+        return message -> {
+            ChildMessage.Builder forged = message.toBuilder();
+            if (message.getHello().hasSurvey()) {
+                editor.accept(forged.getHelloBuilder());
+            }
+            return forged.build();
+        };
     }
 
     private static List<Integer> recordHelloSizes(ChainFixture fixture) {
@@ -113,16 +119,19 @@ return message -> { ChildMessage.Builder forged = message.toBuilder(); if (messa
             return commands;
         };
 
-        fixture.liar.getScript("x").helloFilter = createSurveyFilter(hello -> { hello.getSurveyBuilder() .getHopsBuilderList()
+        fixture.liar.getScript("x").helloFilter = createSurveyFilter(hello -> {
+            hello.getSurveyBuilder()
+                    .getHopsBuilderList()
                     .forEach(surveyed -> surveyed.getHopBuilder().setRateKbps(999_900));
             hello.getSurveyBuilder()
                     .getFlowsBuilderList()
-                    .forEach(flow -> flow.getPathsBuilder(0).setBandwidthKbps(999_900)); });
-fixture.cluster.getGroup("middle").loseDisks(false, 500 * MS);
-fixture.runForMs(8_000);
+                    .forEach(flow -> flow.getPathsBuilder(0).setBandwidthKbps(999_900));
+        });
+        fixture.cluster.getGroup("middle").loseDisks(false, 500 * MS);
+        fixture.runForMs(8_000);
 
         assertThat(fixture.isRoutedThrough(own, destinationDomain)).isTrue();
-assertThat(hops).noneMatch(hop -> hop.getRateKbps() > own.getBandwidthKbps());
+        assertThat(hops).noneMatch(hop -> hop.getRateKbps() > own.getBandwidthKbps());
     }
 
     /** The parent disconnects a region whose Hello is too large, and the region would then send the same one again. */

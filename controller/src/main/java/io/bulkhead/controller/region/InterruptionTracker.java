@@ -6,6 +6,8 @@ import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.protocol.PortStatus;
 import io.bulkhead.protocol.Report;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ final class InterruptionTracker {
 
     private final RegionContext context;
     private final InheritedRoutes routes;
+
+    /** By directed link: when its failure last interrupted a route, unless the child has reported it up since. */
+    private final Map<Integer, Long> downTimesNs = new HashMap<>();
 
     // By child number.
     private final @Nullable Interruptions[] interruptions;
@@ -50,12 +55,26 @@ final class InterruptionTracker {
                 .filter(exit -> exit >= 0)
                 .distinct()
                 .forEach(exit -> recordPortDown(child, exit));
+        report.getPortsList().stream()
+                .filter(status -> !status.getDown())
+                .forEach(status -> recordPortUp(child, status.getPort()));
+    }
+
+    /** A cut fiber is not repaired within a deadline, so the next attempt need not go through the child too. */
+    private void recordPortUp(Child child, int port) {
+        long nowNs = context.environment().getTimeNs();
+        Long downNs = downTimesNs.remove(context.topology().findExit(child.number, port));
+        if (downNs != null
+                && nowNs - downNs < context.environment().getSettings().deadlineNs()) {
+            context.trust().markSlow(child.number, nowNs);
+        }
     }
 
     private void recordPortDown(Child child, int exit) {
         for (Route route : Iterables.concat(
                 context.routes().copyRoutesOnLink(exit), context.routes().copyRoutesOnLink(exit ^ 1))) {
             if (route.isInherited && route.isInUse()) {
+                downTimesNs.put(exit, context.environment().getTimeNs());
                 recordInterruption(child, route.createdNs);
             }
         }

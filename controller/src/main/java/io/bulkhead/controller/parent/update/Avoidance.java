@@ -45,6 +45,7 @@ final class Avoidance {
             task.history.removeExpired(nowNs);
             task.history.raisePenalties(domain -> implications.isFaulty(domain, nowNs));
             task.history.removeExplained(
+                    parent.topology(),
                     domain -> parent.trust().isSuspect(domain) || implications.isFaulty(domain, nowNs));
             task.history = task.history.isEmpty() || task.history.isObsolete(parent.trust()) ? null : task.history;
         }
@@ -68,8 +69,17 @@ final class Avoidance {
                                 .thenComparingDouble(domain -> -implications.getScore(domain, nowNs)))
                         .mapToInt(Integer::intValue)
                         .toArray();
-        culpritCount = countCulprits(flow, ranked, domain -> implications.hasLead(ranked[0], domain, nowNs));
+        culpritCount = countCulprits(
+                flow,
+                ranked,
+                domain -> implications.hasLead(ranked[0], domain, nowNs) && implications.isFaulty(ranked[0], nowNs));
+        // The excluded link may be the cause, and the domain at its other end has been excused.
+        boolean suspectsLink = culpritCount > 0
+                && !excludedLinks.isEmpty()
+                && parent.trust().isSuspect(ranked[0])
+                && !implications.isFaulty(ranked[0], nowNs);
         isCulpritOverdue = culpritCount > 0
+                && !suspectsLink
                 && FailureHistory.isOverdue(
                         flow, parent.children().getChild(ranked[0]), implications.isFaulty(ranked[0], nowNs), nowNs);
         isTemporary = hasExclusions || isCulpritOverdue;

@@ -123,20 +123,21 @@ public final class FailureHandler {
     private void implicateDomains(Route route, int fromIndex, int toIndex, long nowNs) {
         context.implications.recordLoss(route, fromIndex, toIndex, nowNs);
 
-        for (Path path : route.paths) {
-            if (path.getState() == PathState.PREPARING
-                    && Arrays.stream(route.domains, fromIndex, toIndex + 1)
-                            .anyMatch(domain -> isFaultyEndpoint(path.flow, domain, nowNs))) {
-                FlowTask.of(path.flow).pausedUntilNs = nowNs + FailureHistory.FAULTY_LIFETIME_NS;
-            }
-        }
+        Arrays.stream(route.domains, fromIndex, toIndex + 1)
+                .filter(domain -> context.implications.seemsFaulty(domain, nowNs))
+                .forEach(domain -> pauseEndpointFlows(route, domain, nowNs));
     }
 
-    /** A region can avoid the one of its domains that is at fault. */
-    private boolean isFaultyEndpoint(Flow flow, int domain, long nowNs) {
-        return flow.hasEndpointIn(domain)
-                && !context.children.getChild(domain).isRegion
-                && context.implications.isFaulty(domain, nowNs);
+    /** A liar can make its neighbour seem faulty, so that alone costs a flow less than a deadline. */
+    private void pauseEndpointFlows(Route route, int domain, long nowNs) {
+        long pauseNs = context.implications.isFaulty(domain, nowNs)
+                ? FailureHistory.FAULTY_LIFETIME_NS
+                : context.settings.deadlineNs() / 2;
+        for (Path path : route.paths) {
+            if (path.getState() == PathState.PREPARING && path.flow.hasEndpointIn(domain)) {
+                FlowTask.of(path.flow).pausedUntilNs = nowNs + pauseNs;
+            }
+        }
     }
 
     /** Fails a route whose packets entered {@code domains[fromIndex]} and did not enter {@code domains[toIndex]}. */

@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.routing.BoundaryTopology;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -110,10 +111,16 @@ final class FailureHistory {
         penalties.values().removeIf(penalty -> nowNs - penalty.atNs() > DOMAIN_LIFETIME_NS);
     }
 
-    /** A loss blames the domains on both sides of it, and their link. If one is a suspect, the others are excused once. */
-    void removeExplained(IntPredicate isSuspect) {
+    /**
+     * A loss blames the domains on both sides of it, and their link. If one is a suspect, the others are excused once.
+     * The suspect's own links stay excluded: a lying neighbour and a broken link can make an honest domain suspect.
+     */
+    void removeExplained(BoundaryTopology topology, IntPredicate isSuspect) {
         if (penalties.keySet().intStream().anyMatch(isSuspect)) {
-            linkFailureTimesNs.clear();
+            linkFailureTimesNs
+                    .keySet()
+                    .removeIf((int link) -> !isSuspect.test(topology.getFromDomain(2 * link))
+                            && !isSuspect.test(topology.getToDomain(2 * link)));
             penalties
                     .int2ObjectEntrySet()
                     .removeIf(entry -> !isSuspect.test(entry.getIntKey())
@@ -121,9 +128,9 @@ final class FailureHistory {
         }
     }
 
-    /** One failed attempt is enough at a domain that is known to be at fault. */
+    /** One long attempt is enough at a domain that seems at fault. A liar can make a neighbour seem so, and a cut ends short ones. */
     void raisePenalties(IntPredicate isFaulty) {
-        penalties.replaceAll((domain, penalty) -> isFaulty.test(domain)
+        penalties.replaceAll((domain, penalty) -> penalty.value() >= LAST_RESORT_PENALTY && isFaulty.test(domain)
                 ? new Penalty(Math.max(penalty.value(), DEADLINE_PENALTY), true, penalty.atNs())
                 : penalty);
     }

@@ -80,8 +80,26 @@ final class Implications {
         return getScore(domain, nowNs) > MIN_SCORE + getScore(otherDomain, nowNs);
     }
 
-    /** Returns whether the domain is implicated, and has just been found at fault. */
+    /** Returns whether the domain is implicated, and a last resort. A region can avoid the one of its domains that is at fault. */
+    boolean seemsFaulty(int domain, long nowNs) {
+        return parent.trust().isSlow(domain, nowNs)
+                && isImplicated(domain, nowNs)
+                && !parent.children().getChild(domain).isRegion;
+    }
+
+    /** As {@link #seemsFaulty}, unless two others explain its score: one may lie, and the other have a real fault. */
     boolean isFaulty(int domain, long nowNs) {
-        return parent.trust().isSlow(domain, nowNs) && isImplicated(domain, nowNs);
+        if (!seemsFaulty(domain, nowNs)) {
+            return false;
+        }
+        double highestScore = 0;
+        double secondScore = 0;
+        for (int other = 0; other < scores.length; other++) {
+            if (other != domain) {
+                secondScore = Math.max(secondScore, Math.min(highestScore, scores[other]));
+                highestScore = Math.max(highestScore, scores[other]);
+            }
+        }
+        return scores[domain] > MIN_SCORE + highestScore + secondScore;
     }
 }

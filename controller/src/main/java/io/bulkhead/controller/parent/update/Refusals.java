@@ -221,7 +221,7 @@ final class Refusals {
         return FlowTask.of(update.flow).history != null
                 && update.domains.stream().anyMatch(domain -> {
                     int penalty = FailureHistory.getPenalty(update.flow, domain);
-                    return penalty > 0
+                    return penalty >= FailureHistory.LAST_RESORT_PENALTY
                             && penalty < FailureHistory.DEADLINE_PENALTY
                             && context.implications.isFaulty(domain, nowNs);
                 });
