@@ -66,7 +66,7 @@ The tails of 4 to 7 s were not traced, so it is unknown whether those flows had 
 `region-blackhole` had no violation. Eight earlier runs of `small`, whose liar never recovered, failed with `flow_pending`, before and after the fixes.
 The one flow that was examined had been requested 1.9 s before the end.
 
-**Open.** A domain that withholds its rules after a plan was built keeps the dormant entry, which passes probes and drops data. So the probe after Go
+**Open then, and [fixed since](deadline-accounting.md).** A domain that withholds its rules after a plan was built keeps the dormant entry, which passes probes and drops data. So the probe after Go
 arrives, and only the counters of real traffic find it. An idle standby stays on that route. A selective blackhole can do the same without plans, but
 plans give that power to `false_ack`, and the simulator's reroute check fails on it. `docs/security.md` lists the other weaknesses that another design could remove.
 

@@ -53,9 +53,12 @@ What falls short today. All reviews named here are model-made.
 
 Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows with no liar has a p99 of 0.8 to 1.6 s. The target is 2 s.
 
-- With `port_flap`, flows with no endpoint in the liar have a p99 of 2.3 to 15 s. One that can avoid only the honest end of the link
-  [waits twice](one-deadline.md). A few flows are refused at once and installed more than 10 s later; failing updates probably hold their capacity.
-- With plans, the time that a flow spends on a planned route through the liar is not charged to the liar, so its deadline starts only afterwards.
+- With `port_flap`, flows with no endpoint in the liar still miss 2 s in about half of the runs: see [Deadline accounting](deadline-accounting.md). They
+  wait once, but the negotiation after the flap takes up to 1 s on these machines. `false_ack` and `stall` with the largest cut miss it in some simulated runs.
+- `false-ack` and `stall` are about 0.3 s slower with plans, and `fiber-cut-rolling` sometimes much slower. The cause is not known.
+- `lab judge --outside` leaves out every flow that ever enters the domain, so it does not time the flows that a plan moves through it.
+- All plans of the reference network take at least 45 s, against the 20 s asked. The Spin model has no second activation.
+- Plans' probes share one meter for each port. A flood delays them; it is untested whether their repeats get through.
 - With three tiers, transit flows leave a selective blackhole after 5 to 6.7 s at p99, on a saturated machine.
 - A request for a flow that ends in a stalling domain stays pending for the endpoint timeout of 3 s.
 - In one run, an honest parent leader was deposed while the former leader of a region with `churn` still sent its backlog.
