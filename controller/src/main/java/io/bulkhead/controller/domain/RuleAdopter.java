@@ -46,6 +46,9 @@ final class RuleAdopter {
     private final PlanActivator activator;
     private final Supplier<LegTracer> tracer;
     private final Int2ObjectMap<SwitchRules> waitingSwitches = new Int2ObjectLinkedOpenHashMap<>();
+    /** The tables that were read before any switch was ahead. An ahead switch's entry may use one of their unlogged segments. */
+    private final Int2ObjectMap<Supplier<SwitchRules>> undecodedReads = new Int2ObjectLinkedOpenHashMap<>();
+
     /** The switches whose logged hops and flows have been discarded. */
     private final IntSet discardedSwitches = new IntOpenHashSet();
 
@@ -75,6 +78,8 @@ final class RuleAdopter {
     boolean recordRules(int switchNumber, Supplier<SwitchRules> decoder) {
         boolean isAhead = generations.isAhead(switchNumber);
         if (generations.isAnyAhead()) {
+            undecodedReads.forEach((earlier, read) -> adoptSegments(earlier, read.get().segments(), false));
+            undecodedReads.clear();
             SwitchRules rules = decoder.get();
             adoptSegments(switchNumber, rules.segments(), isAhead);
             if (isAhead) {
@@ -83,9 +88,14 @@ final class RuleAdopter {
                 waitingSwitches.put(switchNumber, rules);
             }
             context.dataPlane.flush(() -> {});
+        } else {
+            undecodedReads.put(switchNumber, decoder);
         }
         if (!isAhead) {
             generations.markRead(switchNumber);
+        }
+        if (generations.countUnreadSwitches() == 0) {
+            undecodedReads.clear();
         }
         return !isAhead;
     }

@@ -1,5 +1,8 @@
 package io.bulkhead.controller.domain;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.model.InteriorLink;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.routing.Leg;
@@ -12,7 +15,10 @@ final class UnreadSwitches {
     private final Interior interior;
     private final SwitchGenerations generations;
     private final Object2LongMap<Leg> reservationsKbps = new Object2LongLinkedOpenHashMap<>();
-    private int countAtHello;
+    /** The switches whose ports and endpoints the latest Hello listed. */
+private final IntSet listedSwitches = new IntOpenHashSet();
+
+private int countAtHello;
     private boolean isHelloAwaited;
 
     UnreadSwitches(DomainContext context) {
@@ -23,11 +29,17 @@ final class UnreadSwitches {
     void describeSwitches(Hello.Builder hello) {
         countAtHello = generations.countUnreadSwitches();
         isHelloAwaited = false;
+        listedSwitches.clear();
+        // A survey omits the removed flows that a silent switch may still forward.
+        interior.inventory.getSwitchesList().stream()
+                .mapToInt(SwitchEntry::getNumber)
+                .filter(number -> hello.hasSurvey() ? !interior.network.isSwitchReady(number) : generations.isUnread(number))
+                .forEach(listedSwitches::add);
         interior.inventory.getPortsList().stream()
-                .filter(port -> generations.isUnread(port.getSwitchNumber()))
+                .filter(port -> listedSwitches.contains(port.getSwitchNumber()))
                 .forEach(port -> hello.addUnreadPorts(port.getNumber()));
         interior.inventory.getEndpointsList().stream()
-                .filter(endpoint -> generations.isUnread(endpoint.getSwitchNumber()))
+                .filter(endpoint -> listedSwitches.contains(endpoint.getSwitchNumber()))
                 .forEach(endpoint -> hello.addUnreadEndpoints(endpoint.getNumber()));
         if (hello.getUnreadPortsCount() + hello.getUnreadEndpointsCount() == 0) {
             reserveCapacity(0);
@@ -56,7 +68,7 @@ final class UnreadSwitches {
 
     /** Returns, once, whether a switch has been read for which the parent awaits a new Hello. */
     boolean takeNewRead() {
-        boolean isRead = isHelloAwaited && generations.countUnreadSwitches() < countAtHello;
+        boolean isRead = isHelloAwaited && (generations.countUnreadSwitches() < countAtHello || listedSwitches.intStream().anyMatch(interior.network::isSwitchReady));
         isHelloAwaited &= !isRead;
         return isRead;
     }

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import java.util.Collections;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
@@ -131,7 +132,9 @@ final class InheritedRoutes implements RouteTable.Listener {
             return;
         }
         Route route = entry.route();
-        if (route.isInUse() && tracedLegs.size() > entry.legs().size() && tracedLegs.containsAll(entry.legs())) {
+        // The parent issues a label again if no path was committed on it.
+        boolean mayBeReissued = route.paths.isEmpty() && !currentLabels.contains(route.label) && Collections.disjoint(tracedLegs, entry.legs());
+if (route.isInUse() && !entry.legs().containsAll(tracedLegs) && (mayBeReissued || tracedLegs.containsAll(entry.legs()))) {
             route = context.engine().requests.extendInheritedRoute(route, record, nowNs);
             entries.put(route.label, new Entry(route, tracedLegs, true));
             legs.acquireLegs(tracedLegs);

@@ -182,10 +182,10 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
                 .setMaxHeapBytes(environment.getMaxHeapBytes())
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());
-        child.describeState(hello, nowNs);
         if (current.requestsSurvey) {
-            child.describePaths(hello.getSurveyBuilder());
-        }
+child.describePaths(hello.getSurveyBuilder());
+}
+child.describeState(hello, nowNs);
         hello.getReportBuilder().setReceivedSequence(0);
         current.connection.send(ChildMessage.newBuilder().setHello(hello).build());
         LOGGER.info("Opened a session with parent term {}", current.parentTerm);

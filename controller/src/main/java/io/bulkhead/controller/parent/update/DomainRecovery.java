@@ -81,16 +81,18 @@ final class DomainRecovery {
                 && direction.findHeldPath(status.getPaths(0).getVersion()) != null;
     }
 
+    /** An unknown path may be for any earlier revision. A region that has lost the child's own paths has its parent's word. */
+    private boolean isRevisionKnown(Flow direction, IngressStatus status) {
+        boolean isAssigned = direction.getInherited() != null && context.parent.counters().isRecovering();
+        return status.getPathsList().stream().allMatch(live -> direction.findHeldPath(live.getVersion()) != null
+                || (isAssigned && Path.isChildVersion(direction, live.getVersion())));
+    }
+
     private IngressStatus assignFlow(Flow direction, IngressStatus status) {
-        // Paths that the parent has given up may be for any earlier revision.
-        boolean isGivenUp = direction.getPaths().isEmpty()
-                && status.getPathsCount() > 0
-                && (child.isRegion
-                        || !Path.isChildVersion(direction, status.getPaths(0).getVersion()));
         FlowAssignment.Builder assignment = FlowAssignment.newBuilder()
                 .setProvisionalKey(status.getFlowKey())
                 .setRequest(Committer.createRequest(direction, direction.getSpec(), direction.getRevision()))
-                .setPathsRevision(isGivenUp ? 0 : direction.getPathsRevision())
+                .setPathsRevision(isRevisionKnown(direction, status) ? direction.getPathsRevision() : 0)
                 .addBandwidthsKbps(direction.getSpec().getBandwidthKbps());
         for (Path path : direction.copyHeldPaths()) {
             assignment.addBandwidthsKbps(path.bandwidthKbps);
