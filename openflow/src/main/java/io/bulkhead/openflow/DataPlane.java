@@ -76,8 +76,8 @@ public interface DataPlane {
     void start(long generation, Listener listener);
 
     /**
-     * Raises the {@code generation_id} of the master role. The caller must have logged it, so that a switch with a higher one
-     * shows a loss of logged state. The next flush confirms it at each switch with changes since the last call. Any other
+     * Raises the {@code generation_id} of the master role. The caller logs it, so that a switch with a higher one
+     * shows that the log lacks changes. The next flush confirms it at each switch with changes since the last call. Any other
      * switch gets it before its next change, or at the driver's next tick.
      */
     void setGeneration(long generation);

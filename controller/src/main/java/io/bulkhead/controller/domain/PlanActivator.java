@@ -104,7 +104,7 @@ final class PlanActivator {
             loggedPlanIds.add(plan.id);
             writes.add(StoreTables.createWrite(DomainTable.DOMAIN_TABLE_ACTIVATED_INGRESSES, plan.id, record.build()));
         }
-        int[] outstandingCount = {2};
+        int[] outstandingCount = {1};
         int lossCount = interior.network.getSwitchLossCount();
         Runnable onDone = () -> {
             if (--outstandingCount[0] == 0) {
@@ -121,11 +121,7 @@ final class PlanActivator {
             context.pipeline.expedite();
             context.pipeline.onConfirmed(onDone);
         }
-        context.generations.appendGeneration(writes, generation -> {
-            context.dataPlane.setGeneration(generation);
-            context.dataPlane.flush(onDone);
-        });
-        context.dataPlane.flush(onDone);
+        context.generations.appendWithEarlyGeneration(writes, onDone);
         admitted.forEach(this::stagePaths);
     }
 

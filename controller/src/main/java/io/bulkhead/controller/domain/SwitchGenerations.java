@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@code generation_id} of the master role. It increases with each leader and each batch, and is logged before a switch
+ * The {@code generation_id} of the master role. It increases with each leader and each batch, and is normally logged before a switch
  * gets it. So it fences earlier leaders, and a switch with a higher one than the log's is <em>ahead</em>: the domain has an
  * empty disk, an old disk or a restored backup.
  *
@@ -32,6 +32,9 @@ final class SwitchGenerations {
 
     /** Above the rate of batches, so that a leader with empty disks starts above every backup. */
     private static final long GENERATIONS_PER_MS = 1_000;
+
+    /** A leader starts this far above every generation that it finds, and so above those that its predecessor sent early. */
+    private static final long LEADER_INCREMENT = 1 << 10;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SwitchGenerations.class);
 
@@ -49,7 +52,8 @@ final class SwitchGenerations {
     private final IntSet restartedSwitches = new IntOpenHashSet();
     private List<Write> writes = new ArrayList<>();
     private long generation = MIN_GENERATION;
-    private boolean needsNewGeneration = true;
+    private long committedGeneration;
+private boolean needsNewGeneration = true;
 
     SwitchGenerations(LeaderLog log, DataPlane dataPlane, Interior interior) {
         this.log = log;
@@ -66,7 +70,7 @@ final class SwitchGenerations {
             generation = stored.getGeneration();
             maxGeneration = generation;
         }
-        generation = Math.max(generation, MIN_GENERATION + wallTimeMs * GENERATIONS_PER_MS);
+        generation = Math.max(generation + LEADER_INCREMENT, MIN_GENERATION + wallTimeMs * GENERATIONS_PER_MS);
         for (SwitchEntry entry : interior.inventory.getSwitchesList()) {
             int switchNumber = entry.getNumber();
             StoredUnreadSwitch stored = StoredUnreadSwitch.newBuilder()
@@ -96,8 +100,10 @@ final class SwitchGenerations {
 
     /** The role request that follows overwrites the switch's generation, so {@link #confirmLeadership} logs the result first. */
     void recordGeneration(int switchNumber, long switchGeneration) {
-        needsNewGeneration |= switchGeneration > generation;
-        generation = Math.max(generation, switchGeneration);
+        if (switchGeneration > generation) {
+            needsNewGeneration = true;
+            generation = switchGeneration + LEADER_INCREMENT;
+        }
         if (!maxGenerations.containsKey(switchNumber)) {
             return;
         }
@@ -150,7 +156,38 @@ final class SwitchGenerations {
                 DOMAIN_TABLE_GENERATION,
                 0,
                 StoredGeneration.newBuilder().setGeneration(next).build()));
-        log.append(batch, () -> onCommitted.accept(next));
+        log.append(batch, () -> {
+            committedGeneration = next;
+            onCommitted.accept(next);
+        });
+    }
+
+    /**
+     * Appends {@code batch}, and flushes its changes together with its generation, before the commit. This saves a round
+     * trip, but the next leader adopts the switches if the batch is lost.
+     *
+     * @param onConfirmed runs once the batch is committed, and the switches have its changes and its generation
+     */
+    void appendWithEarlyGeneration(List<Write> batch, Runnable onConfirmed) {
+        boolean isEarly = generation + 1 - committedGeneration < LEADER_INCREMENT;
+        int[] outstandingCount = {2};
+        Runnable onDone = () -> {
+            if (--outstandingCount[0] == 0) {
+                onConfirmed.run();
+            }
+        };
+        appendGeneration(batch, committed -> {
+            if (isEarly) {
+                onDone.run();
+            } else {
+                dataPlane.setGeneration(committed);
+                dataPlane.flush(onDone);
+            }
+        });
+        if (isEarly) {
+            dataPlane.setGeneration(generation);
+        }
+        dataPlane.flush(onDone);
     }
 
     private List<Write> takeWrites() {

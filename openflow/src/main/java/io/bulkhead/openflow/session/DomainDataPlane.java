@@ -109,7 +109,7 @@ final class DomainDataPlane implements DataPlane {
 
     @Override
     public void setGeneration(long newGeneration) {
-        generation = newGeneration;
+        generation = Math.max(generation, newGeneration);
         switchesConfirmingGeneration.addAll(switchesAwaitingGeneration);
         changedSwitches.addAll(switchesAwaitingGeneration);
         switchesAwaitingGeneration.clear();
