@@ -22,20 +22,48 @@ The counter must be compared with its value when the switch was last read. A sil
 The first version sent the generation before it staged the batch's ingress entries, so their switch got it only with the next batch.
 Seeds 1 to 600 passed; seed 734 found it.
 
-A hop reaches its switch before the commit, and its acknowledgement does not wait for the generation, which would add a round trip to each
-reroute. A loss therefore goes unnoticed if that hop is the only change since the old disk, and the role request is lost too.
+46 of 300,000 seeds still failed. A private variant of the seeds, in which a third of all faults take disks and a backup may be from any
+instant, made them frequent enough to trace. The causes:
 
-A restarted switch has no generation. If it is read before any switch that is ahead, it gets the old disk's rules until the parent corrects
-them. One of 8,000 seeds found this, in a domain with one switch. Waiting for the parent would close it, but a domain could then not recover
-from a power loss by itself.
+| Cause | Change |
+| --- | --- |
+| A restarted switch has no generation, and got the old disk's rules. The first fix tested for -1, but a follower's slave request sets 0. | It is adopted. A domain now needs its parent after a power loss of both controllers and switches. |
+| A hop was acknowledged before its switch had the generation. A flow without entries never raised it. | Acknowledgements wait for it, which costs a round trip to the switches. |
+| A domain that had lost its parent's term obeyed a deposed leader. | A Welcome follows a commit. |
+| The old log's fences, segments and flows stayed in use after the loss was known. | They are discarded. Relabelling then broke 3 seeds with no lost disk, until new labels started at random. |
+| The parent gave its latest revision to paths that it did not know. | They get none, and are routed again. |
 
 ## Silent switches
 
 A domain cannot know that its only changed switch is a silent one. So every Hello lists the unread switches, and the parent keeps what is
 missing there. Stopping the whole domain until all switches are read was simpler, but one broken control connection would block it indefinitely.
 
-## A restored parent or region
+## A parent or region
 
 A grace period for unknown routes would leave their capacity out of the ledger, and would still lower the meter of a known route that a flow
 had joined since. So the group asks its children for their hops and paths, with exit ports, and rebuilds the records before it opens a session.
 The existing inspection supplies latencies and SRLGs. With the survey switched off, all 10 cases of `RestoredParentTest` fail.
+
+The survey first waited 10 s for an absent child and then shut the paths through it, and only a restore started it.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to notice old disks | Survey at every election; survey after a restart of all replicas; a log position that children keep | The position. The first doubles each Hello. The second needs the agreement to agree on a cold start, and cannot raise a term. |
+| An absent child | Wait without end; model partial routes; keep each hop's excess over its known route | The excess. Waiting lets one child stop all, and partial routes would show in the API. |
+| A region's requests | The children's word; the parent's | The parent's. With the children's, a liar that named another domain's key had that flow removed. |
+| The top group's requests | The children's word, by majority or with a MAC; an operator's restore | The restore. Children change nothing until then. |
+
+The scripted tests passed, and then about 7% of the biased three-tier seeds failed, mostly when a region and one of its domains had both lost
+their disks. Eight rounds of fixes followed, two of which made it worse. The recurring error was identity: a flow can be known by its key, a provisional
+key or its match, and a deleted flow shares the match with its successor.
+
+The scenario saves new backups after a liar's release. Otherwise a region's old disks bring back the quarantine, which only an operator can end.
+
+## The generation of an activation
+
+Ready waited for the activation's commit, and then for its generation to reach the switches. The generation now goes with the changes, and a leader that
+lacks the record adopts the switches. Ready must still wait for the commit: a deposed leader can write a switch between its successor's reading of the
+generation and the role request that overwrites it, and only the commit shows that there is no successor.
+
+Seeds with leader faults inside activations also showed that a new leader restored an entry which the activation had removed for its capacity
+(2 of 20,000). The activation now logs those flows.

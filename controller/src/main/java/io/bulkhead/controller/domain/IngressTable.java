@@ -1,5 +1,6 @@
 package io.bulkhead.controller.domain;
 
+import io.bulkhead.replication.Write;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS;
 
@@ -285,6 +286,12 @@ final class IngressTable {
         dirtyFlows.clear();
         pipeline.addSwitchChange(() -> changes.forEach(this::programChange));
         pipeline.onConfirmed(() -> changes.forEach(statuses::confirmChange));
+    }
+
+    /** Returns the flow's record for an append ahead of the open batch, or null if it depends on that batch. */
+    @Nullable Write createEarlyWrite(IngressFlow flow) {
+        return !flow.isRemoved && flow.isRequestLogged && flow.loggedPaths.containsAll(flow.paths)
+                ? StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, flow.key, flow.createRecord()) : null;
     }
 
     private FlowChange writeFlow(IngressFlow flow) {

@@ -116,7 +116,7 @@ final class PlanActivator {
                 onReady.accept(ready.build());
             }
         };
-        if (!removeNeededEntries(hopChanges)) {
+        if (!removeNeededEntries(hopChanges, writes)) {
             outstandingCount[0]++;
             context.pipeline.expedite();
             context.pipeline.onConfirmed(onDone);
@@ -137,11 +137,16 @@ final class PlanActivator {
      * Removes the entries of the withdrawn paths whose capacity is needed now. Go replaces most of the others. Returns false if
      * one of them must wait for its batch.
      */
-    private boolean removeNeededEntries(HopActivation hopChanges) {
+    private boolean removeNeededEntries(HopActivation hopChanges, List<Write> writes) {
         boolean isComplete = true;
         for (FlowPath path : hopChanges.selectNeededPaths()) {
             flows.programEntries(path.flow, path.flow.programmedPaths);
-            isComplete &= path.isBroken();
+            // Otherwise the next leader would restore the entry.
+                Write write = path.isBroken() ? flows.createEarlyWrite(path.flow) : null;
+                if (write != null) {
+                    writes.add(write);
+                }
+                isComplete &= write != null;
         }
         return isComplete;
     }

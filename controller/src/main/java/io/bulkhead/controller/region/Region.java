@@ -67,7 +67,7 @@ public final class Region implements Uplink.Child {
     private final Acknowledgements acknowledgements;
     private final TokenBucket reportLimit;
     private final Uplink uplink;
-    private long readChildCountAtHello;
+    private long unreadCountAtHello;
 
     public Region(
             RegionContext context,
@@ -125,7 +125,7 @@ public final class Region implements Uplink.Child {
         planner.checkSessions();
         StateRecovery recovery = context.engine().recovery;
         if (recovery.takeNewUnknownFlow()
-                || (recovery.isReadAwaited() && countReadChildren() > readChildCountAtHello)) {
+                || (recovery.isReadAwaited() && recovery.countUnread() < unreadCountAtHello)) {
             uplink.closeOpenSession("the region has read a child that the parent awaits");
         }
         ParentSession session = uplink.findOpenSession();
@@ -170,9 +170,7 @@ public final class Region implements Uplink.Child {
         }
     }
 
-    private long countReadChildren() {
-        return context.children().getAll().stream().filter(Child::hasHadSession).count();
-    }
+
 
     private void setOutsideCosts(CostAdvertisement costs) {
         try {
@@ -235,7 +233,7 @@ public final class Region implements Uplink.Child {
 
     @Override
     public void describeState(Hello.Builder hello, long nowNs) {
-        readChildCountAtHello = countReadChildren();
+        unreadCountAtHello = context.engine().recovery.countUnread();
         context.engine().recovery.describeUnread(hello);
         routes.addHops(hello);
         flows.addStatuses(hello);

@@ -31,6 +31,9 @@ public final class InheritedFlow {
     /** The region has lost state, so the request and {@link #epoch} may be old until a FlowAssignment replaces them. */
     public boolean needsAssignment;
 
+    /** The parent has recognized a child's entry as this flow's, and not that of another with the same match. */
+    public boolean ownsAdoptedEntry;
+
     public boolean needsReview;
 
     private InheritedFlow(int depth, Inheritance record) {

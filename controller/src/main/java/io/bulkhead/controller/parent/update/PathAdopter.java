@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.update;
 
+import io.bulkhead.controller.parent.state.InheritedFlow;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.parent.child.Child;
@@ -67,6 +68,11 @@ final class PathAdopter {
                 deferredFlows.put(direction, surveyed);
             }
         }
+        // The parent may yet recognize an unknown entry as one of these flows.
+        unknownFlows.stream().filter(PathAdopter::hasProvisionalKey)
+                .flatMap(surveyed -> flowsByMatch.get(new EntryMatch(surveyed.getRequest())).stream())
+                .filter(direction -> direction.getInherited() != null)
+                .forEach(absentFlows::remove);
         for (Flow direction : absentFlows) {
             // A region's old log may have a flow that was deleted since, which it must not route again.
 
@@ -82,12 +88,19 @@ final class PathAdopter {
     /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */
     private static @Nullable Flow selectFlow(List<Flow> candidates, SurveyedFlow surveyed) {
         return candidates.stream()
-                .filter(direction -> direction.getInherited() == null || hasProvisionalKey(surveyed))
-                .filter(direction -> !needsAssignment(direction) || !StateRecovery.isUnsurveyed(direction))
-                .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed))
-                        .thenComparing(direction -> direction.getPathsRevision() != 0)
+                .filter(direction -> mayOwnEntry(direction, surveyed)).max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed))
+                        .thenComparing(direction -> direction.getInherited() != null && direction.getInherited().ownsAdoptedEntry)
                         .thenComparingLong(direction -> direction.key))
                 .orElse(null);
+    }
+
+    private static boolean mayOwnEntry(Flow direction, SurveyedFlow surveyed) {
+        InheritedFlow inherited = direction.getInherited();
+        if (inherited == null) {
+            return true;
+        }
+        boolean isConfirmed = !inherited.needsAssignment && (!direction.isDeleteRequested() || inherited.ownsAdoptedEntry || hasActivePath(direction, surveyed));
+        return hasProvisionalKey(surveyed) && (isConfirmed || !StateRecovery.isUnsurveyed(direction));
     }
 
     private static boolean hasProvisionalKey(SurveyedFlow surveyed) {

@@ -38,6 +38,9 @@ public final class StateRecovery {
     /** A survey with progress makes a region repeat its own Hello, so it costs the child this many sessions. */
     private static final int WELCOMES_PER_PROGRESS = 8;
 
+    /** How often a child's switches may become unread and read again, and still make other sources repeat their surveys. */
+    private static final int MAX_REREAD_COUNT = 8;
+
     /** What is unresolved in one child. */
     private static final class Source {
         /** The surveyed flows that are not adopted, by the child's key. */
@@ -51,7 +54,17 @@ public final class StateRecovery {
         /** The least number of unread ports and endpoints in its Hellos. */
         int minUnreadCount = Integer.MAX_VALUE;
 
+        int unreadCount;
+        int rereadCount;
         boolean needsSurvey;
+
+        /** Returns whether a Hello with {@code count} unread ports and endpoints covers more than the last. */
+        boolean recordUnreadCount(int count) {
+            boolean isProgress = count < minUnreadCount || (count < unreadCount && rereadCount++ < MAX_REREAD_COUNT);
+            minUnreadCount = Math.min(minUnreadCount, count);
+            unreadCount = count;
+            return isProgress;
+        }
     }
 
     private final EngineContext context;
@@ -108,9 +121,9 @@ public final class StateRecovery {
         for (Child child : newlySurveyed) {
             hops.keySet().removeIf(key -> key.domain() == child.number);
             current.listHops(child).forEach(hop -> hops.put(new RetainedHops.Key(child.number, hop), hop));
-            if (current.countUnread(child) < getSource(child).minUnreadCount) {
-                chargeProgress(current, child, nowNs);
-                getSource(child).minUnreadCount = current.countUnread(child);
+            boolean isRepeated = getSource(child).minUnreadCount != Integer.MAX_VALUE;
+            if (getSource(child).recordUnreadCount(current.countUnread(child))) {
+                chargeProgress(current, child, isRepeated, nowNs);
                 progressed.add(child);
             }
         }
@@ -126,9 +139,8 @@ public final class StateRecovery {
     }
 
     /** The region's parent charges the region for the entries that a child has invented, so the child must pay at least that. */
-    private void chargeProgress(ChildSurveys current, Child child, long nowNs) {
-        if (isRegion()) {
-            boolean isRepeated = getSource(child).minUnreadCount != Integer.MAX_VALUE;
+    private void chargeProgress(ChildSurveys current, Child child, boolean isRepeated, long nowNs) {
+if (isRegion()) {
             child.welcomeLimit.chargeTokens(
                     (isRepeated ? WELCOMES_PER_PROGRESS : 0)
                             + current.countEntries(child) / Synchronizer.EXCESS_ENTRIES_PER_WELCOME,
@@ -227,10 +239,9 @@ public final class StateRecovery {
         }
     }
 
-    /** Returns what the source of {@code direction} has, if that is not adopted yet. */
+    /** Returns what is known of the paths of {@code direction} if it is unsurveyed, and otherwise null. */
     public @Nullable SurveyedFlow findDeferredFlow(Flow direction) {
-        return isActive()
-                ? getSource(context.children.getSource(direction)).deferredFlows.get(direction)
+        return isUnsurveyed(direction) ? getSource(context.children.getSource(direction)).deferredFlows.getOrDefault(direction, SurveyedFlow.getDefaultInstance())
                 : null;
     }
 
@@ -342,6 +353,16 @@ public final class StateRecovery {
     public void describeUnread(Hello.Builder hello) {
         (surveys != null ? surveys : ChildSurveys.fromSessions(context.parent))
                 .describeUnread(hello, context.retainedHops.getKeys());
+    }
+
+    /** Returns a number that falls when {@link #describeUnread} would list less. */
+    public long countUnread() {
+        long count = 0;
+        for (Child child : context.children.getAll()) {
+            count += child.hasHadSession() ? 0 : Integer.MAX_VALUE;
+            count += surveys == null ? 0 : surveys.countUnread(child);
+        }
+        return count;
     }
 
     private Source getSource(Child child) {
