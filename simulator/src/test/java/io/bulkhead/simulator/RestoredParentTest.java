@@ -187,6 +187,22 @@ class RestoredParentTest {
     }
 
     @Test
+    void nextLeaderCompletesARouteThatEntersTheRegionTwice() {
+        Cluster cluster = startCluster("a=ends e=ends b=middle c=middle d=middle");
+        List<FlowSpec> flows = List.of(createFlow(1).build());
+        putFlows(cluster, flows);
+        Group region = cluster.getGroup("ends");
+
+        cluster.getGroup("e").injectFault(Group.Fault.KILL, 10 * SECOND_NS, true);
+        region.loseDisks(false, SECOND_NS);
+        runWithTraffic(flows);
+        region.injectFault(Group.Fault.KILL, 2 * SECOND_NS, true);
+        runWithTraffic(flows);
+
+        assertThat(getRecord(cluster, flows.get(0)).getState()).isEqualTo(FlowState.INSTALLED);
+    }
+
+    @Test
     void flowOfAnAbsentSourceKeepsItsCapacity() {
         ChainFixture fixture = new ChainFixture("200 a b", "200/1000 b c");
         Group parent = fixture.cluster.getGroup(Network.PARENT_GROUP);

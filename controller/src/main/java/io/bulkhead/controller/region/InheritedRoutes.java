@@ -1,5 +1,6 @@
 package io.bulkhead.controller.region;
 
+import java.util.Objects;
 import java.util.Collections;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
@@ -153,8 +154,7 @@ if (route.isInUse() && !entry.legs().containsAll(tracedLegs) && (mayBeReissued |
                         route.label,
                         InheritedRouteRecord.newBuilder()
                                 .setRoute(route.record)
-                                .setRateKbps(route.getRateKbps())
-                                .build());
+                                .setRateKbps(route.getRateKbps()).setIsAdopted(Objects.requireNonNull(entries.get(route.label)).isAdopted()).build());
     }
 
     private static boolean continuesRoute(Hop first, Hop next) {

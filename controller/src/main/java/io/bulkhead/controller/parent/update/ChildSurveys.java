@@ -208,6 +208,11 @@ public final class ChildSurveys {
         return domain != topology.getOutsideDomain() && (!hasSurvey(domain) || unreadExits.get(link));
     }
 
+    private boolean isEntryUnread(RetainedHops.Key hop) {
+        int exit = topology.findExit(hop.domain(), hop.entryPort());
+        return exit >= 0 && isExitUnread(exit);
+    }
+
     /** Returns the keys of the flows whose ingress switch may have other paths than the survey lists. */
     Set<Long> findUnconfirmedKeys(int domain) {
         return getHello(domain).getReport().getIngressesList().stream()
@@ -228,8 +233,7 @@ public final class ChildSurveys {
             for (SurveyedHop surveyed : getHops(child.number).values()) {
                 int exit = topology.findExit(child.number, surveyed.getHop().getEntryPort());
                 Trace trace = followHop(new Trace(surveyed.getHop().getRouteLabel()), child.number, surveyed);
-                if (trace.unreadChild != null
-                        || uncertainChildren.get(exit < 0 ? child.number : topology.getToDomain(exit))) {
+                if (trace.unreadChild != null || trace.hops.stream().anyMatch(this::isEntryUnread) || uncertainChildren.get(exit < 0 ? child.number : topology.getToDomain(exit))) {
                     undecided.addAll(trace.hops);
                 }
             }
