@@ -19,7 +19,9 @@ What falls short today. All reviews named here are model-made.
 ## Wrong answers
 
 - The top group does not notice its own loss in a child that has lost state at the same time, nor in a transit child if it lost only its last 250 ms.
-  Only scripted tests take the top group's disks. See [Lost state](lost-state.md).
+  Only scripted tests take the top group's disks.
+- With three tiers and disk losses made frequent, about 1 seed in 3,000 still fails, mostly when a region and its domains lose their disks together.
+  One traced cause: the region's old log raises a hop's rate, and an inspection then moves a healthy flow. See [Lost state](lost-state.md).
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible.
 - Inspection after a liar's release does not detect a lie about interior disjointness.
 

@@ -14,6 +14,7 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.ChildMessage;
+import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PlanCommand;
@@ -54,7 +55,7 @@ final class PlanFixture implements DomainWrapper {
     private final Map<Step, Runnable> actions = new EnumMap<>(Step.class);
     private int legRequestCount;
 
-    /** The domains send no probe, as if their exit switches were disconnected. */
+    /** The domains send no probe and answer no ping, as if their exit switches were silent. */
     boolean dropsProbes;
 
     PlanFixture(long seed) {
@@ -103,11 +104,14 @@ final class PlanFixture implements DomainWrapper {
             runActionIf(command.getGoSlotsCount() > 0, Step.GO);
             runActionIf(command.getCloses(), Step.CLOSE);
         }
-        return dropsProbes && message.hasCommands()
-                ? message.toBuilder()
-                        .setCommands(message.getCommands().toBuilder().clearProbes())
-                        .build()
-                : message;
+        if (!dropsProbes || !message.hasCommands()) {
+            return message;
+        }
+        Commands.Builder commands = message.getCommands().toBuilder().clearProbes();
+        if (commands.hasCounterRequest()) {
+            commands.getCounterRequestBuilder().clearPingsSwitches();
+        }
+        return message.toBuilder().setCommands(commands).build();
     }
 
     private ChildMessage observeReport(ChildMessage message) {

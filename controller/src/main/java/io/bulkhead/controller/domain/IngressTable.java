@@ -1,6 +1,5 @@
 package io.bulkhead.controller.domain;
 
-import io.bulkhead.replication.Write;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_INGRESSES;
 import static io.bulkhead.controller.domain.DomainTable.DOMAIN_TABLE_REQUESTS;
 
@@ -15,6 +14,7 @@ import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
 import io.bulkhead.routing.Leg;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -289,9 +289,11 @@ final class IngressTable {
     }
 
     /** Returns the flow's record for an append ahead of the open batch, or null if it depends on that batch. */
-    @Nullable Write createEarlyWrite(IngressFlow flow) {
+    @Nullable
+    Write createEarlyWrite(IngressFlow flow) {
         return !flow.isRemoved && flow.isRequestLogged && flow.loggedPaths.containsAll(flow.paths)
-                ? StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, flow.key, flow.createRecord()) : null;
+                ? StoreTables.createWrite(DOMAIN_TABLE_INGRESSES, flow.key, flow.createRecord())
+                : null;
     }
 
     private FlowChange writeFlow(IngressFlow flow) {

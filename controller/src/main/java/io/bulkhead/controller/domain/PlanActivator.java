@@ -142,11 +142,11 @@ final class PlanActivator {
         for (FlowPath path : hopChanges.selectNeededPaths()) {
             flows.programEntries(path.flow, path.flow.programmedPaths);
             // Otherwise the next leader would restore the entry.
-                Write write = path.isBroken() ? flows.createEarlyWrite(path.flow) : null;
-                if (write != null) {
-                    writes.add(write);
-                }
-                isComplete &= write != null;
+            Write write = path.isBroken() ? flows.createEarlyWrite(path.flow) : null;
+            if (write != null) {
+                writes.add(write);
+            }
+            isComplete &= write != null;
         }
         return isComplete;
     }

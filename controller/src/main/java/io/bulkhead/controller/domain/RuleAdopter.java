@@ -78,7 +78,8 @@ final class RuleAdopter {
     boolean recordRules(int switchNumber, Supplier<SwitchRules> decoder) {
         boolean isAhead = generations.isAhead(switchNumber);
         if (generations.isAnyAhead()) {
-            undecodedReads.forEach((earlier, read) -> adoptSegments(earlier, read.get().segments(), false));
+            undecodedReads.forEach(
+                    (earlier, read) -> adoptSegments(earlier, read.get().segments(), false));
             undecodedReads.clear();
             SwitchRules rules = decoder.get();
             adoptSegments(switchNumber, rules.segments(), isAhead);

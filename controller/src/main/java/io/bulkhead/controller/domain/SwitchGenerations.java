@@ -53,7 +53,7 @@ final class SwitchGenerations {
     private List<Write> writes = new ArrayList<>();
     private long generation = MIN_GENERATION;
     private long committedGeneration;
-private boolean needsNewGeneration = true;
+    private boolean needsNewGeneration = true;
 
     SwitchGenerations(LeaderLog log, DataPlane dataPlane, Interior interior) {
         this.log = log;

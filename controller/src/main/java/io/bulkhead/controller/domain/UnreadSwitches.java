@@ -1,11 +1,11 @@
 package io.bulkhead.controller.domain;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.SwitchEntry;
 import io.bulkhead.protocol.Hello;
 import io.bulkhead.routing.Leg;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import java.util.List;
@@ -16,9 +16,9 @@ final class UnreadSwitches {
     private final SwitchGenerations generations;
     private final Object2LongMap<Leg> reservationsKbps = new Object2LongLinkedOpenHashMap<>();
     /** The switches whose ports and endpoints the latest Hello listed. */
-private final IntSet listedSwitches = new IntOpenHashSet();
+    private final IntSet listedSwitches = new IntOpenHashSet();
 
-private int countAtHello;
+    private int countAtHello;
     private boolean isHelloAwaited;
 
     UnreadSwitches(DomainContext context) {
@@ -33,7 +33,8 @@ private int countAtHello;
         // A survey omits the removed flows that a silent switch may still forward.
         interior.inventory.getSwitchesList().stream()
                 .mapToInt(SwitchEntry::getNumber)
-                .filter(number -> hello.hasSurvey() ? !interior.network.isSwitchReady(number) : generations.isUnread(number))
+                .filter(number ->
+                        hello.hasSurvey() ? !interior.network.isSwitchReady(number) : generations.isUnread(number))
                 .forEach(listedSwitches::add);
         interior.inventory.getPortsList().stream()
                 .filter(port -> listedSwitches.contains(port.getSwitchNumber()))
@@ -68,7 +69,9 @@ private int countAtHello;
 
     /** Returns, once, whether a switch has been read for which the parent awaits a new Hello. */
     boolean takeNewRead() {
-        boolean isRead = isHelloAwaited && (generations.countUnreadSwitches() < countAtHello || listedSwitches.intStream().anyMatch(interior.network::isSwitchReady));
+        boolean isRead = isHelloAwaited
+                && (generations.countUnreadSwitches() < countAtHello
+                        || listedSwitches.intStream().anyMatch(interior.network::isSwitchReady));
         isHelloAwaited &= !isRead;
         return isRead;
     }

@@ -1,7 +1,5 @@
 package io.bulkhead.controller.region;
 
-import java.util.Objects;
-import java.util.Collections;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Route;
 import io.bulkhead.controller.parent.state.RouteTable;
@@ -17,8 +15,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -134,8 +134,12 @@ final class InheritedRoutes implements RouteTable.Listener {
         }
         Route route = entry.route();
         // The parent issues a label again if no path was committed on it.
-        boolean mayBeReissued = route.paths.isEmpty() && !currentLabels.contains(route.label) && Collections.disjoint(tracedLegs, entry.legs());
-if (route.isInUse() && !entry.legs().containsAll(tracedLegs) && (mayBeReissued || tracedLegs.containsAll(entry.legs()))) {
+        boolean mayBeReissued = route.paths.isEmpty()
+                && !currentLabels.contains(route.label)
+                && Collections.disjoint(tracedLegs, entry.legs());
+        if (route.isInUse()
+                && !entry.legs().containsAll(tracedLegs)
+                && (mayBeReissued || tracedLegs.containsAll(entry.legs()))) {
             route = context.engine().requests.extendInheritedRoute(route, record, nowNs);
             entries.put(route.label, new Entry(route, tracedLegs, true));
             legs.acquireLegs(tracedLegs);
@@ -154,7 +158,10 @@ if (route.isInUse() && !entry.legs().containsAll(tracedLegs) && (mayBeReissued |
                         route.label,
                         InheritedRouteRecord.newBuilder()
                                 .setRoute(route.record)
-                                .setRateKbps(route.getRateKbps()).setIsAdopted(Objects.requireNonNull(entries.get(route.label)).isAdopted()).build());
+                                .setRateKbps(route.getRateKbps())
+                                .setIsAdopted(Objects.requireNonNull(entries.get(route.label))
+                                        .isAdopted())
+                                .build());
     }
 
     private static boolean continuesRoute(Hop first, Hop next) {

@@ -170,8 +170,6 @@ public final class Region implements Uplink.Child {
         }
     }
 
-
-
     private void setOutsideCosts(CostAdvertisement costs) {
         try {
             context.network().setOutsideCosts(DomainCosts.parseOutsideCosts(context.topology(), costs));

@@ -183,9 +183,9 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
                 .setParentTerm(current.parentTerm)
                 .setChildTerm(environment.getLog().getTerm());
         if (current.requestsSurvey) {
-child.describePaths(hello.getSurveyBuilder());
-}
-child.describeState(hello, nowNs);
+            child.describePaths(hello.getSurveyBuilder());
+        }
+        child.describeState(hello, nowNs);
         hello.getReportBuilder().setReceivedSequence(0);
         current.connection.send(ChildMessage.newBuilder().setHello(hello).build());
         LOGGER.info("Opened a session with parent term {}", current.parentTerm);

@@ -233,7 +233,9 @@ public final class ChildSurveys {
             for (SurveyedHop surveyed : getHops(child.number).values()) {
                 int exit = topology.findExit(child.number, surveyed.getHop().getEntryPort());
                 Trace trace = followHop(new Trace(surveyed.getHop().getRouteLabel()), child.number, surveyed);
-                if (trace.unreadChild != null || trace.hops.stream().anyMatch(this::isEntryUnread) || uncertainChildren.get(exit < 0 ? child.number : topology.getToDomain(exit))) {
+                if (trace.unreadChild != null
+                        || trace.hops.stream().anyMatch(this::isEntryUnread)
+                        || uncertainChildren.get(exit < 0 ? child.number : topology.getToDomain(exit))) {
                     undecided.addAll(trace.hops);
                 }
             }

@@ -83,9 +83,11 @@ final class DomainRecovery {
 
     /** An unknown path may be for any earlier revision. A region that has lost the child's own paths has its parent's word. */
     private boolean isRevisionKnown(Flow direction, IngressStatus status) {
-        boolean isAssigned = direction.getInherited() != null && context.parent.counters().isRecovering();
-        return status.getPathsList().stream().allMatch(live -> direction.findHeldPath(live.getVersion()) != null
-                || (isAssigned && Path.isChildVersion(direction, live.getVersion())));
+        boolean isAssigned =
+                direction.getInherited() != null && context.parent.counters().isRecovering();
+        return status.getPathsList().stream()
+                .allMatch(live -> direction.findHeldPath(live.getVersion()) != null
+                        || (isAssigned && Path.isChildVersion(direction, live.getVersion())));
     }
 
     private IngressStatus assignFlow(Flow direction, IngressStatus status) {

@@ -1,10 +1,10 @@
 package io.bulkhead.controller.parent.update;
 
-import io.bulkhead.controller.parent.state.InheritedFlow;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.state.Flow;
+import io.bulkhead.controller.parent.state.InheritedFlow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Route;
@@ -69,7 +69,8 @@ final class PathAdopter {
             }
         }
         // The parent may yet recognize an unknown entry as one of these flows.
-        unknownFlows.stream().filter(PathAdopter::hasProvisionalKey)
+        unknownFlows.stream()
+                .filter(PathAdopter::hasProvisionalKey)
                 .flatMap(surveyed -> flowsByMatch.get(new EntryMatch(surveyed.getRequest())).stream())
                 .filter(direction -> direction.getInherited() != null)
                 .forEach(absentFlows::remove);
@@ -88,8 +89,10 @@ final class PathAdopter {
     /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */
     private static @Nullable Flow selectFlow(List<Flow> candidates, SurveyedFlow surveyed) {
         return candidates.stream()
-                .filter(direction -> mayOwnEntry(direction, surveyed)).max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed))
-                        .thenComparing(direction -> direction.getInherited() != null && direction.getInherited().ownsAdoptedEntry)
+                .filter(direction -> mayOwnEntry(direction, surveyed))
+                .max(Comparator.comparing((Flow direction) -> hasActivePath(direction, surveyed))
+                        .thenComparing(direction ->
+                                direction.getInherited() != null && direction.getInherited().ownsAdoptedEntry)
                         .thenComparingLong(direction -> direction.key))
                 .orElse(null);
     }
@@ -99,7 +102,8 @@ final class PathAdopter {
         if (inherited == null) {
             return true;
         }
-        boolean isConfirmed = !inherited.needsAssignment && (!direction.isDeleteRequested() || inherited.ownsAdoptedEntry || hasActivePath(direction, surveyed));
+        boolean isConfirmed = !inherited.needsAssignment
+                && (!direction.isDeleteRequested() || inherited.ownsAdoptedEntry || hasActivePath(direction, surveyed));
         return hasProvisionalKey(surveyed) && (isConfirmed || !StateRecovery.isUnsurveyed(direction));
     }
 

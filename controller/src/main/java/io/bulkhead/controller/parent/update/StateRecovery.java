@@ -140,7 +140,7 @@ public final class StateRecovery {
 
     /** The region's parent charges the region for the entries that a child has invented, so the child must pay at least that. */
     private void chargeProgress(ChildSurveys current, Child child, boolean isRepeated, long nowNs) {
-if (isRegion()) {
+        if (isRegion()) {
             child.welcomeLimit.chargeTokens(
                     (isRepeated ? WELCOMES_PER_PROGRESS : 0)
                             + current.countEntries(child) / Synchronizer.EXCESS_ENTRIES_PER_WELCOME,
@@ -241,7 +241,10 @@ if (isRegion()) {
 
     /** Returns what is known of the paths of {@code direction} if it is unsurveyed, and otherwise null. */
     public @Nullable SurveyedFlow findDeferredFlow(Flow direction) {
-        return isUnsurveyed(direction) ? getSource(context.children.getSource(direction)).deferredFlows.getOrDefault(direction, SurveyedFlow.getDefaultInstance())
+        return isUnsurveyed(direction)
+                ? getSource(context.children.getSource(direction))
+                        .deferredFlows
+                        .getOrDefault(direction, SurveyedFlow.getDefaultInstance())
                 : null;
     }
 
