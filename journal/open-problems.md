@@ -20,8 +20,8 @@ What falls short today. All reviews named here are model-made.
 
 - The top group does not notice its own loss in a child that has lost state at the same time, nor in a transit child if it lost only its last 250 ms.
   Only scripted tests take the top group's disks.
-- With three tiers and disk losses made frequent, about 1 seed in 3,000 still fails, mostly when a region and its domains lose their disks together.
-  One traced cause: the region's old log raises a hop's rate, and an inspection then moves a healthy flow. See [Lost state](lost-state.md).
+- With three tiers and disk losses made frequent, 5 of 20,000 seeds fail. In three, a healthy flow moves after a region's recovery, twice on a false
+  report of packet loss. A seed outside that range overloads a boundary link during a recovery. None of these is traced to its cause. See [Lost state](lost-state.md).
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible.
 - Inspection after a liar's release does not detect a lie about interior disjointness.
 
