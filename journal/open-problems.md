@@ -15,6 +15,9 @@ What falls short today. All reviews named here are model-made.
 - The initial load became slower during the rewrite (55 s against 45 s on one 8-core machine). The cause is not known.
 - `Prefetcher` was deleted without measuring the effect. The cost of table audits, link tokens, queues and the logged
   `generation_id` is not measured separately.
+- In [normal hours](steady-state.md) the controllers use 10 cores, and 15 while plans are built, against a target of 2. Request to installed
+  then has a p99 of 210 ms, and up to 1 s, against 50 ms. A run takes 64 GiB, against 48.
+- With all plans, a parent's old generation holds 1.8 GB, and 2.9 GB after a cut, so its 4 GiB no longer hold the whole young generation.
 
 ## Wrong answers
 

@@ -12,7 +12,7 @@ ranged from 3.3 to 4.8 cores, so these runs differ by up to 40% for no reason in
 
 ## What the time was made of
 
-The profiles were flat: no method had a tenth of the whole. A thread that wakes costs 100 to 200 µs on these virtual machines, probably because 127 JVMs leave no
+The profiles were flat: no method had a tenth of the whole. A thread that wakes costs 100 to 200 µs on these virtual machines, probably because 128 JVMs leave no
 cache warm. So the cost follows the number of messages. The parent exchanged 7,100 a second with its children, each over four connections. Most were
 negotiations of plans, which advanced in every batch. Their search results also made `BatchPacer` see a storm, so the group ordered 450 batches a second.
 
@@ -20,18 +20,21 @@ negotiations of plans, which advanced in every batch. Their search results also 
 
 | Change | Setup | Before | After |
 | --- | --- | --- | --- |
-| Plans advance every 100 ms | Medium | 1,380 messages a second; domains 1.67 cores | 800; 1.24 |
-| That, pacing unless the controller is rerouting, and small commits without a second batch | Full | 7,100 messages and 450 batches a second; 14.0 cores | 2,400 and 200; 8.6 |
+| Plans advance every 100 ms, and background reports wait 30 ms (now 10) | Medium | 1,380 messages a second; domains 1.67 cores | 800; 1.24 |
+| Those plan steps, pacing unless the controller is rerouting, and small commits without a second batch | Full | 7,100 messages and 450 batches a second; 14.0 cores | 2,400 and 200; 8.6 |
 | No performance counters, whose thread woke 20 times a second | Full | 0.09 cores | 0 |
 | Idle Raft followers get changes once a second | Medium, two pairs | Raft's threads 0.47 and 0.49 cores | 0.45 and 0.41 |
 | Compilers at a lower priority | Medium, saturated | request to acknowledged p50 126 ms | 45 |
-| The same | Full | initial load 18 s | 30 s; 17 to 23 with the next change |
+| The same | Full | initial load 18 s | 30 s; 17 to 23 with the next change and a faster search |
 | Less inlining in the parent | Its warm-ups alone | 40 CPU-seconds of compilation | 30, at the same speed of the code |
 | No relocation of the class archive | Full | 35.7 GiB of private memory in the domains | 32.1; resident sizes count shared pages, and barely change |
-| Idle collections whenever no reroute is in progress | Full | young collections of 50 ms in parents, during the activation | none in the replica examined, in three runs |
+| Idle collections whenever no reroute is in progress | Full | a young collection of 50 ms in a parent, during the activation | none in the parent examined, in three runs; two domains still had one in the run examined |
 
 Not measured alone: signature checks on the leader's I/O threads, reused hash objects, 10 ms of coalescing for background reports, no concurrent
 refinement in G1, and gateways at the controllers' priority.
+
+With all changes, and others of the same day, Medium's request to installed p50 was 275, 516 and 405 ms while plans were built, on a saturated machine.
+Alternating runs of 04ed2cb4 gave 706, 14,531 and 2,268 ms; the second had a violation.
 
 The first change had a fault. A plan that opened early in the initial load counted as built, and then took the other flows too slowly, so a cut found
 two thirds of it. The plan of the largest risk is now opened again when that risk grows.
@@ -44,6 +47,7 @@ two thirds of it. The plan of the largest risk is now opened again when that ris
 | Traffic slots of 5 ms instead of 25, for shorter bursts in the switches | 8% more CPU time in the switch, and no faster requests, in two pairs |
 | Skipping the hash lookups of probe entries for data frames (d2854c95) | Lookups stayed at 44% of the forwarding time. |
 | Counter sweeps every 880 ms, since we guessed that one a second aliased with the traffic | No fewer route checks: four fifths came from surveys of healthy domains. |
+| Plan steps of 250 ms once all plans are built | 5 to 20% fewer messages and no less CPU time, in two pairs of Medium |
 | Higher compile thresholds for a domain's start-up code | Not built: such code is a quarter of what is compiled, for an estimated 7% of the start. |
 | A small young generation until a replica leads | Not built: it would save an estimated 10 GiB in the lab only, and slow each failover. |
 
