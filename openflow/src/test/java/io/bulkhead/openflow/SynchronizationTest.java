@@ -241,6 +241,25 @@ class SynchronizationTest {
     }
 
     @Test
+    void changesSentWithoutABarrierAreConfirmedByTheNextFlush() {
+        DataPlane dataPlane = replica.startTerm(1);
+        replica.takeChanges();
+        dataPlane.putSegment(1, 100, NO_LABEL, 1);
+        dataPlane.sendChanges(1);
+        domain.runEvents();
+        assertThat(replica.connections.get(1).sentMessages)
+                .extracting(OFMessage::getType)
+                .containsExactly(OFType.FLOW_MOD);
+
+        replica.connections.get(1).pause();
+        flush(dataPlane, "later");
+        assertThat(confirmations).isEmpty();
+
+        replica.connections.get(1).resume();
+        assertThat(confirmations).containsExactly("later");
+    }
+
+    @Test
     void flushesAreConfirmedInOrderAfterBarriers() {
         DataPlane dataPlane = replica.startTerm(1);
         replica.connections.get(1).pause();
