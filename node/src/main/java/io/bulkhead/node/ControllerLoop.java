@@ -37,6 +37,7 @@ final class ControllerLoop implements Executor {
         thread.setUncaughtExceptionHandler((unused, cause) -> onDeath.accept(cause));
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it: every flow waits for this thread.
     void raisePriority() {
         thread.setPriority(Thread.MAX_PRIORITY);
     }

@@ -137,7 +137,7 @@ final class HopActivation {
                 && (!leg.hasExitPort() || interior.network.isPortUsable(leg.getExitPort()));
     }
 
-    /** Programs the increases and the needed decreases, and returns their record. */
+    /** Applies the needed decreases to the table, and returns the record of those and of the increases. */
     Write applyChanges(long planId) {
         Arrays.setAll(excessKbps, link -> -ledger.getResidualKbps(link));
         withdrawnPaths.forEach(path -> addToLinks(excessKbps, path.getLeg(), path.bandwidthKbps));
@@ -153,7 +153,7 @@ final class HopActivation {
                 hops.activateRate(loweredHops.get(index), loweredRatesKbps.getLong(index));
             }
         }
-        return hops.programAheadOfLog(planId);
+        return hops.createActivationWrite(planId);
     }
 
     /** Returns withdrawn paths whose entries must go too, for the new paths to fit. It follows {@link #applyChanges}. */

@@ -156,12 +156,20 @@ final class HopTable {
         }
     }
 
-    /** Programs the changes of all installed hops now, and returns the one record that stands for theirs. */
-    Write programAheadOfLog(long planId) {
-        StoredHopRates.Builder record = StoredHopRates.newBuilder();
+    /** Programs the changes of all installed hops now. {@link #createActivationWrite} must have been appended. */
+    void programAheadOfLog() {
         for (InstalledHop installed : dirtyHops) {
             if (installed.isProgrammed) {
                 programHop(installed, true);
+            }
+        }
+    }
+
+    /** Returns the one record that stands for the changes of all installed hops. */
+    Write createActivationWrite(long planId) {
+        StoredHopRates.Builder record = StoredHopRates.newBuilder();
+        for (InstalledHop installed : dirtyHops) {
+            if (installed.isProgrammed) {
                 record.addKeys(getKey(installed.hop)).addRatesKbps(installed.hop.getRateKbps());
             }
         }

@@ -116,12 +116,19 @@ final class PlanActivator {
                 onReady.accept(ready.build());
             }
         };
-        if (!removeNeededEntries(hopChanges, writes)) {
+        List<FlowPath> neededPaths = hopChanges.selectNeededPaths();
+        if (!logRemovals(neededPaths, writes)) {
             outstandingCount[0]++;
             context.pipeline.expedite();
             context.pipeline.onConfirmed(onDone);
         }
-        context.generations.appendWithEarlyGeneration(writes, onDone);
+        context.generations.appendWithEarlyGeneration(
+                writes,
+                () -> {
+                    hops.programAheadOfLog();
+                    neededPaths.forEach(path -> flows.programEntries(path.flow, path.flow.programmedPaths));
+                },
+                onDone);
         admitted.forEach(this::stagePaths);
     }
 
@@ -133,14 +140,10 @@ final class PlanActivator {
         }
     }
 
-    /**
-     * Removes the entries of the withdrawn paths whose capacity is needed now. Go replaces most of the others. Returns false if
-     * one of them must wait for its batch.
-     */
-    private boolean removeNeededEntries(HopActivation hopChanges, List<Write> writes) {
+    /** Returns false if the removal of one of the withdrawn {@code paths} must wait for its batch. */
+    private boolean logRemovals(List<FlowPath> paths, List<Write> writes) {
         boolean isComplete = true;
-        for (FlowPath path : hopChanges.selectNeededPaths()) {
-            flows.programEntries(path.flow, path.flow.programmedPaths);
+        for (FlowPath path : paths) {
             // Otherwise the next leader would restore the entry.
             Write write = path.isBroken() ? flows.createEarlyWrite(path.flow) : null;
             if (write != null) {

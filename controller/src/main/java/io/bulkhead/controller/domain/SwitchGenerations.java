@@ -166,9 +166,10 @@ final class SwitchGenerations {
      * Appends {@code batch}, and flushes its changes together with its generation, before the commit. This saves a round
      * trip, but the next leader adopts the switches if the batch is lost.
      *
+     * @param changes calls the data plane, while the batch is in the log
      * @param onConfirmed runs once the batch is committed, and the switches have its changes and its generation
      */
-    void appendWithEarlyGeneration(List<Write> batch, Runnable onConfirmed) {
+    void appendWithEarlyGeneration(List<Write> batch, Runnable changes, Runnable onConfirmed) {
         boolean isEarly = generation + 1 - committedGeneration < LEADER_INCREMENT;
         int[] outstandingCount = {2};
         Runnable onDone = () -> {
@@ -184,6 +185,7 @@ final class SwitchGenerations {
                 dataPlane.flush(onDone);
             }
         });
+        changes.run();
         if (isEarly) {
             dataPlane.setGeneration(generation);
         }
