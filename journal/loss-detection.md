@@ -54,3 +54,54 @@ From the simulator, with 50 packets a second: the time until the flow has left.
   other traffic, and would forward them.
 - In a region, the top group's probes passed for data, so a blackhole that forwards probes seemed to deliver. Counter requests to a
   region now say how many probes each route has had.
+
+## A carrier at full size
+
+When `carrier-5` of `wolders` dropped all transit data, each of its 12,000 routes got a check with 25 reads a second, which stalled the parent.
+
+| Option | Verdict |
+| --- | --- |
+| 512 checks at a time, first in, first out | One domain's 1,500 lossy routes delayed another route's repair by 6.3 s, and their own proofs took 8.7 s. |
+| A quota for each link at which packets are missed | The first pair of counters to differ may lie behind the liar, so it could fill an honest link's quota. Not built. |
+| Counters summed by link | The domains would still read every meter, and each new or removed route shifts the sums. Not built. |
+| 256 active checks, and one for each set of domains; the others use the sweeps | Chosen. The two times above are below 1 s and 3 s. |
+
+### Round trips
+
+A survey began only after a sentinel's own check, and a check ran read, probe and read in sequence. Now the first sign starts the survey, and cycles overlap.
+The table gives the time until no flow is in the blackhole, in the simulator, for one seed. The network is that of
+`lab generate --domains 40 --switches 800 --flows 8000`. These changes were measured only together.
+
+| Round trip | Fault | Before | After |
+| ---: | --- | ---: | ---: |
+| 20 ms | data dropped | 1.0 s | 0.7 s |
+| 20 ms | probes dropped too | 1.2 s | 1.0 s |
+| 300 ms | data dropped | not within 7 s | 3.0 s |
+| 300 ms | data dropped, and a fiber cut | not within 7 s | 2.5 s |
+| 300 ms | probes dropped too | 3.0 s | 2.5 s |
+
+| Change | Its own gain |
+| --- | --- |
+| Checks go on during an activation | In the lab, an activation and its bookkeeping had suspended them for 1.6 s. |
+| A slow route's difference must grow before it is checked | 200 flows in phase with the sweeps: 156 checks in 10 s, to 8 |
+| A busy route is checked at its first new maximum | 10% loss in a storm: 2.03 s to less than 2 s |
+| An excluded domain's routes are scanned once, not every 200 ms | That scan took 8% of the controller's thread. |
+| A screen holds its observers' links, and lookups run in separate loops | Finding the observer took half of a sweep's analysis. The gain was not measured. |
+
+### Deliveries that were not
+
+One delivering witness blocks an exclusion, and four kinds of false delivery did so. The simulator showed only the first.
+
+1. Probes from the previous measurement were still in flight, and counted as data.
+2. A needless survey had run just before the fault, and its deliveries stayed for a second.
+3. Checks from before the fault kept reporting the data that they had seen then. Restarting the survey, the first fix, did not help.
+4. The fault reached three routes after their checks had begun.
+
+Each time, the fallback then impaired all of the carrier's routes. Moving them made the round trip 300 ms and more, which delayed the proof further.
+
+### Three tiers
+
+A region that excluded a domain on its parent's accusation left that domain's routes in place, and its own survey took the parent's probes for data.
+On `regions`, `fiber-cut-blackhole` now moves or refuses the transit flows in 2.3 to 2.7 s at p99, in three runs on one machine of 8 vCPUs.
+The last flow is out of the blackhole after 1.3 to 1.7 s. In the simulator, a liar with false costs is left within 1 s. With true costs, and too few busy routes to
+tell it from a neighbour, some flows stay for 2 to 7 s and more.

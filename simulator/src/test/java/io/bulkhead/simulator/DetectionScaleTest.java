@@ -155,4 +155,17 @@ class DetectionScaleTest {
         assertThat(fixture.measureMsUntil(() -> fixture.getParentMetric("bulkhead_failed_routes_total") >= 10))
                 .isLessThan(400);
     }
+
+    @Test
+    void burstsInFlightStartFewChecks() {
+        ChainFixture fixture = new ChainFixture("30000 s x");
+        FlowKey key = FlowKey.of(fixture.putFlow(fixture.createFlow("s", "x").setBandwidthKbps(50_000), 500));
+        fixture.repeatTask(
+                990,
+                () -> IntStream.range(0, 20).forEach(index -> fixture.fabric.sendPacket(key, (wires, outcome) -> {})));
+
+        fixture.runForMs(120_000);
+
+        assertThat(fixture.getParentMetric("bulkhead_route_checks_total")).isLessThan(4);
+    }
 }

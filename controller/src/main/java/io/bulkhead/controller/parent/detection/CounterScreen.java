@@ -16,7 +16,7 @@ final class CounterScreen {
         DRIFT,
         /** In addition, the downstream counter has all but stopped. */
         SILENCE,
-        /** In addition, it has missed several packets since the previous round. */
+        /** In addition, it has missed several packets in the latest rounds. */
         SUDDEN_SILENCE,
         /** In addition, it has missed nearly all. */
         TOTAL_SILENCE
@@ -73,6 +73,9 @@ final class CounterScreen {
     private long unratedPacketCount;
     private float packetsPerSecond;
     private boolean hasShownSign;
+
+    /** The most packets that one round has seen in flight, up to those of two seconds. */
+    private long burstCount;
 
     CounterScreen(Route route, float packetsPerSecond) {
         this.route = route;
@@ -172,10 +175,15 @@ final class CounterScreen {
         long sentCount = cells[upstream + INCREMENT];
         // The counters of a new route start equal, and those of a restarted one do not.
         long sampleCount = ++cells[pair + SAMPLE_COUNT];
+        if (sampleCount > 1) {
+            burstCount = Math.max(burstCount, Math.min(lastDifference - minDifference, (long) (2 * packetsPerSecond)));
+        }
+        long minJumpCount =
+                burstCount * 5 / 4 + (packetsPerSecond < MAX_BURST_COUNT ? MAX_BURST_COUNT : Loss.MIN_CONFIRMED_COUNT);
         // The tolerance of a cached count follows a change of the rate only after a sweep.
         boolean isJump = sampleCount > 0
                 && cells[downstream + TOLERANCE] == 0
-                && excess >= (packetsPerSecond < MAX_BURST_COUNT ? MAX_BURST_COUNT : Loss.MIN_CONFIRMED_COUNT)
+                && excess >= minJumpCount
                 && 2 * excess > sentCount;
         boolean isBusy = packetsPerSecond >= BUSY_PACKETS_PER_SECOND;
         // A flow whose period is that of the sweeps has equally many packets in flight in successive ones.
@@ -202,7 +210,7 @@ final class CounterScreen {
         if (2 * cells[downstream + INCREMENT] > sentCount) {
             return Sign.DRIFT;
         }
-        if (!isJump) {
+        if (!isJump && (excess < MAX_BURST_COUNT || cells[downstream + TOLERANCE] != 0)) {
             return Sign.SILENCE;
         }
         return 8 * cells[downstream + INCREMENT] <= sentCount ? Sign.TOTAL_SILENCE : Sign.SUDDEN_SILENCE;
