@@ -265,10 +265,10 @@ public final class QuiescenceChecker {
             boolean isInstalled = operator.findState(monitor.history.flowId) == FlowState.INSTALLED;
             for (Walk walk : monitor.equals(excluded) ? List.<Walk>of() : monitor.getWalks()) {
                 long boundKbps =
-                        usesLowerBound ? monitor.getBandwidthKbps(walk) : monitor.history.getMaxBandwidthKbps();
+                        usesLowerBound ? Math.max(monitor.getBandwidthKbps(walk), findPublishedKbps(monitor, walk)) : monitor.history.getMaxBandwidthKbps();
                 long bandwidthKbps = spec != null && isInstalled
                         ? spec.getBandwidthKbps()
-                        : Math.max(boundKbps, findPublishedKbps(monitor, walk));
+                        : boundKbps;
                 walk.wires().forEach(wire -> residualsKbps[wire.index()] -= bandwidthKbps);
             }
         }
