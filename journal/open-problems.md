@@ -32,7 +32,8 @@ What falls short today. All reviews named here are model-made.
 
 - A contract's bandwidth ceiling applies to each leg, not to their sum. See [Known weaknesses](known-weaknesses.md).
 - The relay of a region's child is tested with real replicas and a scripted child, but not under load. The simulator only models it.
-- A lying child can make each new leader of its region survey all children once, which delays that region's updates by up to two deadlines.
+- A liar can interrupt another domain's route that its region has really lost. This and smaller ones are under "Known weaknesses" in `docs/security.md`.
+- One lab run of `region-forge` shut a working path of a flow from the forging region, 2 s after its release. It is [untraced](containment-review-3.md#seeds-and-the-lab).
 - `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
 ## Operations
@@ -82,7 +83,7 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 - 85 of 300,000 seeds fail at 2ed94f02, without plans, and most are untraced: see [Simulator coverage](simulator-coverage.md). With plans,
   one seed showed `deleted` while the switches still had the path.
 - With plans, memory did not level off in 30 minutes: the four parent replicas rose from 3,740 to 4,676 MiB.
-- The [containment review](containment-review-2.md) had no clean round.
+- The last round of the [containment review](containment-review-3.md) found nothing, but it only read the latest changes.
 - Nobody has reviewed the relaxations of the simulator's new checks, the judge's fix for states of one microsecond, or the changed
   expectations for a standby swap and a repaired pinned flow.
 - Fragmented datagrams are not handled.
