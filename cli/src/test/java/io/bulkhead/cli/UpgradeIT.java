@@ -66,8 +66,9 @@ final class UpgradeIT {
                 assertThat(runCommand(
                                 "network", "apply", servers.deployment.getNetworkFile(), "--directory", directory))
                         .contains("No changes.");
-assertThat(runCommand("certificate", "rotate-openflow-authority", "--directory", directory)).contains("Domain carrier has a new OpenFlow authority");
-installCopy(client, installedFlows.get(0), 6_001);
+                assertThat(runCommand("certificate", "rotate-openflow-authority", "--directory", directory))
+                        .contains("Domain carrier has a new OpenFlow authority");
+                installCopy(client, installedFlows.get(0), 6_001);
 
                 assertSameFlows(client, release);
                 switches.stopTraffic();

@@ -242,23 +242,23 @@ class ForwardingTest {
     }
 
     @Test
-void portMeterLimitsProbesThatPrecedeTheRouteMeter() {
-putLegToLastSwitch();
-dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, 100_000, TO_DESTINATION);
-flush();
+    void portMeterLimitsProbesThatPrecedeTheRouteMeter() {
+        putLegToLastSwitch();
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE, STANDARD, 100_000, TO_DESTINATION);
+        flush();
 
-// The route's meter waits for the flush of this change.
-dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, STANDARD, 100_000, TO_DESTINATION);
+        // The route's meter waits for the flush of this change.
+        dataPlane.putHop(FIRST_BOUNDARY, ROUTE + 1, STANDARD, 100_000, TO_DESTINATION);
 
-for (int count = 0; count < 12_000; count++) {
-dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, count);
-loopBoundaryOutput();
-}
+        for (int count = 0; count < 12_000; count++) {
+            dataPlane.sendProbe(LAST_BOUNDARY, ROUTE, count);
+            loopBoundaryOutput();
+        }
 
-assertThat(replica.probes.size()).isEqualTo(10_000);
-}
+        assertThat(replica.probes.size()).isEqualTo(10_000);
+    }
 
-@Test
+    @Test
     void neighbourMessageCrossesBoundaryLink() {
         dataPlane.sendToNeighbour(LAST_BOUNDARY, new byte[] {1, 2, 3});
         loopBoundaryOutput();

@@ -264,11 +264,10 @@ public final class QuiescenceChecker {
             FlowSpec spec = monitor.history.getLatestSpec();
             boolean isInstalled = operator.findState(monitor.history.flowId) == FlowState.INSTALLED;
             for (Walk walk : monitor.equals(excluded) ? List.<Walk>of() : monitor.getWalks()) {
-                long boundKbps =
-                        usesLowerBound ? Math.max(monitor.getBandwidthKbps(walk), findPublishedKbps(monitor, walk)) : monitor.history.getMaxBandwidthKbps();
-                long bandwidthKbps = spec != null && isInstalled
-                        ? spec.getBandwidthKbps()
-                        : boundKbps;
+                long boundKbps = usesLowerBound
+                        ? Math.max(monitor.getBandwidthKbps(walk), findPublishedKbps(monitor, walk))
+                        : monitor.history.getMaxBandwidthKbps();
+                long bandwidthKbps = spec != null && isInstalled ? spec.getBandwidthKbps() : boundKbps;
                 walk.wires().forEach(wire -> residualsKbps[wire.index()] -= bandwidthKbps);
             }
         }
