@@ -84,6 +84,7 @@ The table gives the time until no flow is in the blackhole, in the simulator, fo
 | --- | --- |
 | Checks go on during an activation | In the lab, an activation and its bookkeeping had suspended them for 1.6 s. |
 | A slow route's difference must grow before it is checked | 200 flows in phase with the sweeps: 156 checks in 10 s, to 8 |
+| A screen learns the size of its route's bursts | One route that sends 20 packets at once: 12 checks in 2 minutes, to at most 3 |
 | A busy route is checked at its first new maximum | 10% loss in a storm: 2.03 s to less than 2 s |
 | An excluded domain's routes are scanned once, not every 200 ms | That scan took 8% of the controller's thread. |
 | A screen holds its observers' links, and lookups run in separate loops | Finding the observer took half of a sweep's analysis. The gain was not measured. |
@@ -98,6 +99,19 @@ One delivering witness blocks an exclusion, and four kinds of false delivery did
 4. The fault reached three routes after their checks had begun.
 
 Each time, the fallback then impaired all of the carrier's routes. Moving them made the round trip 300 ms and more, which delayed the proof further.
+
+In successive single runs of the two scenarios with a fiber cut, the flows were out of the blackhole after 3.1, 7.3, 3.1, 4.1 and 2.0 s at p99.
+Other changes also shortened the activation meanwhile. [Performance](../docs/performance.md#blackholes) has the latest runs.
+
+### No fault
+
+`wolders` ran for 5 minutes on nine machines of 8 vCPUs. No route was found lossy or slow, and no bystander moved. The lab's options for delays work on one
+machine only, so the network added the round trip, and the counters' age was set in the deployment's files.
+
+| Condition | Checks started | Remark |
+| --- | ---: | --- |
+| Counters 2 s old | 8,033 | |
+| 40 ms to the switches | 58,234 and 64,428 | Before bursts were learned. The first run failed 9 routes, probably new ones in the initial load, where domains missed deadlines. |
 
 ### Three tiers
 

@@ -51,8 +51,11 @@ What falls short today. All reviews named here are model-made.
 
 ## Refusals and large blackholes
 
-- `wolders` `covert-blackhole` stalls the parent on 13 machines of 8 vCPUs, with and without plans and refusal proofs. The largest part of its
-  controller thread's time goes to `RouteChecks`, which now measures at most 512 routes at once. With that limit the parent kept answering, but the run did not converge.
+- `wolders` `blackhole` and `covert-blackhole` fail the checks with 6 to 27 false refusals. Those examined lack a standby. Retries were still running 8 s after the last
+  change, while plans took 46% of the controller's thread and refusal proofs most of the workers' time.
+- Their routes are shut after 1.0 to 1.4 s, but the flows are moved or refused only after 5.6 s at p99, and 10 s beside a fiber cut. The target is 1 s. A whole domain has no plan.
+- Flows that a fiber cut moves into a blackhole stay there for up to 1.7 to 2.04 s. The limit is 2 s, and the goal 500 ms. See [Loss detection](loss-detection.md).
+- A route that sends a second's packets in one burst is a slow witness, but is chosen like a steady one. Sweeps still read every counter each second.
 - With 6,600 refused flows under the workload's changes, the simulator still counts 590 retries a second. See [refusals.md](refusals.md).
 
 ## Reroute time beside a liar
@@ -65,7 +68,7 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 - `lab judge --outside` leaves out every flow that ever enters the domain, so it does not time the flows that a plan moves through it.
 - All plans of the reference network take at least 45 s, against the 20 s asked. The Spin model has no second activation.
 - Plans' probes share one meter for each port. A flood delays them; it is untested whether their repeats get through.
-- With three tiers, transit flows leave a selective blackhole after 5 to 6.7 s at p99, on a saturated machine.
+- With three tiers, a selective blackhole's transit flows are moved or refused after 2.3 to 2.7 s at p99. With true costs and few busy routes, some stay for over 7 s in the simulator.
 - A request for a flow that ends in a stalling domain stays pending for the endpoint timeout of 3 s.
 - In one run, an honest parent leader was deposed while the former leader of a region with `churn` still sent its backlog.
 - On 2 cores, a fiber cut takes 5 to 40 s at p99. In 1 of 33 runs without plans, 26 flows that fit were still refused 40 s after the cut.
