@@ -34,6 +34,9 @@ final class PlanPacer {
     private static final int MIN_TOP_RATE_PER_SECOND = 1_000;
     private static final int TOP_TO_LOWEST_RATE = 10;
 
+    /** With more real updates, the rate is the lowest. Retries of refused flows change no flow, but need the same threads. */
+    private static final int MAX_UPDATE_COUNT = 64;
+
     /** A failure that finds the parent saturated waits in its queue, so unused time gives no larger burst than this. */
     private static final long MAX_BURST_NS = 50 * Timing.MS;
 
@@ -91,11 +94,11 @@ final class PlanPacer {
     }
 
     /** Returns the number of negotiations that may start now. The slowest domain decides only half of it. */
-    int takeAllowance(long nowNs) {
+    int takeAllowance(int updateCount, long nowNs) {
         long durationNs = nowNs - allowedNs;
         allowedNs = nowNs;
         double decay = StrictMath.exp((double) -durationNs / DELAY_DECAY_NS);
-        long highestDelayNs = isStarved(nowNs) ? MAX_DELAY_NS : 0;
+        long highestDelayNs = isStarved(nowNs) || updateCount > MAX_UPDATE_COUNT ? MAX_DELAY_NS : 0;
         long secondDelayNs = highestDelayNs;
         for (int domain = 0; domain < delaysNs.length; domain++) {
             delaysNs[domain] = (long) (delaysNs[domain] * decay);

@@ -283,7 +283,7 @@ final class PlanSet implements RouteTable.Listener {
                         parent.getSettings().maxStartsPerStep()),
                 nowNs);
         // A domain can cause any number of changes, so they have priority for only a part of the allowance.
-        int budget = pacer.takeAllowance(nowNs);
+        int budget = pacer.takeAllowance(engine.getUpdateCount(), nowNs);
         budget -= largest.startChangeAttempts(budget / 2, nowNs);
         if (largest.countUnstartedEntries() > 0) {
             // The other plans yield to it, but do not stop, since a domain can hold up its negotiations.
