@@ -112,6 +112,7 @@ machine only, so the network added the round trip, and the counters' age was set
 | --- | ---: | --- |
 | Counters 2 s old | 8,033 | |
 | 40 ms to the switches | 58,234 and 64,428 | Before bursts were learned. The first run failed 9 routes, probably new ones in the initial load, where domains missed deadlines. |
+| Both, with all changes above | 5,515 | 13 routes failed, for a cause that was not traced. |
 
 ### Three tiers
 

@@ -56,6 +56,7 @@ What falls short today. All reviews named here are model-made.
 - Their routes are shut after 1.0 to 1.4 s, but the flows are moved or refused only after 5.6 s at p99, and 10 s beside a fiber cut. The target is 1 s. A whole domain has no plan.
 - Flows that a fiber cut moves into a blackhole stay there for up to 1.7 to 2.04 s. The limit is 2 s, and the goal 500 ms. See [Loss detection](loss-detection.md).
 - A route that sends a second's packets in one burst is a slow witness, but is chosen like a steady one. Sweeps still read every counter each second.
+- With 40 ms to the switches and no fault, two of three runs of `wolders` failed 9 and 13 routes, none for loss. No bystander moved, and the cause is untraced.
 - With 6,600 refused flows under the workload's changes, the simulator still counts 590 retries a second. See [refusals.md](refusals.md).
 
 ## Reroute time beside a liar
