@@ -79,8 +79,6 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 - Networks with regions, diversity groups, switches and whole domains have no plans.
 - `contingency list` shows only the eight largest interior risks of each domain. It has not been timed above 30,000 flows.
 - A pinned path returns only while the parent is up. Through a region, it returns only if it is still that region's best.
-- When the top group restores a pinned path beside one that a region has restored, it knows the latter only by its latency. The flow
-  could then move to another path of equal latency in that region.
 
 ## Seeds, soaks and reviews
 

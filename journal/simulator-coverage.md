@@ -41,6 +41,35 @@ A domain that resumed from a pause acted on a port-down whose port-up was queued
 the process. Then a stalled connection delivered a port-down 5 s late to a process that had never stalled. Each loss of signal is now confirmed by
 an echo, which covers both, and costs one round trip to the switch.
 
+## From 85 failures in 300,000 seeds to a few
+
+Counts are of the 39 failures without lost disks at 2ed94f02. Later sweeps found the causes without a count. `pinned-seeds.csv` has a seed for each fault.
+
+| Cause | Seeds | Fix |
+| --- | ---: | --- |
+| An overbooked path that only the reverse direction had was never withdrawn | 11 | Each direction is examined. The same omission moved a flow onto its own impaired reverse path without end. |
+| A region could not say whether a late failure lasted | 5 | It takes the route into use again, and asks its children. Replacing the route, the first design, cannot work for a refused modification. |
+| A region removed a lingering hop from the next route with its label | 4 | A new inherited route ends the lingering. The flow had shown `installed` and delivered nothing. |
+| An ingress kept a path that its parent had given up | 3 | `UnknownPaths` withdraws it in every tier. Failing its route had moved the other flows on that route. |
+| A synchronization gave an obsolete entry's meter to a new hop | 2 | Such IDs are used last. |
+| A loss of signal was older than its repair | | The echo covered one of five ways. The others were a read of the ports, the echo's own reply, the answer to the parent's query, and a disconnected switch's last report. |
+| `deleted` relied on a fence that no switch enforced | | A switch that is being read, or whose links are only damped, is not settled. A local flow needs a ready switch on its path. |
+| Evidence from before a release was used after it | | Losses and disputes that began earlier are dropped. |
+| A gateway missed the end of its session | | It applies the replicas' own rule: two lost connections end a session. |
+
+We guessed that the inspection missed the overloads. It found every one, and the eviction ignored them. Listing the flows on the overloaded link for
+twelve seeds at once showed that in a minute: each list had a refused bidirectional flow with no path in its record.
+
+### Changes to the checks
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| A shut path | Stricter: a meter in the last switch counts | A lingering last hop was taken for open, and its removal 1 s later for the shutdown. |
+| Load at quiescence | Stricter: a refused flow counts with the bandwidth in its record | With a lower bound, a round ended before a liar's overload was repaired. A child's own path keeps the bound, since its record has the latest request's bandwidth. Counting those failed 0.3% of seeds falsely. |
+| Who may shut a path | Wider: any domain, while its ingress may | A failed route's hops stay until the ingress has answered each commit that names it. |
+| When an outage was reported | Wider: also while the ingress switch has no power | The path had no entry then, so its outage was not recorded. |
+| `deleted` | Wider: packets may be dropped as they enter the next domain | Only that domain can close a fenced switch's boundary port. |
+
 ## Open failures
 
 85 of 300,000 seeds fail at 2ed94f02. Few were traced, so some may be faults of the checker. A seed's first digit gives its mode: 1 for two tiers, 2 for
