@@ -11,10 +11,12 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.ImpairedRoute;
+import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.cluster.Cluster;
 import io.bulkhead.simulator.cluster.Group.Fault;
 import io.bulkhead.simulator.network.Fabric;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,5 +102,30 @@ class InheritedRouteTest {
         joined.runForMs(2_000);
 
         assertThat(joined.getRecord(bidirectional).getPathsList()).isEqualTo(expected.getPathsList());
+    }
+
+    @Test
+    void flowIsNotMovedBetweenTwoImpairedRoutes() {
+        ContainmentFixture parallel = new ContainmentFixture(
+                createDiamond(100, 2), Map.of("a", "west", "b", "middle", "c", "east", "e", "east"));
+        List<FlowSpec> flows = IntStream.rangeClosed(1, 3)
+                .mapToObj(port -> createFlow(port, "a", "b").toBuilder()
+                        .setBandwidthKbps(port == 3 ? 1_000 : 60_000)
+                        .addExcludeDomains("c")
+                        .setSource(NetworkBuilder.getEndpointId("a", 1))
+                        .setDestination(NetworkBuilder.getEndpointId("b", 0))
+                        .build())
+                .toList();
+        flows.forEach(parallel::installFlow);
+        List<PathRecord> expectedPaths = parallel.getRecord(flows.get(2)).getPathsList();
+
+        Report.Builder report = Report.newBuilder();
+        flows.forEach(impaired -> report.addImpairedRoutesBuilder()
+                .setRouteLabel(parallel.getRouteLabel(impaired))
+                .setCause(FlowHealth.Cause.PACKET_LOSS));
+        parallel.liar.getScript("middle").sendReport(report);
+        parallel.runForMs(2_000);
+
+        assertThat(parallel.getRecord(flows.get(2)).getPathsList()).isEqualTo(expectedPaths);
     }
 }

@@ -97,6 +97,11 @@ public final class RouteTable {
         return lingeringLabels;
     }
 
+    /** Returns the route that a path with {@code agreed} would join. */
+    public @Nullable Route findEqualRoute(RouteRecord agreed, int queueClass) {
+        return routesByKey.get(new Route.Key(agreed, queueClass));
+    }
+
     /** A new route is dormant until {@link #wakeRoute}. */
     Route findOrAddRoute(RouteRecord agreed, int queueClass, long nowNs) {
         Route.Key key = new Route.Key(agreed, queueClass);

@@ -3,8 +3,11 @@ package io.bulkhead.controller.parent.update;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
+import io.bulkhead.controller.parent.state.Impairment;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PinnedPaths;
+import io.bulkhead.controller.parent.state.Route;
+import io.bulkhead.model.QueueClasses;
 import io.bulkhead.protocol.ChangeCause;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.Negotiation;
@@ -213,17 +216,29 @@ final class Planner implements Negotiator.Listener<Update> {
         beginNegotiation(update);
     }
 
-    private static boolean repeatsImpairedPath(Flow flow, Step.Agreed agreed) {
+    private boolean repeatsImpairedPath(Flow flow, Step.Agreed agreed) {
         Flow reverse = flow.getReverse();
         return flow.isCompliant()
                 && (hasImpairedPathIn(flow, agreed.newPaths())
                         || (reverse != null && hasImpairedPathIn(reverse, agreed.reversePaths())));
     }
 
-    private static boolean hasImpairedPathIn(Flow direction, List<PathRecord> candidates) {
-        return direction.getPaths().stream()
-                .anyMatch(path ->
-                        path.findImpairment() != null && candidates.stream().anyMatch(path::hasSameLegs));
+    /** Flows that alternated between two routes with the same impairment would keep both from recovering. */
+    private boolean hasImpairedPathIn(Flow direction, List<PathRecord> candidates) {
+        int queueClass = QueueClasses.fromPriority(direction.getPriority());
+        for (PathRecord candidate : candidates) {
+            Route route = context.parent.routes().findEqualRoute(candidate.getRoute(), queueClass);
+            Impairment next = route == null ? null : route.getImpairment();
+            for (Path path : direction.getPaths()) {
+                Impairment present = path.findImpairment();
+                if (present != null
+                        && (path.hasSameLegs(candidate)
+                                || (next != null && next.health().equals(present.health())))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** A domain may have been excluded since the negotiation began. */
