@@ -44,9 +44,8 @@ What falls short today. All reviews named here are model-made.
 
 ## Tests
 
-- Not seen failing before their fixes: the tests for the parent's memory under floods, its alarms, its orderly restart, depositions
-  under overload and repeated restores. The tests for meters, queues, certificates and lost state were seen failing only with the
-  fix disabled. The fsyncs of credentials are untested.
+- The tests for meters, queues, certificates, lost state, and the parent's floods, alarms, restarts and restores were seen failing only with the fix disabled.
+- On two slow shared vCPUs, three tests of `LabIT` end with flows still pending. They pass on two vCPUs that run nothing else.
 - The new test of 10% loss in a storm allows 3 s, since it measured 2.4 s against the 2 s asked.
 
 ## Refusals and large blackholes
@@ -84,8 +83,6 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 
 - 85 of 300,000 seeds fail at 2ed94f02, without plans, and most are untraced: see [Simulator coverage](simulator-coverage.md). With plans,
   one seed showed `deleted` while the switches still had the path.
-- With plans, memory did not level off in 30 minutes: the four parent replicas rose from 3,740 to 4,676 MiB.
+- No soak has run above 1,500 flows, with regions, or for more than 50 minutes.
 - The last round of the [containment review](containment-review-3.md) found nothing, but it only read the latest changes.
-- Nobody has reviewed the relaxations of the simulator's new checks, the judge's fix for states of one microsecond, or the changed
-  expectations for a standby swap and a repaired pinned flow.
 - Fragmented datagrams are not handled.

@@ -23,12 +23,46 @@ The two changes were measured only together, with contingency plans on. A change
 | 22 | 4 | pass | pass | 3,259; 3,329 | 4,666; 4,894 | 27; 33 | 11; 10 |
 | 24 | 3 | pass | pass | 3,740; 4,676 | 4,829; 5,067 | 24; 30 | 10; 10 |
 
-Disk use levels off. With plans, resident memory had not: the 24 domain replicas together still gained about 12 MiB a minute, and in seed 24 the
-four of the parent 47. The live heaps were not measured, so a leak is not ruled out.
+With plans, resident memory had not levelled off. Class histograms and native memory tracking showed no leak. In a run of 27 minutes with pauses
+in place of kills, a parent's live heap stayed at 50 to 60 MiB and a domain's at 18 to 24. A parent replica without forced collections meanwhile grew by 12 MiB a minute,
+from 755 to 1,031 MiB. The lab does not pre-touch a small network's heaps, and garbage filled the old generations, which were never collected.
+Deployed heaps are pre-touched. Of the live data, the stored replies grew for their 15 minutes, and the store for about as long.
+
+| Option | Verdict |
+| --- | --- |
+| Pre-touch the soak's heaps | Flat from the start, but it would hide any leak smaller than the heap. |
+| Force collections with `jcmd` | Not tried in the lab: attaching to a paused or starting process is unsafe. |
+| Collect old generations early, in soaks only | Chosen. A parent stops at about 920 MiB. [Failure model](../docs/failure-model.md#growth) has the run. |
 
 In seed 21 a rebooted switch got a flow's standby and active entries back in the same microsecond. The judge looked up when the path was last complete,
 found the second line, and took the first for a new break. The first fix, to skip repeated states, rested on a wrong diagnosis and was replaced.
 The same evidence now passes.
+
+## Review of relaxed checks
+
+| Relaxation | Verdict |
+| --- | --- |
+| `deleted` beside any incomplete path | Too wide. Narrowed to packets that are dropped in the source domain; a later seed showed that the next domain's entry must count too. |
+| `degraded` for any cause, if the path had ever failed | Too wide. Narrowed to packet loss and a failed standby. |
+| A flow with any health finding may move | Not needed; removed. |
+| Any flow that is not installed may hold hidden capacity | Two falsely refused flows excused each other. Narrowed to flows that need a liar. |
+| A report stays current for 0.9 s; clocks that stop during faults; paths that diverge inside a liar | Sound. |
+| The judge ignores a later state of the same microsecond | Sound: it only keeps a path that was whole for no time from counting as repaired. |
+| A standby swap lacks one entry for one message | Sound: only until the next table change, and packets are still checked. |
+| Reoptimization moves two pinned flows, not three | Sound. The link now stays cut, so the third has no diverse pair. Expecting three fails. |
+| 10% loss in a storm may take 3 s | Wrong: 980 ms without the storm, and 2,185 with it. The limit is 2 s again. |
+
+The four narrower checks added no failure in 45,000 seeds.
+
+Of 20 parts of fixes that were disabled one at a time, seven failed none of the tests that were run for them: the two byte bounds of the input pool, the field limit between
+replicas, the backlog's overload signal, two kinds of peer fault, and, in the simulator only, the generation of a restore. Each now fails a test.
+
+## The test suite's time
+
+`.ci/run` took 1,130 s on 32 cores, since each module ran one test at a time. With 8 JVMs for each module, and 4 threads in the slowest classes, the modules before
+`cli` took 447 s and `cli` 133 s, in separate runs under a load average of about 100 from other work. The chain of dependent modules sets that time.
+
+The first parallel run failed three tests. A test's deployment takes 67 consecutive ports and locked a block of 64, which had never mattered alone.
 
 ## Separate machines
 
