@@ -100,6 +100,16 @@ final class Findings {
         return correction;
     }
 
+    /** {@code other} must be conclusive, and for the same requests. */
+    void addAnswers(Findings other) {
+        corrections.addAll(other.corrections);
+        correctedRequests.addAll(other.correctedRequests);
+        fullDomains.or(other.fullDomains);
+        other.srlgConflicts.stream()
+                .filter(conflict -> !srlgConflicts.contains(conflict))
+                .forEach(this::addSrlgConflict);
+    }
+
     void addSrlgConflict(SrlgConflict conflict) {
         long conflictCount =
                 srlgConflicts.stream().filter(conflict::hasSameDomains).count();

@@ -38,6 +38,7 @@ public final class Negotiation {
     private final RelatedPaths related;
     private Shortage earlier = Shortage.NONE;
     private boolean needsProof;
+    private @Nullable Planner trialPlanner;
     private @Nullable TopologyView outsideView;
     private @Nullable Planner planner;
 
@@ -58,6 +59,11 @@ public final class Negotiation {
      */
     public void replayRefusal(Shortage shortage) {
         earlier = shortage;
+    }
+
+    /** Before the first {@code advance}, takes over the corrections of {@code trial}, which has just agreed without a survivor. */
+    public void adoptTrial(Negotiation trial) {
+        trialPlanner = trial.planner;
     }
 
     /** Before the first {@code advance}, asks for a {@link RefusalProof} with a refusal, which costs a few more searches. */
@@ -112,6 +118,9 @@ public final class Negotiation {
         if (planner == null) {
             planner = new Planner(
                     Demand.resolveSpec(view.topology, spec), options, related, earlier, needsProof, outsideView);
+            if (trialPlanner != null) {
+                planner.adoptTrial(trialPlanner);
+            }
         }
         return planner;
     }

@@ -46,6 +46,7 @@ final class Planner {
     private final @Nullable TopologyView outsideView;
 
     private @Nullable Replay replay;
+    private @Nullable Findings trialFindings;
     private final @Nullable PathRecord initialSurvivor;
     private @Nullable PathRecord survivor;
     private @Nullable Candidate candidate;
@@ -76,6 +77,24 @@ final class Planner {
         boolean isRetry = earlier.appliesTo(requests, search.needsPair());
         this.earlier = isRetry ? earlier : Shortage.NONE;
         replay = isRetry && earlier.correctedRequests != null ? new Replay(demand, earlier.correctedRequests) : null;
+    }
+
+    /** The trial's corrections are about two new paths, so they apply only once there is no survivor. */
+    void adoptTrial(Planner trial) {
+        if (trial.initialSurvivor == null
+                && trial.requests.equals(requests)
+                && trial.search.needsPair() == search.needsPair()
+                && !trial.findings.isInconclusive()) {
+            trialFindings = trial.findings;
+            addTrialFindings();
+        }
+    }
+
+    private void addTrialFindings() {
+        if (trialFindings != null && survivor == null) {
+            findings.addAnswers(trialFindings);
+            trialFindings = null;
+        }
     }
 
     void addAnswer(int domain, LegAnswer answer) {
@@ -287,6 +306,7 @@ final class Planner {
         findings.discardAnswers(domain -> hasLegIn(discarded, domain));
         survivor = null;
         candidate = null;
+        addTrialFindings();
     }
 
     /** Starts the search again from the survivor. */

@@ -109,13 +109,7 @@ class RefusalRetryTest {
                 "200 s b t");
         fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(9 * BANDWIDTH_KBPS), 300);
         List<FlowSpec> flows = putFlows(fixture, 5, 5_000);
-        List<Reserve> reserves = new ArrayList<>();
-        fixture.liar.getScript("b").commandFilter = commands -> {
-            commands.getReservesList().stream()
-                    .filter(reserve -> reserve.getPlan() == 0)
-                    .forEach(reserves::add);
-            return commands;
-        };
+        List<Reserve> reserves = recordReserves(fixture, "b");
 
         fixture.cutLink("a-x");
         fixture.runForMs(2_000);
@@ -169,6 +163,32 @@ class RefusalRetryTest {
 
         assertThat(fixture.measureMsUntil(() -> flows.stream().allMatch(fixture::isForwarding)))
                 .isLessThan(1_000);
+    }
+
+    @Test
+    void attemptAfterATrialDoesNotRepeatItsRejectedRequests() {
+        ChainFixture fixture = new ChainFixture("100 a b e", "200 a c e", "200 s b t", "200 u c v");
+        fixture.putFlow(fixture.createFlow("s", "t").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        FlowSpec wide = fixture.putFlow(fixture.createFlow("u", "v").setBandwidthKbps(10 * BANDWIDTH_KBPS), 300);
+        FlowSpec refused = fixture.putFlow(fixture.createFlow("a", "e"), 2_000);
+        List<Reserve> reserves = recordReserves(fixture, "b");
+
+        fixture.deleteFlow(wide, 1_000);
+
+        assertThat(fixture.isRoutedThrough(refused, "c")).isTrue();
+        assertThat(reserves).isNotEmpty().allMatch(Reserve::getDryRun);
+    }
+
+    /** Returns a live list of the requests to {@code domain} outside any plan. */
+    private static List<Reserve> recordReserves(ChainFixture fixture, String domain) {
+        List<Reserve> reserves = new ArrayList<>();
+        fixture.liar.getScript(domain).commandFilter = commands -> {
+            commands.getReservesList().stream()
+                    .filter(reserve -> reserve.getPlan() == 0)
+                    .forEach(reserves::add);
+            return commands;
+        };
+        return reserves;
     }
 
     /** Without conditions, each notice is a reason to retry every flow. */

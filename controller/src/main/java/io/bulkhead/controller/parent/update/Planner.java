@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Step 1 of an update: decides what to negotiate for a flow, and what follows from the result. */
@@ -192,8 +193,12 @@ final class Planner implements Negotiator.Listener<Update> {
             restoreNextPath(update);
         } else if (update.isDryRun) {
             negotiator.releaseHolds(update);
+            Negotiation trial = Objects.requireNonNull(update.negotiation);
             update.setTrial(false);
             beginNegotiation(update);
+            if (update.pinnedLegIds.isEmpty()) {
+                Objects.requireNonNull(update.negotiation).adoptTrial(trial);
+            }
         } else if (update.flow.getGroup() != null
                 && update.flow.getGroup().hasNewPath(update.flow, update.lastPathVersion)) {
             // Another member has paths now that this negotiation did not avoid.
