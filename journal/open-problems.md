@@ -6,13 +6,15 @@ What falls short today. All reviews named here are model-made.
 
 - The fiber cut misses the 100 ms goal by far: see [Contingency plans](contingency-plans.md).
   One of three benchmark runs had an unexplained packet loss. Another missed the activation deadline, and took 3.0 s.
-- Slower than 0.2.0: the cut without plans (2.9 s in one run, against 1.3 s), the slowest flow (15 s), and requests (126 ms against 73).
+- Slower than 0.2.0: the cut without plans (2.3 s in one run, against 1.3 s), and the slowest flow (3 to 20 s).
+  See [The parent's searches](parallel-search.md).
   Plans stay on despite their open faults, because the cut misses 2 s without them.
 - Plans do not cover regions, or bidirectional, grouped and pinned flows. A domain's plans do not fire with the parent down. A new
   parent generation builds them again.
 - The warm-ups do not run an activation, so the first one runs on cold code.
-- Flows are objects, and only plans use flat arrays. Bundles, a sharded parent and warm followers are not built.
-- The initial load became slower during the rewrite (55 s against 45 s on one 8-core machine). The cause is not known.
+- Flows are objects, and only plans use flat arrays. Bundles and warm followers are not built.
+- The initial load became slower during the rewrite (55 s against 45 s on one 8-core machine). In the lab, the parents' compilers take
+  over a third of its CPU time.
 - `Prefetcher` was deleted without measuring the effect. The cost of table audits, link tokens, queues and the logged
   `generation_id` is not measured separately.
 - In [normal hours](steady-state.md) the controllers use 10 cores, and 15 while plans are built, against a target of 2. Request to installed
@@ -56,7 +58,9 @@ What falls short today. All reviews named here are model-made.
 - Flows that a fiber cut moves into a blackhole stay there for up to 1.7 to 2.04 s. The limit is 2 s, and the goal 500 ms. See [Loss detection](loss-detection.md).
 - A route that sends a second's packets in one burst is a slow witness, but is chosen like a steady one. Sweeps still read every counter each second.
 - With 40 ms to the switches and no fault, two of three runs of `wolders` failed 9 and 13 routes, none for loss. No bystander moved, and the cause is untraced.
-- With 6,600 refused flows under the workload's changes, the simulator still counts 590 retries a second. See [refusals.md](refusals.md).
+- With 6,700 refused flows under the workload's changes, the simulator counts 100 to 1,500 retries a second. Proofs take half of the search time,
+  on every replica. In the lab, the last flows that fit can wait longer than the scenario lasts. See [refusals.md](refusals.md).
+- `wolders` `fiber-cut-churn` has a reroute p99 of 4 to 4.5 s.
 
 ## Reroute time beside a liar
 

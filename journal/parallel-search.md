@@ -24,6 +24,7 @@ Each figure is one run beside other jobs, so differences below 15% mean nothing.
 | Overlaps of paths are counted as they change | The scan in every step had taken 10% of the parent's other time in the cut. |
 | Of equal repairs, the narrowest first | 118,117 to 118,381 flows installed after the cut |
 | A planned refusal counts as the first attempt | 6,100 to 3,200 rounds after an activation |
+| The attempt after a trial starts with its corrections | With hops of up to 25 ms, the last retry after an activation ends at 3 s, not after 4 s. |
 
 Faster rounds first *lowered* the number of installed flows, by 90 in the cut and by 850 to 1,400 with churn. The likely reason is that flows of a
 high priority now take their detours before the narrow flows of a lower one have started.
@@ -35,14 +36,14 @@ high priority now take their detours before the narrow flows of a lower one have
 - **A quarter of the nodes for a proof:** no gain.
 - **A niceness of -10 for the controller's thread.** The JVM rejects the option, and offers no less than -4 without an experimental one.
 
-## The cut without plans is not faster
+## The cut without plans is hardly faster
 
-Two runs in the lab had a p99 of 5.6 s and, with the controller's higher priority, 4.1 s. Other jobs took 7 and 10 of the 32 vCPUs, so neither
-compares with the 2.9 s measured before, and no quiet run was made. About 130 threads were runnable, and the controller's thread ran less than
-half of the time. It needs about 2 CPU-seconds, spread over many cache misses: no method has more than 5%. The searches now cost about 8 CPU-seconds on the
+Two successive runs on a shared machine had a p99 of 2.3 s with these changes and 2.7 s without, and differed in other commits too. Three earlier runs
+with most of them took 4.1 to 5.6 s. In the two that were profiled, other jobs took 7 and 10 of the 32 vCPUs, and the controller's thread ran less
+than half of the time, with or without its higher priority. It needs about 2 CPU-seconds, spread over many cache misses: no method has more than 5%. The searches now cost about 8 CPU-seconds on the
 four replicas together. Bundles and flat flow tables were not built.
 
-In the initial load, the parents' optimizing compilers took 145 of 380 CPU-seconds, and the searches under 10.
+In the initial load, the parents' optimizing compilers took 145 of 380 CPU-seconds.
 
 ## Flows that fit, and stayed refused
 
