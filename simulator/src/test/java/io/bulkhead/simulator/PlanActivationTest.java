@@ -80,6 +80,28 @@ class PlanActivationTest {
         fixture.simulation.scheduler().runFor(4 * SECOND_NS);
 
         assertThat(fixture.getRecord(flow).getPathsList()).hasSize(2);
+        assertThat(fixture.getPingCount()).isPositive();
+    }
+
+    @Test
+    void activatedStandbyStaysWhileItsExitSwitchIsDisconnected() {
+        PlanFixture fixture = new PlanFixture(1);
+        FlowSpec flow = fixture.addFlow(fixture.createFlow("a").addDiversity(Diversity.LINK));
+        fixture.waitUntilPlanned();
+        fixture.scheduleAction(Step.ACTIVATE, 0, () -> fixture.dropsProbes = true);
+        fixture.cutLinks("c");
+        fixture.simulation.scheduler().runFor(100 * MILLISECOND_NS);
+        assertThat(fixture.getRecord(flow).getPathsList()).hasSize(2);
+
+        var exitHost = fixture.simulation.fabric().getEndpointSwitch(flow.getSource()).getHost();
+        exitHost.closeConnections();
+        fixture.simulation.scheduler().runFor(2 * MILLISECOND_NS);
+        exitHost.setIsolated(true);
+        fixture.dropsProbes = false;
+        fixture.simulation.scheduler().runFor(8 * SECOND_NS);
+
+        assertThat(fixture.getRecord(flow).getPathsList()).hasSize(2);
+        assertThat(fixture.getPingCount()).isPositive();
     }
 
     @Test

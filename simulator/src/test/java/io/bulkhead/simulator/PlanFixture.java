@@ -54,6 +54,7 @@ final class PlanFixture implements DomainWrapper {
     private final Map<String, String> linkIds = new HashMap<>();
     private final Map<Step, Runnable> actions = new EnumMap<>(Step.class);
     private int legRequestCount;
+    private int pingCount;
 
     /** The domains send no probe and answer no ping, as if their exit switches were silent. */
     boolean dropsProbes;
@@ -104,6 +105,7 @@ final class PlanFixture implements DomainWrapper {
             runActionIf(command.getGoSlotsCount() > 0, Step.GO);
             runActionIf(command.getCloses(), Step.CLOSE);
         }
+        pingCount += message.getCommands().getCounterRequest().getPingsSwitches() ? 1 : 0;
         if (!dropsProbes || !message.hasCommands()) {
             return message;
         }
@@ -203,6 +205,11 @@ final class PlanFixture implements DomainWrapper {
     /** Returns the number of leg requests outside any plan since {@link #waitUntilPlanned}. */
     int getLegRequestCount() {
         return legRequestCount;
+    }
+
+    /** Returns the number of pings that the parent has requested, including the dropped ones. */
+    int getPingCount() {
+        return pingCount;
     }
 
     FlowRecord getRecord(FlowSpec flow) {

@@ -197,6 +197,11 @@ public final class AbstractNetwork {
         }
     }
 
+    /** Returns false if the port at which {@code directedLink} starts is down, or its switch is unavailable. */
+    public boolean canSendFrames(int directedLink) {
+        return ports[directedLink].getSentToken() != 0;
+    }
+
     /** Each end must have received the token that the other says it sent, which proves that exact pair of ports. */
     private boolean isCorroborated(int link) {
         return isHeard(ports[2 * link], ports[2 * link + 1]) && isHeard(ports[2 * link + 1], ports[2 * link]);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Batches the requests for counters and pings into numbered rounds, and dates the answers. */
 final class CounterRounds {
@@ -58,13 +59,16 @@ final class CounterRounds {
     private boolean hasPeriodicRequests;
     private boolean isSweepRequested;
 
-    /** Round numbers include {@code term}, since a switch's cached counters may date from an earlier parent's round. */
-    CounterRounds(Children children, int domainCount, long term, long nowNs) {
+    /**
+     * A switch's cached counters may date from an earlier leader's round. Round numbers include {@code term}, and start at a
+     * random offset because a group that has lost state repeats its terms.
+     */
+    CounterRounds(Children children, int domainCount, long term, RandomGenerator random) {
         this.children = children;
         states = new ChildState[domainCount];
         Arrays.setAll(states, domain -> new ChildState());
         roundLimit = new TokenBucket(ROUND_BURST_COUNT, ROUND_INTERVAL_NS);
-        round = term << Integer.SIZE;
+        round = (term << Integer.SIZE) + random.nextInt(Integer.MAX_VALUE);
         firstRound = round + 1;
     }
 

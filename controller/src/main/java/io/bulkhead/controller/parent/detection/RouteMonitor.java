@@ -1,6 +1,7 @@
 package io.bulkhead.controller.parent.detection;
 
 import io.bulkhead.controller.Environment;
+import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Session;
@@ -15,6 +16,7 @@ import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.RouteCounters;
 import io.bulkhead.routing.BoundaryTopology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -46,6 +48,7 @@ public final class RouteMonitor implements RouteTable.Listener {
     private static final long IDLE_PROBE_INTERVAL_AT_1_KBPS_NS = 4_000 * Timing.MS;
 
     private final Environment environment;
+    private final AbstractNetwork network;
     private final Children children;
     private final RouteTable routes;
     private final TrustRegistry trust;
@@ -58,6 +61,9 @@ public final class RouteMonitor implements RouteTable.Listener {
     private final ReportedImpairments reportedImpairments;
     private final DisputedFailures disputes;
     private final List<Route> unverifiedRoutes = new ArrayList<>();
+
+    /** By directed link: the latest poll at which a route awaited a probe that the link's port could not send. */
+    private final long[] exitUnavailableTimesNs;
 
     private CounterAnalysis.Batch batch = new CounterAnalysis.Batch();
     private boolean isAnalyzing;
@@ -72,18 +78,22 @@ public final class RouteMonitor implements RouteTable.Listener {
     public RouteMonitor(
             Environment environment,
             BoundaryTopology topology,
+            AbstractNetwork network,
             Children children,
             RouteTable routes,
             TrustRegistry trust,
             FailureHandler failures,
             LossAttribution attribution) {
         this.environment = environment;
+        this.network = network;
         this.children = children;
         this.routes = routes;
         this.trust = trust;
         long nowNs = environment.getTimeNs();
         rounds = new CounterRounds(
-                children, topology.getDomainCount(), environment.getLog().getTerm(), nowNs);
+                children, topology.getDomainCount(), environment.getLog().getTerm(), environment.getRandom());
+        exitUnavailableTimesNs = new long[topology.getDirectedLinkCount()];
+        Arrays.fill(exitUnavailableTimesNs, CounterRounds.NEVER_NS);
         analysis = new CounterAnalysis(topology);
         checks = new RouteChecks(environment, topology, children, trust, rounds, failures, attribution);
         shutdown = new TransitShutdown(children, routes, trust, failures);
@@ -196,6 +206,11 @@ public final class RouteMonitor implements RouteTable.Listener {
         return rounds.getNextRound();
     }
 
+    /** Returns whether this leader started {@code round}, and still has its start time. */
+    public boolean isRecentRound(long round) {
+        return rounds.getStartNs(round) != CounterRounds.NEVER_NS;
+    }
+
     public void advanceRound(long nowNs) {
         if (nowNs - polledNs >= POLL_INTERVAL_NS) {
             polledNs = nowNs;
@@ -248,8 +263,11 @@ public final class RouteMonitor implements RouteTable.Listener {
         pollSentinels(nowNs);
         // Their counters show where the probes stop.
         unverifiedRoutes.removeIf(route ->
-                (route.isVerified() && route.getProbeWaitNs(nowNs) == 0) || routes.findRoute(route.label) == null);
+                (route.isVerified() && !route.isProbeAwaited()) || routes.findRoute(route.label) == null);
         for (Route route : unverifiedRoutes) {
+            if (route.links.length > 0 && !network.canSendFrames(route.links[0])) {
+                exitUnavailableTimesNs[route.links[0]] = nowNs;
+            }
             if (route.getProbeCount() >= MIN_UNANSWERED_PROBE_COUNT && !route.isReached()) {
                 rounds.requestCounters(route, false);
                 if (route.isVerified()) {
@@ -283,9 +301,10 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
     }
 
-    /** The count proves nothing unless the source's switches could send the probes before it. */
+    /** The count proves nothing unless the source could send the probes before it. A ping omits disconnected switches. */
     private void recordZeroCount(Route route, long countNs) {
-        if (rounds.findResponsiveSinceNs(route.getSourceDomain(), countNs) + 4 * POLL_INTERVAL_NS > countNs) {
+        boolean wasExitAvailable = route.links.length == 0 || exitUnavailableTimesNs[route.links[0]] + 3 * POLL_INTERVAL_NS < countNs;
+        if (wasExitAvailable && rounds.findResponsiveSinceNs(route.getSourceDomain(), countNs) + 4 * POLL_INTERVAL_NS > countNs) {
             route.setUnreachedNs(countNs);
         }
     }

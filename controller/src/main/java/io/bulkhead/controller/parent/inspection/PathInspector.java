@@ -8,6 +8,7 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.Path;
 import io.bulkhead.controller.parent.state.PathState;
 import io.bulkhead.controller.parent.state.Timing;
+import io.bulkhead.controller.parent.update.StateRecovery;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.protocol.Bottleneck;
 import io.bulkhead.protocol.LegProperties;
@@ -56,8 +57,9 @@ public final class PathInspector {
             return !remainingFlows.isEmpty();
         }
 
+        /** An unsurveyed flow's paths may exist only in an old log, and would count as load on a bottleneck. */
         boolean includesPath(Path path) {
-            return path.isPlacedHere()
+            return path.isPlacedHere() && !StateRecovery.isUnsurveyed(path.direction)
                     && (path.route == null
                             ? domains.get(path.direction.source.getDomain())
                             : Arrays.stream(path.route.domains).anyMatch(domains::get));

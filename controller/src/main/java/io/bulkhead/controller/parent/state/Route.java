@@ -287,6 +287,10 @@ public final class Route {
         awaitedSinceNs = Long.MAX_VALUE;
     }
 
+    public boolean isProbeAwaited() {
+        return awaitedSinceNs != Long.MAX_VALUE;
+    }
+
     public long getProbeWaitNs(long nowNs) {
         return nowNs - Math.min(awaitedSinceNs, nowNs);
     }

@@ -16,6 +16,7 @@ import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,11 +76,13 @@ final class PathAdopter {
                 .flatMap(surveyed -> flowsByMatch.get(new EntryMatch(surveyed.getRequest())).stream())
                 .filter(direction -> direction.getInherited() != null)
                 .forEach(absentFlows::remove);
+        Set<Integer> unknownLabels = collectRouteLabels(unknownFlows);
         for (Flow direction : absentFlows) {
             // A region's old log may have a flow that was deleted since, which it must not route again.
 
             if (StateRecovery.isUnsurveyed(direction)
                     && !needsAssignment(direction)
+                    && !sharesRoute(direction, unknownLabels)
                     && !surveys.isEndpointUnread(direction.source)) {
                 resumeFlow(direction);
             }
@@ -116,8 +120,21 @@ final class PathAdopter {
                 && direction.findHeldPath(surveyed.getPaths(0).getVersion()) != null;
     }
 
+    static Set<Integer> collectRouteLabels(Collection<SurveyedFlow> flows) {
+        return flows.stream().flatMap(flow -> flow.getPathsList().stream()).map(SurveyedPath::getRouteLabel).collect(Collectors.toSet());
+    }
+
     static boolean needsAssignment(Flow direction) {
         return direction.getInherited() != null && direction.getInherited().needsAssignment;
+    }
+
+    /**
+     * Returns whether a region's deleted flow has a route of that region with one of {@code unknownLabels}. The hops' rates then
+     * appear to be those of {@code direction}, so its removal must wait for the other flow's adoption.
+     */
+    static boolean sharesRoute(Flow direction, Set<Integer> unknownLabels) {
+        return direction.getInherited() != null && direction.isDeleteRequested() && direction.getPaths().stream().map(path -> path.route)
+                .anyMatch(route -> route != null && !route.isInherited && unknownLabels.contains(route.label));
     }
 
     private void resumeFlow(Flow direction) {

@@ -221,7 +221,7 @@ public final class StateRecovery {
         return filtered.build();
     }
 
-    /** Has {@code child} remove the pending paths that end at a missing hop. No reservation covers their packets. */
+    /** Has {@code child} remove the pending paths that have failed or end at a missing hop. No reservation covers their packets. */
     void shutBrokenPaths(Child child, Session session) {
         if (surveys == null) {
             return;
@@ -229,10 +229,10 @@ public final class StateRecovery {
         for (SurveyedFlow flow : getSource(child).pendingFlows.values()) {
             for (SurveyedPath path : flow.getPathsList()) {
                 ChildSurveys.Trace trace = surveys.traceRoute(child, path);
-                if (path.getRouteLabel() != DataPlane.NO_LABEL
-                        && trace.findRoute() == null
-                        && trace.unreadChild == null
-                        && context.parent.routes().findRoute(path.getRouteLabel()) == null) {
+                Route known = context.parent.routes().findRoute(path.getRouteLabel());
+                // The label of a route in this group's old log may have been reissued.
+                boolean isBroken = known == null ? trace.findRoute() == null && trace.unreadChild == null : known.isInherited && known.isFailed();
+                if (path.getRouteLabel() != DataPlane.NO_LABEL && isBroken) {
                     session.getOutbox().addFailedRoutes(path.getRouteLabel());
                 }
             }
@@ -296,11 +296,13 @@ public final class StateRecovery {
     }
 
     private boolean needsSurvey(Child child) {
+        Set<Integer> unknownLabels = PathAdopter.collectRouteLabels(getSource(child).unknownFlows.values());
         return getSource(child).needsSurvey
                 || child.ingressFlows.stream()
                         .anyMatch(direction -> direction.isDeleteRequested()
                                 && isUnsurveyed(direction)
                                 && !PathAdopter.needsAssignment(direction)
+                                && !PathAdopter.sharesRoute(direction, unknownLabels)
                                 && !Objects.requireNonNull(surveys).isEndpointUnread(direction.source));
     }
 
