@@ -59,6 +59,18 @@ key or its match, and a deleted flow shares the match with its successor.
 
 The scenario saves new backups after a liar's release. Otherwise a region's old disks bring back the quarantine, which only an operator can end.
 
+A later model-made review traced the seeds that still failed. Each cause has a test in `RegionRecoveryTest` that failed before the change.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| False packet loss | The region repeated its term, and so its counter rounds. It relayed a cached count from before the loss as current. | Rounds start at a random offset. A count from an unknown round is dropped. |
+| A healthy path is evicted | An inspection counted the old log's paths as load on a bottleneck. | Unsurveyed flows are not inspected. |
+| A boundary link is overloaded | The source of an unadopted flow was not told that its route had failed, and the parent reused the capacity. | The synchronization sends the failure. |
+| A hop in use is metered as unused | A deleted flow in the old log accounted for the rate of a route that an unknown flow used. | The removal waits for that flow's adoption. |
+
+The review also found that a plan test's fixture, by dropping pings, hid a fault. A domain answers a ping although a switch is disconnected,
+so an activated route was shut when its exit switch could send no probe. A zero count now also requires an available exit port.
+
 ## The generation of an activation
 
 Ready waited for the activation's commit, and then for its generation to reach the switches. The generation now goes with the changes, and a leader that
