@@ -25,8 +25,14 @@ What falls short today. All reviews named here are model-made.
 
 - The top group does not notice its own loss in a child that has lost state at the same time, nor in a transit child if it lost only its last 250 ms.
   Only scripted tests take the top group's disks.
-- With three tiers and disk losses made frequent, 5 of 20,000 seeds fail. In three, a healthy flow moves after a region's recovery, twice on a false
-  report of packet loss. A seed outside that range overloads a boundary link during a recovery. None of these is traced to its cause. See [Lost state](lost-state.md).
+- With three tiers and disk losses made frequent, 1 of 10,000 seeds fails. A region with old disks reported an obsolete refusal before it noticed
+  its loss, and the top group then replaced a healthy path. See [Lost state](lost-state.md).
+- A region with lost disks confirms the removal of an unknown flow at once, although a domain may still await that flow's disconnected ingress switch.
+  The flow shows `deleted` too early. A survey would have to list pending removals.
+- A region with lost disks loses operators' quarantines and releases of its domains. The seeds do not cover this: they save new backups after a release.
+- `--parent liar` seed 319 fails: a domain with old disks and a restarted switch opens no session for 3.6 s, and a flow that delivers nothing stays `installed`. The cause is not known.
+- Three earlier seeds with lost disks ended with an overbooked link or an excess reservation, and are not traced. In another, a flow that delivered nothing
+  stayed for 30 s on a region's child with `session_flap`.
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible.
 - Inspection after a liar's release does not detect a lie about interior disjointness.
 

@@ -93,7 +93,8 @@ class PlanActivationTest {
         fixture.simulation.scheduler().runFor(100 * MILLISECOND_NS);
         assertThat(fixture.getRecord(flow).getPathsList()).hasSize(2);
 
-        var exitHost = fixture.simulation.fabric().getEndpointSwitch(flow.getSource()).getHost();
+        var exitHost =
+                fixture.simulation.fabric().getEndpointSwitch(flow.getSource()).getHost();
         exitHost.closeConnections();
         fixture.simulation.scheduler().runFor(2 * MILLISECOND_NS);
         exitHost.setIsolated(true);

@@ -118,7 +118,10 @@ class RegionRecoveryTest {
         region.restoreBackup(SECOND_NS);
         scheduler.runFor(4 * SECOND_NS);
         // No failure notice reaches domain a through the data plane.
-        simulation.fabric().setControlFrameFilter((wire, frame) -> !wire.to().getDomain().equals("a") || wire.from().getDomain().equals("a"));
+        simulation
+                .fabric()
+                .setControlFrameFilter((wire, frame) -> !wire.to().getDomain().equals("a")
+                        || wire.from().getDomain().equals("a"));
 
         simulation.fabric().setLinkCut(wireInB.link().id(), true, 0);
         scheduler.runFor(4 * SECOND_NS);

@@ -102,7 +102,8 @@ public final class ParentController implements Controller {
         feed = new ChangeFeed(counters.getSequence());
         LossAttribution attribution = new LossAttribution(trust, children);
         engine = new UpdateEngine(context, attribution);
-        monitor = new RouteMonitor(environment, topology, context.network(), children, routes, trust, engine.failures, attribution);
+        monitor = new RouteMonitor(
+                environment, topology, context.network(), children, routes, trust, engine.failures, attribution);
         routes.addListener(monitor);
         auditor = new LatencyAuditor(environment, routes, children, engine.failures, trust);
         RequestHandler requests = new RequestHandler(context, engine);

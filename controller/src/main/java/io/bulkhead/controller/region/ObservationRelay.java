@@ -150,7 +150,10 @@ final class ObservationRelay {
         Map.Entry<Long, Long> asOfRounds =
                 parentRounds.floorEntry(Math.min(counters.getRound(), counters.getAsOfRound()));
         LongSet relayedKeys = relayedCounters.get(counters.getRound());
-        if (relayedKeys == null || parentRound == null || asOfRounds == null || !monitor.isRecentRound(counters.getAsOfRound())) {
+        if (relayedKeys == null
+                || parentRound == null
+                || asOfRounds == null
+                || !monitor.isRecentRound(counters.getAsOfRound())) {
             return;
         }
         int count = Ints.min(counters.getRouteLabelsCount(), counters.getPortsCount(), counters.getPacketCountsCount());

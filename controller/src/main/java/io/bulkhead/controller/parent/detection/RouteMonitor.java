@@ -262,8 +262,8 @@ public final class RouteMonitor implements RouteTable.Listener {
         }
         pollSentinels(nowNs);
         // Their counters show where the probes stop.
-        unverifiedRoutes.removeIf(route ->
-                (route.isVerified() && !route.isProbeAwaited()) || routes.findRoute(route.label) == null);
+        unverifiedRoutes.removeIf(
+                route -> (route.isVerified() && !route.isProbeAwaited()) || routes.findRoute(route.label) == null);
         for (Route route : unverifiedRoutes) {
             if (route.links.length > 0 && !network.canSendFrames(route.links[0])) {
                 exitUnavailableTimesNs[route.links[0]] = nowNs;
@@ -303,8 +303,10 @@ public final class RouteMonitor implements RouteTable.Listener {
 
     /** The count proves nothing unless the source could send the probes before it. A ping omits disconnected switches. */
     private void recordZeroCount(Route route, long countNs) {
-        boolean wasExitAvailable = route.links.length == 0 || exitUnavailableTimesNs[route.links[0]] + 3 * POLL_INTERVAL_NS < countNs;
-        if (wasExitAvailable && rounds.findResponsiveSinceNs(route.getSourceDomain(), countNs) + 4 * POLL_INTERVAL_NS > countNs) {
+        boolean wasExitAvailable =
+                route.links.length == 0 || exitUnavailableTimesNs[route.links[0]] + 3 * POLL_INTERVAL_NS < countNs;
+        if (wasExitAvailable
+                && rounds.findResponsiveSinceNs(route.getSourceDomain(), countNs) + 4 * POLL_INTERVAL_NS > countNs) {
             route.setUnreachedNs(countNs);
         }
     }

@@ -59,7 +59,8 @@ public final class PathInspector {
 
         /** An unsurveyed flow's paths may exist only in an old log, and would count as load on a bottleneck. */
         boolean includesPath(Path path) {
-            return path.isPlacedHere() && !StateRecovery.isUnsurveyed(path.direction)
+            return path.isPlacedHere()
+                    && !StateRecovery.isUnsurveyed(path.direction)
                     && (path.route == null
                             ? domains.get(path.direction.source.getDomain())
                             : Arrays.stream(path.route.domains).anyMatch(domains::get));

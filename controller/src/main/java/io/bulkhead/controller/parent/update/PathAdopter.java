@@ -121,7 +121,10 @@ final class PathAdopter {
     }
 
     static Set<Integer> collectRouteLabels(Collection<SurveyedFlow> flows) {
-        return flows.stream().flatMap(flow -> flow.getPathsList().stream()).map(SurveyedPath::getRouteLabel).collect(Collectors.toSet());
+        return flows.stream()
+                .flatMap(flow -> flow.getPathsList().stream())
+                .map(SurveyedPath::getRouteLabel)
+                .collect(Collectors.toSet());
     }
 
     static boolean needsAssignment(Flow direction) {
@@ -133,8 +136,11 @@ final class PathAdopter {
      * appear to be those of {@code direction}, so its removal must wait for the other flow's adoption.
      */
     static boolean sharesRoute(Flow direction, Set<Integer> unknownLabels) {
-        return direction.getInherited() != null && direction.isDeleteRequested() && direction.getPaths().stream().map(path -> path.route)
-                .anyMatch(route -> route != null && !route.isInherited && unknownLabels.contains(route.label));
+        return direction.getInherited() != null
+                && direction.isDeleteRequested()
+                && direction.getPaths().stream()
+                        .map(path -> path.route)
+                        .anyMatch(route -> route != null && !route.isInherited && unknownLabels.contains(route.label));
     }
 
     private void resumeFlow(Flow direction) {

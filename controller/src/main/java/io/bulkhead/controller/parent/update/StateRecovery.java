@@ -231,7 +231,9 @@ public final class StateRecovery {
                 ChildSurveys.Trace trace = surveys.traceRoute(child, path);
                 Route known = context.parent.routes().findRoute(path.getRouteLabel());
                 // The label of a route in this group's old log may have been reissued.
-                boolean isBroken = known == null ? trace.findRoute() == null && trace.unreadChild == null : known.isInherited && known.isFailed();
+                boolean isBroken = known == null
+                        ? trace.findRoute() == null && trace.unreadChild == null
+                        : known.isInherited && known.isFailed();
                 if (path.getRouteLabel() != DataPlane.NO_LABEL && isBroken) {
                     session.getOutbox().addFailedRoutes(path.getRouteLabel());
                 }
@@ -296,7 +298,8 @@ public final class StateRecovery {
     }
 
     private boolean needsSurvey(Child child) {
-        Set<Integer> unknownLabels = PathAdopter.collectRouteLabels(getSource(child).unknownFlows.values());
+        Set<Integer> unknownLabels =
+                PathAdopter.collectRouteLabels(getSource(child).unknownFlows.values());
         return getSource(child).needsSurvey
                 || child.ingressFlows.stream()
                         .anyMatch(direction -> direction.isDeleteRequested()
