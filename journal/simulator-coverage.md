@@ -56,6 +56,7 @@ Counts are of the 39 failures without lost disks at 2ed94f02. Later sweeps found
 | `deleted` relied on a fence that no switch enforced | | A switch that is being read, or whose links are only damped, is not settled. A local flow needs a ready switch on its path. |
 | Evidence from before a release was used after it | | Losses and disputes that began earlier are dropped. |
 | A gateway missed the end of its session | | It applies the replicas' own rule: two lost connections end a session. |
+| A correction omitted a leaf whose rows were higher, but whose inferred bounds were lower | | The domain compares those bounds too. Routing the 120,000 generated flows takes 97,231 rounds, where it took 97,230. |
 
 We guessed that the inspection missed the overloads. It found every one, and the eviction ignored them. Listing the flows on the overloaded link for
 twelve seeds at once showed that in a minute: each list had a refused bidirectional flow with no path in its record.

@@ -7,6 +7,7 @@ import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.SideRequest;
 import io.bulkhead.protocol.SrlgList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Turns the leaves of a {@link LegSearch} into costs between terminals, which name no interior element. */
@@ -105,10 +106,27 @@ final class CorrectionBuilder {
     private static boolean isAtMost(int[][][] first, int[][][] second) {
         for (int side = 0; side < first.length; side++) {
             for (int row = 0; row < first[side].length; row++) {
-                for (int column = 0; column < first[side][row].length; column++) {
-                    if (first[side][row][column] > second[side][row][column]) {
-                        return false;
-                    }
+                if (!isRowAtMost(first[side][row], second[side][row])) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Also compares the bounds between ports that {@link CorrectionParser} infers, which a higher row can lower. */
+    private static boolean isRowAtMost(int[] firstUs, int[] secondUs) {
+        if (Arrays.equals(firstUs, secondUs)) {
+            return true;
+        }
+        for (int near = 0; near < firstUs.length; near++) {
+            if (firstUs[near] > secondUs[near]) {
+                return false;
+            }
+            for (int far = 0; firstUs[near] < secondUs[near] && far < firstUs.length; far++) {
+                if (CorrectionParser.inferBoundUs(firstUs[near], firstUs[far])
+                        > CorrectionParser.inferBoundUs(secondUs[near], secondUs[far])) {
+                    return false;
                 }
             }
         }

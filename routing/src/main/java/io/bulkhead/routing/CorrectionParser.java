@@ -89,17 +89,22 @@ final class CorrectionParser {
             }
             for (int far = 0; far < columns.length; far++) {
                 if (distancesUs[far] > distancesUs[near] && columns[far] != endpointIndex) {
-                    int boundUs = distancesUs[far] == Latency.UNREACHABLE
-                            ? Latency.UNREACHABLE
-                            : distancesUs[far] - distancesUs[near];
                     raiseCell(
                             matrix,
                             columns[row.getInbound() ? far : near],
                             columns[row.getInbound() ? near : far],
-                            boundUs);
+                            inferBoundUs(distancesUs[near], distancesUs[far]));
                 }
             }
         }
+    }
+
+    /** Returns the least latency between two ports whose distances in one row are {@code nearUs} and {@code farUs}. */
+    static int inferBoundUs(int nearUs, int farUs) {
+        if (farUs <= nearUs) {
+            return 0;
+        }
+        return farUs == Latency.UNREACHABLE ? Latency.UNREACHABLE : farUs - nearUs;
     }
 
     private void raiseCell(int[] matrix, int entryIndex, int exitIndex, int latencyUs) {

@@ -74,6 +74,24 @@ class NegotiationTest {
     }
 
     @Test
+    void findsAPairThatReentersTheSourceDomainAfterACorrection() {
+        SimulatedNetwork simulation = new NetworkBuilder()
+                .addLink("a0", "a1", 1468)
+                .addLink("a1", "a2", 1367)
+                .addLink("a2", "a0", 63, "duct")
+                .addLink("b0", "b1", 2460, "duct")
+                .addLink("a1", "b0", 780)
+                .addLink("c0", "a1", 1917)
+                .addLink("c0", "a0", 1276)
+                .addLink("b1", "a2", 495)
+                .build();
+
+        Outcome outcome = routeFlow(simulation, createFlow("a0", "b1", 6000, Diversity.SRLG));
+
+        assertThat(formatPaths(simulation, outcome)).containsExactly("a0-a1 a1-b0 b0-b1", "c0-a0 c0-a1 a1-a2 b1-a2");
+    }
+
+    @Test
     void movesASurvivorThatHasNoPartner() {
         SimulatedNetwork simulation = new NetworkBuilder()
                 .addLink("a1", "b1", 1)
