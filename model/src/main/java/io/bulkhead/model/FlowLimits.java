@@ -17,6 +17,9 @@ public enum FlowLimits {
     /** A flow may exclude 256 domains, whose IDs then take more memory than the rest of it. */
     public static final int EXCLUSIONS_PER_FLOW = 32;
 
+    /** An entry of a contingency plan takes about 3.5 KiB of a parent's heap. */
+    private static final int PLAN_ENTRIES_PER_FLOW = 4;
+
     private final long reservedBytes;
     private final long bytesPerFlow;
 
@@ -28,5 +31,10 @@ public enum FlowLimits {
     public int computeMaxFlowCount(long heapBytes) {
         long availableBytes = heapBytes - Math.min(reservedBytes, heapBytes / 2);
         return (int) Math.max(0, Math.min(Integer.MAX_VALUE, availableBytes / bytesPerFlow));
+    }
+
+    /** Plans get the heap of the flows that do not exist, and an eighth of the others' budgets. */
+    public static long computeMaxPlanEntryCount(int maxFlowCount, int flowCount) {
+        return (long) PLAN_ENTRIES_PER_FLOW * Math.max(0, maxFlowCount - flowCount) + flowCount / 2;
     }
 }

@@ -16,8 +16,10 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.model.network.Switch;
 import io.bulkhead.protocol.ChildMessage;
 import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.protocol.PlanReport;
+import io.bulkhead.protocol.Submit;
 import io.bulkhead.simulator.PlanFixture.Step;
 import io.bulkhead.simulator.cluster.DomainWrapper;
 import io.bulkhead.simulator.cluster.Operator;
@@ -158,6 +160,24 @@ class PlanActivationTest {
         fixture.cutLinks("b");
 
         assertAllInstalled(fixture);
+    }
+
+    @Test
+    void plansShrinkWhenTheFlowsFillTheHeap() {
+        PlanFixture fixture = new PlanFixture(1, 6 * FLOW_KBPS, 6 * FLOW_KBPS, 3);
+        fixture.installPlannedFlows();
+        int flowCount = fixture.flows.size();
+        assertThat(fixture.getParentMetric("plan_entries")).isGreaterThan(flowCount);
+
+        fixture.simulation
+                .getOperator()
+                .sendRequest(
+                        GatewayMessage.newBuilder()
+                                .setSubmit(Submit.newBuilder().setMaxFlowCount(flowCount)),
+                        reply -> {});
+        fixture.simulation.scheduler().runFor(SECOND_NS);
+
+        assertThat(fixture.getParentMetric("plan_entries")).isLessThanOrEqualTo(flowCount / 2);
     }
 
     @Test

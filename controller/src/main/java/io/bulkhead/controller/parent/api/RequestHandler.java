@@ -56,6 +56,9 @@ public final class RequestHandler {
                 || (backlog > MAX_BATCH_BACKLOG
                         && submit.getChangesCount() > 1
                         && submit.getChangesList().stream().anyMatch(this::changesStoredFlow));
+        if (submit.hasMaxFlowCount()) {
+            flows.setMaxFlowCount(submit.getMaxFlowCount());
+        }
         FlowQuota quota = new FlowQuota(
                 submit,
                 flows.countFlows(FlowState.PENDING)

@@ -5,6 +5,7 @@ import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.RiskLoads;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.InteriorRisk;
@@ -51,10 +52,13 @@ final class RiskRanking {
 
     static long computeEntryBudget(ParentContext parent) {
         ParentInventory inventory = parent.topology().getInventory();
-        return (long) countFlows(parent)
-                * (inventory.hasPlanBudget()
-                        ? inventory.getPlanBudget()
-                        : parent.getSettings().planEntriesPerFlow());
+        int flowCount = countFlows(parent);
+        long entriesPerFlow = inventory.hasPlanBudget()
+                ? inventory.getPlanBudget()
+                : parent.getSettings().planEntriesPerFlow();
+        return Math.min(
+                flowCount * entriesPerFlow,
+                FlowLimits.computeMaxPlanEntryCount(parent.flows().getMaxFlowCount(), flowCount));
     }
 
     void setInteriorRisks(int domain, InteriorRiskList reported) {

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.state;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowLimits;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.IpProtocol;
@@ -40,6 +41,17 @@ public final class FlowTable {
     private final Multiset<String> supersededIds = HashMultiset.create();
     private final int[] stateCounts = new int[FlowState.values().length];
     private Consumer<Flow> changeListener = flow -> {};
+
+    /** What the heaps hold. That of the unit's heap is assumed until a gateway has named it. */
+    private int maxFlowCount = FlowLimits.PARENT.computeMaxFlowCount(4L << 30);
+
+    public int getMaxFlowCount() {
+        return maxFlowCount;
+    }
+
+    public void setMaxFlowCount(int maxFlowCount) {
+        this.maxFlowCount = maxFlowCount;
+    }
 
     /** {@code listener} hears of each flow that is about to be reconciled or logged. */
     public void addChangeListener(Consumer<Flow> listener) {
