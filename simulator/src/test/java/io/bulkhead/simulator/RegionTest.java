@@ -147,6 +147,23 @@ class RegionTest {
     }
 
     @Test
+    void drainListsFlowInsideRegionThatCannotMove() {
+        FlowSpec flow = createFlow(1, "a", "b").toBuilder()
+                .setMaxLatencyUs(500)
+                .addExcludeDomains("c")
+                .addExcludeDomains("d")
+                .build();
+        fixture.installFlow(flow);
+        Target target = new Target(Element.Kind.LINK, getLinkId("a1b0"), null);
+
+        client.setDrain(target, true);
+
+        assertThat(client.waitUntilDrained(target).getBlockedFlowsList())
+                .extracting(BlockedFlow::getId)
+                .containsExactly(flow.getId());
+    }
+
+    @Test
     void handsFlowUpAndTakesItBack() {
         FlowSpec flow = createFlow(1, "a", "b");
         fixture.installFlow(flow);

@@ -22,7 +22,6 @@ import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.PathSurvey;
 import io.bulkhead.protocol.SurveyedFlow;
 import io.bulkhead.protocol.SurveyedPath;
-import io.bulkhead.routing.RegionLeg;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -281,7 +280,7 @@ final class InheritedFlows implements RouteTable.Listener {
             LivePath.Builder live = LivePath.newBuilder().setVersion(path.version);
             if (path.isPlacedHere() || path.isPlacedByChild()) {
                 live.setLatencyUs(path.getRecord().getLatencyUs())
-                        .setLegId(computeLegId(path.getRecord()))
+                        .setLegId(path.computeLegId())
                         .setNeedsNoStandby(path.getRecord().getNeedsNoStandby());
             } else if (path.route != null) {
                 live.setRouteLabel(path.route.label);
@@ -292,10 +291,6 @@ final class InheritedFlows implements RouteTable.Listener {
             status.setRefusal(flow.getRefusal().toBuilder().clearDetail());
         }
         return status;
-    }
-
-    private static long computeLegId(PathRecord path) {
-        return path.getFirstLegId() + (path.hasRoute() ? RegionLeg.computeId(path.getRoute()) : 0);
     }
 
     /** Adds the status of every flow, for a Hello. */

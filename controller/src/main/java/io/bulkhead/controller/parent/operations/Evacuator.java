@@ -170,7 +170,7 @@ final class Evacuator {
                 .filter(flow -> findBlockingRefusal(flow, selection) != null)
                 .flatMap(flow -> flow.getPaths().stream())
                 .filter(selection::isCrossedBy)
-                .forEach(path -> legIds.add(path.version));
+                .forEach(path -> legIds.add(path.computeLegId()));
         return List.copyOf(legIds);
     }
 

@@ -3,6 +3,7 @@ package io.bulkhead.controller.parent.state;
 import com.google.common.base.Preconditions;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.routing.RegionLeg;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -122,5 +123,11 @@ public final class Path {
         return first.getFirstLegId() + firstRoute.getPrefixId() == second.getFirstLegId() + secondRoute.getPrefixId()
                 && firstRoute.getLinksList().equals(secondRoute.getLinksList())
                 && firstRoute.getLegIdsList().equals(secondRoute.getLegIdsList());
+    }
+
+    /** Returns the ID under which a region's parent knows a path that the region has placed. */
+    public long computeLegId() {
+        PathRecord path = getRecord();
+        return path.getFirstLegId() + (path.hasRoute() ? RegionLeg.computeId(path.getRoute()) : 0);
     }
 }
