@@ -147,14 +147,9 @@ class RegionTest {
     }
 
     @Test
-    void drainListsFlowInsideRegionThatCannotMove() {
-        FlowSpec flow = createFlow(1, "a", "b").toBuilder()
-                .setMaxLatencyUs(500)
-                .addExcludeDomains("c")
-                .addExcludeDomains("d")
-                .build();
-        fixture.installFlow(flow);
-        Target target = new Target(Element.Kind.LINK, getLinkId("a1b0"), null);
+    void drainListsFlowInsideRegionThatCannotMove() { FlowSpec flow = createFlow(1, "a", "b"); fixture.installFlow(flow);
+List.of("a0b1", "b1c0", "b1d0").forEach(this::cutLink); fixture.runForMs(1_000);
+        Target target = new Target(Element.Kind.LINK, getLinkId("b"), "b");
 
         client.setDrain(target, true);
 
