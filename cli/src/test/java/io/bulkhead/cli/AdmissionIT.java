@@ -113,7 +113,7 @@ final class AdmissionIT {
 
     private void startServers() throws IOException {
         List<String> west = ProcessNames.getReplicaNames("west");
-        servers.start(west, "-Xmx192m", "-Xmn32m");
+        servers.start(west, "-Xms192m", "-Xmx192m", "-Xmn32m");
         servers.start(servers.listServers().stream()
                 .filter(name -> !west.contains(name))
                 .toList());
