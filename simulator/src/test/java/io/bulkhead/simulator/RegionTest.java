@@ -147,8 +147,12 @@ class RegionTest {
     }
 
     @Test
-    void drainListsFlowInsideRegionThatCannotMove() { FlowSpec flow = createFlow(1, "a", "b"); fixture.installFlow(flow);
-List.of("a0b1", "b1c0", "b1d0").forEach(this::cutLink); fixture.runForMs(1_000);
+    void drainListsFlowInsideRegionThatCannotMove() {
+        FlowSpec flow = createFlow(1, "a", "b");
+        // Without another way to b, the region places the flow itself.
+        List.of("a0b1", "b1c0", "b1d0").forEach(this::cutLink);
+        fixture.runForMs(2_000);
+        fixture.installFlow(flow);
         Target target = new Target(Element.Kind.LINK, getLinkId("b"), "b");
 
         client.setDrain(target, true);
