@@ -30,7 +30,7 @@ What falls short today. All reviews named here are model-made.
 - A region with lost disks confirms the removal of an unknown flow at once, although a domain may still await that flow's disconnected ingress switch.
   The flow shows `deleted` too early. A survey would have to list pending removals.
 - A region with lost disks loses operators' quarantines and releases of its domains. The seeds do not cover this: they save new backups after a release.
-- `--parent liar` seed 319 fails: a domain with old disks and a restarted switch opens no session for 3.6 s, and a flow that delivers nothing stays `installed`. The cause is not known.
+- `--parent liar` seed 319 fails: a domain with old disks and a restarted switch opens no session for 3.6 s, and a flow that delivers nothing stays `installed`. [The cause](simulator-coverage.md#open-failures) is in `QuorumClient`.
 - Three earlier seeds with lost disks ended with an overbooked link or an excess reservation, and are not traced. In another, a flow that delivered nothing
   stayed for 30 s on a region's child with `session_flap`.
 - Avoiding a switch with a full label table also excludes legs that could share its segments, so a false refusal is possible.
@@ -91,8 +91,8 @@ Measured in the lab on 8-core virtual machines, where a fiber cut of 500 flows w
 
 ## Seeds, soaks and reviews
 
-- 85 of 300,000 seeds fail at 2ed94f02, without plans, and most are untraced: see [Simulator coverage](simulator-coverage.md). With plans,
-  one seed showed `deleted` while the switches still had the path.
+- 9 of 300,000 seeds fail at f23308d7, 8 of them with three tiers. [Simulator coverage](simulator-coverage.md#open-failures) lists them, and the open faults
+  of earlier sweeps.
 - No soak has run above 1,500 flows, with regions, or for more than 50 minutes.
 - The last round of the [containment review](containment-review-3.md) found nothing, but it only read the latest changes.
 - Fragmented datagrams are not handled.

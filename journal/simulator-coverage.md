@@ -73,23 +73,26 @@ twelve seeds at once showed that in a minute: each list had a refused bidirectio
 
 ## Open failures
 
-85 of 300,000 seeds fail at 2ed94f02. Few were traced, so some may be faults of the checker. A seed's first digit gives its mode: 1 for two tiers, 2 for
-`--tiers 3`, and 3 for `--parent liar`. All 16 overloads at quiescence are on an interior link of a recovered liar.
+9 of 300,000 new seeds fail at f23308d7. None is traced to its root, so some may be faults of the checker. A seed's first digit gives its mode: 1 for
+two tiers, 2 for `--tiers 3`, and 3 for `--parent liar`. Replay a seed at its commit: most changes to the controllers change its schedule.
 
-| Invariant | Disks were lost | Seeds |
+| Seed | Invariant | Observation |
 | --- | --- | --- |
-| `FAIL_STATIC` | yes | 10009194, 10014244, 10026704, 10028836, 10030344, 10030892, 10036883, 10040644, 10045380, 10047491, 10053383, 10069967, 10082156, 10085763, 10090154, 10090453, 10092131, 10092557, 10098057, 20042750, 20070367, 30000639, 30045825, 30054803, 30064170, 30090664, 30092245 |
-| `NO_OVERLOAD` | no | 10005724, 10010114, 10022566, 10025699, 10034459, 10041122, 10079216, 20075398, 30011461, 30046233, 30048067, 30068534 |
-| `TRUE_STATUS` | no | 20018119, 20034784, 20045817, 20066537, 20077858, 20083483, 20096852, 20097409, 20099706, 30076958 |
-| `CONTAINMENT` | yes | 10061728, 10089654, 20067421, 30046337, 30077028 |
-| `NO_OVERLOAD` | yes | 10041533, 10077478, 30079989, 30080049, 30097617 |
-| `WHOLE_PATH` | yes | 10017846, 10035326, 10073968, 10087530, 30010192 |
-| `FAIL_STATIC` | no | 10025617, 10088578, 30015440, 30094198 |
-| `COMPLETENESS` | no | 10047324, 20040422, 30022243 |
-| `WHOLE_PATH` | no | 10040621, 20079505, 30083725 |
-| `CONTAINMENT` | no | 10008340, 10047494, 20054814 |
-| `COMPLIANCE` | yes | 10060119, 30060259 |
-| `COMPLIANCE` | no | 20000196, 20089988 |
-| `TRUE_STATUS` | yes | 10024976, 20051845 |
-| `GROUP_DIVERSITY` | no | 30053167 |
-| `CO_ROUTING` | no | 20054036 |
+| 21544384, 21546195 | `NO_OVERLOAD` | A boundary link is overbooked after a region got old disks. |
+| 21549646 | `WHOLE_PATH` | A version changes its leg after a region lost its disks twice. |
+| 21582037 | `CONTAINMENT` | A region makes three honest domains last resorts together with a `false_ack` liar, and keeps offering a leg through the liar. |
+| 21511224 | `CONTAINMENT` | A region keeps offering a pair through a blackhole, although one domain has both paths. |
+| 21597941 | `CONTAINMENT` | A flow is not rerouted around a `route_flap` liar within 1.9 s. |
+| 21516474 | `TRUE_STATUS` | A flow shows `deleted` while its disconnected ingress switch has the entry. The path's first link is cut. |
+| 21523960 | `TRUE_STATUS` | A flow shows `deleted` while its shut path remains. A lying region confirmed the removal. |
+| 31544808 | `FAIL_STATIC` | The parent fails a working route while its destination domain is paused, 1.2 s after the last switch reconnected. |
+
+Earlier sweeps found these faults, for which we made no fix:
+
+| Seeds | Fault |
+| --- | --- |
+| `--parent liar` 319 at 2cb5f3f7 | `QuorumClient` opens a session with two replicas, one of them the liar. The other two connect after the `Welcome`, and outputs are never sent again, so the session stalls until its 5 s timeout. It could end as soon as two replicas' outputs have a gap. |
+| 21143704 at a5e875f4, and five others | A region with lost disks confirms the removal of an unknown flow, which a domain still has pending for a disconnected switch. The survey would have to list pending removals. |
+| 21085932 | A deletion relies on a fenced switch's own boundary port before the next domain has removed its hop. |
+| 11157785 | A liar's wrong first leg goes undetected after its release, and the flow stays `installed`. |
+| 11211976 | A flow uses a `route_flap` liar twice, when honest domains are last resorts too. |
