@@ -64,7 +64,9 @@ public final class Operator implements AutoCloseable {
         return states.getInstalledFlowIds();
     }
 
-    ChangeSender createChangeSender(Scenario scenario) {
+    List<FlowSpec> listPossiblyUndeletedFlows() { return requests.listPossiblyUndeletedFlows(); }
+
+ChangeSender createChangeSender(Scenario scenario) {
         return scenario.changes().size() * 60_000L > MAX_SINGLE_CHANGES_PER_MINUTE * scenario.durationMs()
                         && scenario.events().isEmpty()
                 ? new BulkChangeSender(client::submitBatch, requests, progress)

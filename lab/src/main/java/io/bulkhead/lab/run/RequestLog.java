@@ -1,5 +1,8 @@
 package io.bulkhead.lab.run;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.evidence.RequestRecord;
 import io.bulkhead.model.FlowSpec;
@@ -62,7 +65,24 @@ final class RequestLog {
         return entries.stream().filter(entry -> entry.acknowledgement == null).count();
     }
 
-    synchronized List<RequestRecord> getRecords(long timeZeroNs) {
+    /** Returns the last specification of each flow whose last request is an unacknowledged delete. */
+    synchronized List<FlowSpec> listPossiblyUndeletedFlows() {
+        Map<String, FlowSpec> specs = new HashMap<>();
+        Map<String, FlowSpec> undeleted = new LinkedHashMap<>();
+        for (Entry entry : entries) {
+            undeleted.remove(entry.flowId);
+            if (entry.flow != null) {
+                specs.put(entry.flowId, entry.flow);
+            } else if (entry.acknowledgement != null) {
+                specs.remove(entry.flowId);
+            } else if (specs.containsKey(entry.flowId)) {
+                undeleted.put(entry.flowId, specs.get(entry.flowId));
+            }
+        }
+        return List.copyOf(undeleted.values());
+    }
+
+synchronized List<RequestRecord> getRecords(long timeZeroNs) {
         return entries.stream().map(entry -> entry.toRecord(timeZeroNs)).toList();
     }
 }

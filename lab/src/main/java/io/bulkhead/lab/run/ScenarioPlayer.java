@@ -74,7 +74,9 @@ final class ScenarioPlayer {
             procedure.execute(cluster);
             List<EventRecord> events = playTimeline(operator, timeZeroNs);
 
-            // The tables' evidence must cover every state that the listing shows.
+            // Every installed flow must send packets, and a delete that has no acknowledgement may never take effect.
+dataPlane.putFlows(operator.listPossiblyUndeletedFlows());
+// The tables' evidence must cover every state that the listing shows.
             operator.recordFinalListing();
             dataPlane.stopTraffic();
             long endNs = LabClock.getTimeNs();
