@@ -188,7 +188,7 @@ final class InheritedFlows implements RouteTable.Listener {
                 changedFlows.add(flow);
                 continue;
             }
-            if (inherited.pendingOffer != null && !flow.isAwaitingIngress()) {
+            if (inherited.pendingOffer != null && !mustDeferOffer(flow, inherited.pendingOffer)) {
                 forwardOffer(flow, inherited.pendingOffer, nowNs);
             }
             inherited.needsReview = UpdateEngine.isScheduled(flow);
@@ -200,6 +200,17 @@ final class InheritedFlows implements RouteTable.Listener {
                 reportStatus(flow);
             }
         }
+    }
+
+    /**
+     * A withdrawal needs no hold, so it waits for the child's next session. A released region has none when the parent
+     * withdraws the paths that it denied, and the parent limits how often it repeats a withdrawal.
+     */
+    private boolean mustDeferOffer(Flow flow, Ingress offer) {
+        return flow.isAwaitingIngress()
+                || (context.children().getSource(flow).getSession() == null
+                        && offer.getPathsCount() < flow.getPaths().size()
+                        && offer.getPathsList().stream().allMatch(path -> path.getFirstLegId() == 0));
     }
 
     /** An offer that cannot be passed on is answered with the present paths, which rejects it. */

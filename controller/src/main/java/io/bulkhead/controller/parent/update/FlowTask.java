@@ -71,7 +71,7 @@ final class FlowTask implements Flow.Attachment {
 
     // Of a direction, for UnknownPaths.
     UnknownPaths.Kind unknownPathKind = UnknownPaths.Kind.NONE;
-    boolean isWithdrawalPaused;
+    int recentWithdrawalCount;
 
     /** The latest attempt to align the directions was a commit, and not an update. */
     boolean isAligning;

@@ -52,7 +52,7 @@ final class Reconciler {
     }
 
     void reconcileFlows(long nowNs) {
-        unknownPaths.endPauses(nowNs);
+        unknownPaths.expireWithdrawals(nowNs);
         context.schedule.drainFlows(flow -> reconcileFlow(flow, nowNs));
         waits.drainDue(nowNs, this::expireWait);
     }

@@ -109,7 +109,7 @@ final class Retirer {
         boolean isPartlyRepaired = direction.isRefusedByDomain() && flow.getState() == FlowState.INSTALLED;
         if ((!isReplaced || isPartlyRepaired) && livePaths.size() < previousPaths.size()) {
             failures.onPathLost(flow, nowNs);
-        } else if (isChanged) {
+        } else if (isChanged || (FlowTask.of(flow).update != null && UnknownPaths.isWithdrawalUrgent(direction))) {
             context.schedule.invalidateFlow(flow);
         } else {
             context.schedule.scheduleFlow(flow);

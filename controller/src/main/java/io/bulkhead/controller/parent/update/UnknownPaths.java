@@ -22,16 +22,17 @@ final class UnknownPaths {
         ROUTED
     }
 
+    /** Limits the work for an ingress that disobeys. The first can be lost when a released region ends its children's sessions. */
+    private static final int MAX_WITHDRAWALS_PER_DEADLINE = 2;
+
     private final EngineContext context;
     private final Committer committer;
-
-    /** An ingress that disobeys gets one withdrawal for each deadline. */
-    private final DelayQueue<Flow> pausedDirections;
+    private final DelayQueue<Flow> recentWithdrawals;
 
     UnknownPaths(EngineContext context, Committer committer) {
         this.context = context;
         this.committer = committer;
-        pausedDirections = new DelayQueue<>(context.settings.deadlineNs());
+        recentWithdrawals = new DelayQueue<>(context.settings.deadlineNs());
     }
 
     /** A path on a route that is out of use does not count, since the route's failure removes it. */
@@ -53,7 +54,17 @@ final class UnknownPaths {
         return kind;
     }
 
+    /** Returns whether the withdrawal must not wait for the end of an update, which can take seconds and then fail. */
+    static boolean isWithdrawalUrgent(Flow direction) {
+        FlowTask task = FlowTask.of(direction);
+        return task.unknownPathKind == Kind.ROUTED && task.recentWithdrawalCount < MAX_WITHDRAWALS_PER_DEADLINE;
+    }
+
     void withdrawIfDue(Flow flow, long nowNs) {
+        // The parent's offer removes the unknown paths too, and a commit would delay it by a round trip.
+        if (flow.getInherited() != null && flow.getInherited().pendingOffer != null) {
+            return;
+        }
         withdrawDirection(flow, nowNs);
         if (flow.getReverse() != null) {
             withdrawDirection(flow.getReverse(), nowNs);
@@ -64,10 +75,10 @@ final class UnknownPaths {
         FlowTask task = FlowTask.of(direction);
         boolean isDue = task.unknownPathKind == Kind.ROUTED
                 || (task.unknownPathKind == Kind.INTERIOR && !mayReplacePaths(direction.owner));
-        if (isDue && !task.isWithdrawalPaused && !direction.isAwaitingIngress()) {
+        if (isDue && task.recentWithdrawalCount < MAX_WITHDRAWALS_PER_DEADLINE && !direction.isAwaitingIngress()) {
             task.unknownPathKind = Kind.NONE;
-            task.isWithdrawalPaused = true;
-            pausedDirections.add(direction, nowNs);
+            task.recentWithdrawalCount++;
+            recentWithdrawals.add(direction, nowNs);
             committer.keepPaths(direction, direction.getPaths());
         }
     }
@@ -79,9 +90,9 @@ final class UnknownPaths {
         return !hasFailedUpdate && (flow.isDelegated() || flow.isRoutedHere());
     }
 
-    void endPauses(long nowNs) {
-        pausedDirections.drainDue(nowNs, direction -> {
-            FlowTask.of(direction).isWithdrawalPaused = false;
+    void expireWithdrawals(long nowNs) {
+        recentWithdrawals.drainDue(nowNs, direction -> {
+            FlowTask.of(direction).recentWithdrawalCount--;
             context.schedule.scheduleFlow(direction.owner);
         });
     }
