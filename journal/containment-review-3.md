@@ -66,7 +66,7 @@ on `small`, one for each run, in ms. They vary too much to show a difference.
 
 With five more scenarios of `small` and five runs of `regions`, 22 of 23 runs had no violation, and none harmed a bystander.
 One of two runs of `region-forge` removed a hop of a working path 170 ms before its ingress entry, 2 s after the forging region's release.
-The flow starts in that region. The cause was not traced.
+The flow starts in that region. See [Denied paths](denied-paths.md).
 
 ## Changed tests and checks
 

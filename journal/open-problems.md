@@ -41,7 +41,8 @@ What falls short today. All reviews named here are model-made.
 - A contract's bandwidth ceiling applies to each leg, not to their sum. See [Known weaknesses](known-weaknesses.md).
 - The relay of a region's child is tested with real replicas and a scripted child, but not under load. The simulator only models it.
 - A liar can interrupt another domain's route that its region has really lost. This and smaller ones are under "Known weaknesses" in `docs/security.md`.
-- One lab run of `region-forge` shut a working path of a flow from the forging region, 2 s after its release. It is [untraced](containment-review-3.md#seeds-and-the-lab).
+- A working path that its lying source has [denied](denied-paths.md) is removed before its replacement. On a slow machine that can be over 2 s after the
+  release, which is a violation. One of 11 runs of `region-forge`, on a much slower machine, removed 41 paths late and ended with 633 false refusals. It is untraced.
 - `bulkhead upgrade` is untested in an external carrier's directory. The cost of a tip's third signature, of secret probes and of the faster latency audit is not measured at full size.
 
 ## Operations

@@ -9,10 +9,10 @@ import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
+import io.bulkhead.protocol.LivePath;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.simulator.ScriptedLiar.Script;
-import io.bulkhead.protocol.LivePath;
 import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
@@ -39,7 +39,10 @@ class UnknownPathTest {
     }
 
     private static IngressStatus.Builder createStatus(FlowRecord record) {
-        return IngressStatus.newBuilder().setFlowKey(record.getKey()).setEpoch(1).setRevision(record.getPathsRevision());
+        return IngressStatus.newBuilder()
+                .setFlowKey(record.getKey())
+                .setEpoch(1)
+                .setRevision(record.getPathsRevision());
     }
 
     @Test
@@ -77,9 +80,14 @@ class UnknownPathTest {
             isFirstMessage.set(true);
             return hello;
         };
-        script.commandFilter = commands -> commands.toBuilder().clearReserves()
-                .setIsReleased(isReleaseFirst ? isFirstMessage.getAndSet(false) : commands.getIsReleased()).build();
-        fixture.simulation.cluster().getGroup("a").injectFault(Group.Fault.PAUSE, 300 * Scheduler.MILLISECOND_NS, false);
+        script.commandFilter = commands -> commands.toBuilder()
+                .clearReserves()
+                .setIsReleased(isReleaseFirst ? isFirstMessage.getAndSet(false) : commands.getIsReleased())
+                .build();
+        fixture.simulation
+                .cluster()
+                .getGroup("a")
+                .injectFault(Group.Fault.PAUSE, 300 * Scheduler.MILLISECOND_NS, false);
         fixture.simulation.getOperator().releaseDomain("west");
         fixture.runForMs(800);
 

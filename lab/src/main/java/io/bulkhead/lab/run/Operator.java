@@ -64,9 +64,11 @@ public final class Operator implements AutoCloseable {
         return states.getInstalledFlowIds();
     }
 
-    List<FlowSpec> listPossiblyUndeletedFlows() { return requests.listPossiblyUndeletedFlows(); }
+    List<FlowSpec> listPossiblyUndeletedFlows() {
+        return requests.listPossiblyUndeletedFlows();
+    }
 
-ChangeSender createChangeSender(Scenario scenario) {
+    ChangeSender createChangeSender(Scenario scenario) {
         return scenario.changes().size() * 60_000L > MAX_SINGLE_CHANGES_PER_MINUTE * scenario.durationMs()
                         && scenario.events().isEmpty()
                 ? new BulkChangeSender(client::submitBatch, requests, progress)

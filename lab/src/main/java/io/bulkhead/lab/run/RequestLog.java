@@ -1,13 +1,13 @@
 package io.bulkhead.lab.run;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.bulkhead.lab.dataplane.LabClock;
 import io.bulkhead.lab.evidence.RequestRecord;
 import io.bulkhead.model.FlowSpec;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The operator requests of a run, with their acknowledgements. Thread-safe. */
@@ -82,7 +82,7 @@ final class RequestLog {
         return List.copyOf(undeleted.values());
     }
 
-synchronized List<RequestRecord> getRecords(long timeZeroNs) {
+    synchronized List<RequestRecord> getRecords(long timeZeroNs) {
         return entries.stream().map(entry -> entry.toRecord(timeZeroNs)).toList();
     }
 }

@@ -75,8 +75,8 @@ final class ScenarioPlayer {
             List<EventRecord> events = playTimeline(operator, timeZeroNs);
 
             // Every installed flow must send packets, and a delete that has no acknowledgement may never take effect.
-dataPlane.putFlows(operator.listPossiblyUndeletedFlows());
-// The tables' evidence must cover every state that the listing shows.
+            dataPlane.putFlows(operator.listPossiblyUndeletedFlows());
+            // The tables' evidence must cover every state that the listing shows.
             operator.recordFinalListing();
             dataPlane.stopTraffic();
             long endNs = LabClock.getTimeNs();
