@@ -4,14 +4,15 @@ What falls short today. All reviews named here are model-made.
 
 ## Speed
 
-- The fiber cut misses the 100 ms goal by far: see [Contingency plans](contingency-plans.md).
-  One of three benchmark runs had an unexplained packet loss. Another missed the activation deadline, and took 3.0 s.
+- The fiber cut misses the 100 ms goal: see [The speed of an activation](activation-speed.md). One run at 26e96493 had an
+  unexplained packet loss, which has not recurred.
+- A cut that comes with the crash of four leaders takes 4.4 s at p99, and one beside a churning domain 4.5 s.
+- A restarted parent acknowledges changes again after about 10 s. The lab's final listing then takes a minute.
 - Slower than 0.2.0: the cut without plans (2.3 s in one run, against 1.3 s), and the slowest flow (3 to 20 s).
   See [The parent's searches](parallel-search.md).
   Plans stay on despite their open faults, because the cut misses 2 s without them.
-- Plans do not cover regions, or bidirectional, grouped and pinned flows. A domain's plans do not fire with the parent down. A new
+- Plans do not cover regions, or grouped and pinned flows. A domain's plans do not fire with the parent down. A new
   parent generation builds them again.
-- The warm-ups do not run an activation, so the first one runs on cold code.
 - Flows are objects, and only plans use flat arrays. Bundles and warm followers are not built.
 - The initial load became slower during the rewrite (55 s against 45 s on one 8-core machine). In the lab, the parents' compilers take
   over a third of its CPU time.
@@ -55,12 +56,16 @@ What falls short today. All reviews named here are model-made.
 
 - The tests for meters, queues, certificates, lost state, and the parent's floods, alarms, restarts and restores were seen failing only with the fix disabled.
 - On two slow shared vCPUs, three tests of `LabIT` end with flows still pending. They pass on two vCPUs that run nothing else.
-- The new test of 10% loss in a storm allows 3 s, since it measured 2.4 s against the 2 s asked.
+- Nobody has reviewed three widened checks of the simulator (`FlowMonitor.mayShutPath`, outages while an ingress switch has no power, and
+  `StatusChecker.isFenced`), the new wait in `IngressTest`, or the deletion of the detector of delayed searches.
+- Changes to the controllers shift the seeds' schedules, so a pinned seed soon stops replaying its fault.
+- One overloaded lab run had 709 `packet_crossed_failed_link`. The lab may have applied the cut late in some partitions; that is not traced.
+- The plans' bound on the parent's heap rests on an estimate of 3.5 KiB for each entry. No run has reached the flow limit with plans.
 
 ## Refusals and large blackholes
 
 - `wolders` `blackhole` and `covert-blackhole` fail the checks with 6 to 27 false refusals. Those examined lack a standby. Retries were still running 8 s after the last
-  change, while plans took 46% of the controller's thread and refusal proofs most of the workers' time.
+  change, while plans took 46% of the controller's thread and refusal proofs most of the workers' time. With planning slowed during retries, 11 remained. A task for each deferred search left 13, and was dropped.
 - Their routes are shut after 1.0 to 1.4 s, but the flows are moved or refused only after 5.6 s at p99, and 10 s beside a fiber cut. The target is 1 s. A whole domain has no plan.
 - Flows that a fiber cut moves into a blackhole stay there for up to 1.7 to 2.04 s. The limit is 2 s, and the goal 500 ms. See [Loss detection](loss-detection.md).
 - A route that sends a second's packets in one burst is a slow witness, but is chosen like a steady one. Sweeps still read every counter each second.
