@@ -16,6 +16,11 @@ measured in groups, one run each, and no single change has a proven gain.
 
 The last two groups show no gain on that machine. They are kept because they remove work that the profile showed.
 
+Finally, Ready stopped waiting for a separate round of role requests, and the record goes to the log before the rules are encoded. Ready must still wait
+for that commit, or a deposed leader's hops could be overwritten. Three alternating runs at f23308d7, on a machine of their own, gave a p99 of 308, 327
+and 265 ms, against 1,512, 1,245 and 1,338 for 0.2.0. The outage of flows with a standby rose from 88 to 223 ms. Their switchovers now compete with the
+activation for cores, which is the probable cause.
+
 ## What failed
 
 - **Compiler threads of domains at niceness 10.** In one run the initial load took 38 s, and the compilers took 7 cores in the cut.

@@ -8,7 +8,8 @@ What falls short today. All reviews named here are model-made.
   unexplained packet loss, which has not recurred.
 - A cut that comes with the crash of four leaders takes 4.4 s at p99, and one beside a churning domain 4.5 s.
 - A restarted parent acknowledges changes again after about 10 s. The lab's final listing then takes a minute.
-- Slower than 0.2.0: the cut without plans (2.3 s in one run, against 1.3 s), and the slowest flow (3 to 20 s).
+- Slower than 0.2.0: the cut without plans (2.3 to 3.0 s, against 1.3 s), the outage with a standby (223 ms against 88) and requests while
+  plans are built (188 ms against 74). The slowest flow takes 3 to 20 s.
   See [The parent's searches](parallel-search.md).
   Plans stay on despite their open faults, because the cut misses 2 s without them.
 - Plans do not cover regions, or grouped and pinned flows. A domain's plans do not fire with the parent down. A new
@@ -58,6 +59,7 @@ What falls short today. All reviews named here are model-made.
 - On two slow shared vCPUs, three tests of `LabIT` end with flows still pending. They pass on two vCPUs that run nothing else.
 - Nobody has reviewed three widened checks of the simulator (`FlowMonitor.mayShutPath`, outages while an ingress switch has no power, and
   `StatusChecker.isFenced`), the new wait in `IngressTest`, or the deletion of the detector of delayed searches.
+- Netty reports one leaked buffer during the integration tests. Its source is not known.
 - Changes to the controllers shift the seeds' schedules, so a pinned seed soon stops replaying its fault.
 - One overloaded lab run had 709 `packet_crossed_failed_link`. The lab may have applied the cut late in some partitions; that is not traced.
 - The plans' bound on the parent's heap rests on an estimate of 3.5 KiB for each entry. No run has reached the flow limit with plans.

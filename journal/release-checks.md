@@ -81,3 +81,15 @@ release's backups of every group. The changelog's two commands and another resta
 state and paths, and no installed flow lost a packet. The switches were software switches. `UpgradeIT` repeats this on an archive of a small deployment.
 
 The release's rule meters start at ID 1,024. The new fixed meters reach that only on a switch with 341 boundary ports, which was not tested.
+
+## Repeated after the changes to the agreement and the handover
+
+One build shortly before 6e3887ef, with 1,500 flows.
+
+| Check | Result |
+| --- | --- |
+| 5 million offered changes a minute, twice | No repeated effect, deposition or `OutOfMemoryError` |
+| A domain's leader loses only its switches, or only the parent, between real machines | 51 elections in 0.70 to 1.24 s. With the controller's build, two took 1.63 and 1.84 s. |
+| Partitions and power loss on eight machines | 0 of 12,299 acknowledged requests lost |
+
+The judge failed the last two runs for one flow: the generated load repeated the match of an existing flow. They were not repeated.
