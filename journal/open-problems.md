@@ -7,6 +7,8 @@ What falls short today. All reviews named here are model-made.
 - The fiber cut misses the 100 ms goal: see [The speed of an activation](activation-speed.md). One run at 26e96493 had an
   unexplained packet loss, which has not recurred.
 - A cut that comes with the crash of four leaders takes 4.4 s at p99, and one beside a churning domain 4.5 s.
+- A cut while the parent is down takes 47 s at p99 (18 s for 0.2.0 on nine machines), and surviving standbys forward only after 2.4 s. It is not profiled.
+  The restarted parent also runs its longer warm-up then, and its compilers have a low priority.
 - A restarted parent acknowledges changes again after about 10 s. The lab's final listing then takes a minute.
 - Slower than 0.2.0: the cut without plans (2.3 to 3.0 s, against 1.3 s), the outage with a standby (223 ms against 88) and requests while
   plans are built (188 ms against 74). The slowest flow takes 3 to 20 s.
