@@ -61,6 +61,8 @@ What falls short today. All reviews named here are model-made.
 - On two slow shared vCPUs, three tests of `LabIT` end with flows still pending. They pass on two vCPUs that run nothing else.
 - Nobody has reviewed three widened checks of the simulator (`FlowMonitor.mayShutPath`, outages while an ingress switch has no power, and
   `StatusChecker.isFenced`), the new wait in `IngressTest`, or the deletion of the detector of delayed searches.
+- At 6e3887ef, one run of `small` `domain-leader-isolate-from-parent` ended with a pending flow and 3 false refusals, and `wolders` `fiber-cut-partition` took
+  413 ms against 295 without the partition. The first two runs overlapped on one machine. Neither result is traced.
 - Netty reports one leaked buffer during the integration tests. Its source is not known.
 - Changes to the controllers shift the seeds' schedules, so a pinned seed soon stops replaying its fault.
 - One overloaded lab run had 709 `packet_crossed_failed_link`. The lab may have applied the cut late in some partitions; that is not traced.
