@@ -3,10 +3,68 @@
 #   ovs.sh up DEPLOYMENT
 #   ovs.sh down DEPLOYMENT
 set -euo pipefail
+shopt -s inherit_errexit
 
 usage="usage: ovs.sh up|down DEPLOYMENT"
 deployment=$(realpath "${2:?$usage}")
 run_directory=/run/bulkhead-example
+domains=(west carrier east)
+endpoints=(pmu pdc)
+# Holds every address that this script gives the machine or routes to a domain. hosts.txt names the same addresses.
+control_prefix=192.0.2.0/28
+control_address_pattern='192\.0\.2\.([0-9]|1[0-5])\b'
+
+exit_with_error() {
+    echo "ovs.sh: $1" >&2
+    exit 1
+}
+
+# Prints each address, route, gateway, name server and connection of the machine that overlaps control_prefix.
+list_address_conflicts() {
+    ip -4 -oneline address show to "$control_prefix"
+    ip -4 route show table all match "$control_prefix" | sed -E '/^([a-z]+ )?default /d; /^\s/d'
+    ip -4 route show table all | sed -En "/\b$control_address_pattern/p"
+    if [[ -e /etc/resolv.conf && -n $(ip -4 route show default) ]]; then
+        sed -En "/^nameserver\s+$control_address_pattern/p" /etc/resolv.conf
+    fi
+    ss -4 --no-header --numeric --tcp state established dst "$control_prefix"
+}
+
+# Exits unless "up" can run to its end without taking anything from the machine.
+check_preconditions() {
+    local name file conflicts
+    ((EUID == 0)) || exit_with_error "up needs root"
+    for name in ip ss ethtool ovs-vsctl ovs-vswitchd ovsdb-server ovsdb-tool; do
+        command -v "$name" >/dev/null || exit_with_error "$name is not installed"
+    done
+    for name in "${domains[@]}"; do
+        for file in "$deployment/switches-$name"/{config.json,tls/{key,cert,ca}.pem}; do
+            [[ -r $file ]] || exit_with_error "$file is missing; DEPLOYMENT is the --directory of 'bulkhead init'"
+        done
+    done
+    for name in "${domains[@]}" "${endpoints[@]}"; do
+        for file in "$run_directory" "/run/netns/bulkhead-$name"; do
+            [[ ! -e $file ]] || exit_with_error "$file exists; run 'ovs.sh down' first"
+        done
+    done
+    conflicts=$(list_address_conflicts)
+    [[ -z $conflicts ]] || exit_with_error "nothing was changed, because this machine already uses $control_prefix:
+$conflicts
+Run the whole example in a network namespace of its own: 'unshare --net bash', then 'ip link set lo up'."
+}
+
+# Removes whatever part of the example exists.
+remove_example() {
+    local name
+    for name in "${domains[@]}" "${endpoints[@]}"; do
+        [[ -e /run/netns/bulkhead-$name ]] || continue
+        ip netns pids "bulkhead-$name" | xargs --no-run-if-empty kill -KILL || true
+        # The kernel would remove the machine's end of this link only some time after the namespace.
+        ip -n "bulkhead-$name" link delete control 2>/dev/null || true
+        ip netns delete "bulkhead-$name"
+    done
+    rm -rf "$run_directory"
+}
 
 configure_ovs() {
     local domain=$1
@@ -70,6 +128,8 @@ add_endpoint() {
 
 case $1 in
 up)
+    check_preconditions
+    trap 'remove_example; exit_with_error "up failed, and removed all that it had created"' EXIT
     add_domain west 192.0.2.1 192.0.2.2
     add_domain carrier 192.0.2.5 192.0.2.6
     add_domain east 192.0.2.9 192.0.2.10
@@ -77,7 +137,7 @@ up)
     for switch in {west,carrier,east}-{1,2}; do
         add_switch "$switch" $((++datapath_id))
     done
-    for domain in west carrier east; do
+    for domain in "${domains[@]}"; do
         add_link "$domain-1" 1 "$domain-2" 1
     done
     for number in 1 2; do
@@ -86,13 +146,10 @@ up)
     done
     add_endpoint pmu west-1 9 10.99.0.1 02:00:00:00:00:01
     add_endpoint pdc east-1 9 10.99.0.2 02:00:00:00:00:02
+    trap - EXIT
     ;;
 down)
-    for name in west carrier east pmu pdc; do
-        ip netns pids "bulkhead-$name" | xargs --no-run-if-empty kill
-        ip netns delete "bulkhead-$name"
-    done
-    rm -r "$run_directory"
+    remove_example
     ;;
 *)
     echo "$usage" >&2
