@@ -40,13 +40,17 @@ public final class EventStream implements AutoCloseable {
 
     private void followEvents() {
         OkHttpClient client = gateways.createHttpClient(READ_TIMEOUT);
+        int untrustedCount = 0;
         try {
             while (!closed) {
                 int index = gateways.getCurrentIndex();
                 try {
                     readEvents(client, index);
+                    untrustedCount = 0;
                 } catch (IOException e) {
-                    if (!Gateways.isTransient(e)) {
+                    if (Gateways.isTransient(e)) {
+                        untrustedCount = 0;
+                    } else if (!Gateways.isCertificateFailure(e) || ++untrustedCount == gateways.getGatewayCount()) {
                         throw e;
                     }
                 }

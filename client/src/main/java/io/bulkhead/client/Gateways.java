@@ -51,6 +51,10 @@ final class Gateways implements AutoCloseable {
                 .build();
     }
 
+    int getGatewayCount() {
+        return urls.size();
+    }
+
     int getCurrentIndex() {
         return currentIndex.get();
     }
@@ -84,6 +88,7 @@ final class Gateways implements AutoCloseable {
             throws IOException {
         OkHttpClient client = createHttpClient(readTimeout);
         long startNs = System.nanoTime();
+        IOException transientFailure = null;
         for (int attemptCount = 1; ; attemptCount++) {
             int index = getCurrentIndex();
             Request request =
@@ -99,29 +104,37 @@ final class Gateways implements AutoCloseable {
             } catch (IOException e) {
                 failure = new IOException("cannot reach the gateway at " + urls.get(index) + ": " + e.getMessage(), e);
             }
-            if (!isTransient(failure)) {
+            if (isTransient(failure)) {
+                transientFailure = failure;
+            } else if (!isCertificateFailure(failure)) {
                 throw failure;
             }
             reportFailure(index);
             if (attemptCount % urls.size() == 0) {
-                if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(retryTimeout) >= 0) {
+                if (transientFailure == null) {
                     throw failure;
                 }
+                if (Duration.ofNanos(System.nanoTime() - startNs).compareTo(retryTimeout) >= 0) {
+                    throw transientFailure;
+                }
+                transientFailure = null;
                 sleepBeforeRetry(delayMs);
             }
         }
     }
 
     static boolean isTransient(IOException failure) {
-        if (failure instanceof ApiException error) {
-            return isTransient(error.getProblem());
-        }
+        return failure instanceof ApiException error ? isTransient(error.getProblem()) : !isCertificateFailure(failure);
+    }
+
+    /** Such a failure is permanent for one gateway, and says nothing about the others. */
+    static boolean isCertificateFailure(IOException failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof CertificateException || cause instanceof SSLPeerUnverifiedException) {
-                return false;
+                return true;
             }
         }
-        return true;
+        return false;
     }
 
     static boolean isTransient(Problem problem) {

@@ -5,20 +5,27 @@ import static io.bulkhead.gateway.TestCluster.SPEC_JSON;
 import static io.bulkhead.gateway.TestCluster.TIMEOUT;
 import static io.bulkhead.gateway.TestCluster.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
+import io.bulkhead.client.EventStream;
+import io.bulkhead.client.FlowEvent;
 import io.bulkhead.gateway.TestCluster.Response;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class FailoverTest extends GatewayTestBase {
     @Test
@@ -101,6 +108,21 @@ class FailoverTest extends GatewayTestBase {
                 .containsOnly(200);
         assertThat(cluster.send("POST", "/v1/flows:batch", body).getStatus()).isEqualTo(200);
         assertThat(cluster.parent.getSubmitCount()).isEqualTo(3);
+    }
+
+    @Test
+    void clientSkipsGatewayWithInvalidCertificate(@TempDir Path otherDirectory) throws Exception {
+        try (TestCluster untrusted = new TestCluster(otherDirectory)) {
+            List<String> urls = List.of(untrusted.getUrl(0), cluster.getUrl(0));
+            CompletableFuture<FlowEvent> event = new CompletableFuture<>();
+
+            assertThat(cluster.createClient(urls).putFlow(createSpec("f1"))).isEqualTo(1);
+            EventStream stream = cluster.createClient(urls).openEventStream(0, event::complete);
+            assertThat(event).succeedsWithin(TIMEOUT);
+            stream.close();
+            assertThatThrownBy(() -> cluster.createClient(urls.subList(0, 1)).getStatus())
+                    .hasCauseInstanceOf(SSLException.class);
+        }
     }
 
     @Test

@@ -11,8 +11,10 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.transport.ConnectionListener;
 import io.bulkhead.transport.Identity;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Presents a {@link FakeParent} as two replicas that agree. They share its lock. */
@@ -32,6 +34,14 @@ final class FakeReplicas implements ConnectionListener<SignedInput, ReplicaOutpu
             parent.startTerm(generation);
             sessions.clear();
             origins.keySet().forEach(this::sendOffer);
+        }
+    }
+
+    /** Makes a gateway lag: it receives nothing until it next sends a request. */
+    void delayOutputsUntilNextRequest(int gatewayIndex) {
+        synchronized (parent) {
+            sessions.forEach(
+                    (origin, session) -> session.isDelayed |= origin.contains("gateway-" + gatewayIndex + ","));
         }
     }
 
@@ -83,6 +93,8 @@ final class FakeReplicas implements ConnectionListener<SignedInput, ReplicaOutpu
 
     private final class Session implements Connection<LeaderMessage> {
         private final SignedInput first;
+        private final List<ReplicaOutput> unsentOutputs = new ArrayList<>();
+        private boolean isDelayed;
         private long inputCount = 1;
         private long outputCount;
 
@@ -110,6 +122,7 @@ final class FakeReplicas implements ConnectionListener<SignedInput, ReplicaOutpu
             try {
                 SessionInput body = SessionInput.parseFrom(input.getBody());
                 if (body.hasMessage()) {
+                    isDelayed = false;
                     parent.handleMessage(this, GatewayMessage.parseFrom(body.getMessage()));
                 }
             } catch (InvalidProtocolBufferException e) {
@@ -122,12 +135,16 @@ final class FakeReplicas implements ConnectionListener<SignedInput, ReplicaOutpu
                     .setSession(first.getSession())
                     .setSequence(outputCount++)
                     .setInputCount(inputCount);
-            ReplicaOutput message = ReplicaOutput.newBuilder().setOutput(output).build();
+            unsentOutputs.add(ReplicaOutput.newBuilder().setOutput(output).build());
+            if (isDelayed) {
+                return;
+            }
             origins.forEach((connection, origin) -> {
                 if (origin.equals(first.getOrigin())) {
-                    connection.send(message);
+                    unsentOutputs.forEach(connection::send);
                 }
             });
+            unsentOutputs.clear();
         }
     }
 }

@@ -122,8 +122,11 @@ final class TestCluster implements AutoCloseable {
 
     /** Returns an admin's client of all gateways that have been started. */
     BulkheadClient createClient() throws IOException {
-        List<String> urls =
-                IntStream.range(0, gateways.size()).mapToObj(this::getUrl).toList();
+        return createClient(
+                IntStream.range(0, gateways.size()).mapToObj(this::getUrl).toList());
+    }
+
+    BulkheadClient createClient(List<String> urls) throws IOException {
         BulkheadClient client = new BulkheadClient(new ClientConfig(urls, ADMIN_TOKEN, getAuthorityFile()), TIMEOUT);
         clients.add(client);
         return client;

@@ -17,6 +17,9 @@ final class Admission {
     /** Returns the body. Fails with 413 as soon as it is known to be too large, or with 429. */
     Future<byte[]> admitRequest(RoutingContext context, int maxBodyBytes) {
         HttpServerRequest request = context.request();
+        if (context.response().closed()) {
+            throw createDisconnectionError();
+        }
         String declaredLength = request.getHeader("Content-Length");
         if (declaredLength != null && Long.parseLong(declaredLength) > maxBodyBytes) {
             throw createSizeError(declaredLength, maxBodyBytes);
@@ -30,7 +33,7 @@ final class Admission {
         context.addEndHandler(unused -> {
             requestCount--;
             bodyByteCount -= body.length();
-            promise.tryFail(new ProblemException(400, "the connection closed before the body ended"));
+            promise.tryFail(createDisconnectionError());
         });
         request.handler(chunk -> {
             if (body.length() + chunk.length() > maxBodyBytes) {
@@ -47,6 +50,10 @@ final class Admission {
             context.response().writeContinue();
         }
         return promise.future();
+    }
+
+    private static ProblemException createDisconnectionError() {
+        return new ProblemException(400, "the connection closed before the body ended");
     }
 
     private static ProblemException createSizeError(String length, int maxBodyBytes) {

@@ -25,8 +25,10 @@ public final class ApiRequest {
     private final RoutingContext context;
     private final TokenRecord token;
     private final byte[] body;
+    private Supplier<Future<?>> revocationCheck;
 
-    ApiRequest(RoutingContext context, TokenRecord token, byte[] body) {
+    ApiRequest(RoutingContext context, TokenRecord token, byte[] body, Supplier<Future<?>> revocationCheck) {
+        this.revocationCheck = revocationCheck;
         this.context = context;
         this.token = token;
         this.body = body;
@@ -95,10 +97,16 @@ public final class ApiRequest {
     }
 
     public Future<Void> sendBody(int status, String contentType, Buffer content) {
-        return getResponse()
-                .setStatusCode(status)
-                .putHeader("Content-Type", contentType)
-                .end(content);
+        return checkRevocation()
+                .compose(unused -> getResponse()
+                        .setStatusCode(status)
+                        .putHeader("Content-Type", contentType)
+                        .end(content));
+    }
+
+    /** Fails with 401 if the token is no longer active, or with 503. Every response that discloses state waits for it. */
+    public Future<?> checkRevocation() {
+        return revocationCheck.get();
     }
 
     public <T> Future<T> runOnWorker(Callable<T> task) {
@@ -114,6 +122,8 @@ public final class ApiRequest {
 
     /** Identifies this request to the parent, which audits it and executes it once per idempotency key. */
     Caller.Builder createCaller(String idempotencyKey) {
+        // The parent checks the token in order with the change. A later revocation must not hide that it was applied.
+        revocationCheck = Future::succeededFuture;
         HttpServerRequest request = context.request();
         String target = String.join(
                 "\n", request.method().name(), request.uri(), findHeader("If-Match"), findHeader("If-None-Match"));

@@ -74,15 +74,46 @@ public final class ApiRouter {
                 .labelValues(operation.id(), Integer.toString(context.response().getStatusCode()))
                 .observe((System.nanoTime() - startNs) / 1e9));
         AccessRole role = operation.requiredRole();
-        TokenRecord token = role == null
-                ? TokenRecord.getDefaultInstance()
-                : authorizer.authorizeRequest(context.request(), operation.id(), role);
-        validateParameterNames(context.queryParams(), operation);
-        Future<byte[]> body = role == null
-                ? Future.succeededFuture(new byte[0])
-                : admission.admitRequest(context, operation.maxBodyBytes());
-        body.compose(bytes -> handler.apply(new ApiRequest(context, token, bytes)))
+        if (role == null) {
+            validateParameterNames(context.queryParams(), operation);
+            handler.apply(new ApiRequest(
+                            context, TokenRecord.getDefaultInstance(), new byte[0], Future::succeededFuture))
+                    .onFailure(context::fail);
+            return;
+        }
+        Future<TokenRecord> authorization = authorizer.authorizeRequest(context.request(), operation.id(), role);
+        context.request().pause();
+        authorization
+                .andThen(unused -> context.request().resume())
+                .compose(token -> admission
+                        .admitRequest(context, operation.maxBodyBytes())
+                        .map(body -> new ApiRequest(
+                                context,
+                                token,
+                                body,
+                                authorizer.createRevocationCheck(context.request(), operation.id(), token))))
+                .compose(request -> runHandler(context, operation, handler, request))
                 .onFailure(context::fail);
+    }
+
+    /** An error can disclose state too, so it also waits for the revocation check, unless it asks for a retry. */
+    private static Future<?> runHandler(
+            RoutingContext context, Operation operation, Function<ApiRequest, Future<?>> handler, ApiRequest request) {
+        return Future.succeededFuture()
+                .compose(unused -> {
+                    validateParameterNames(context.queryParams(), operation);
+                    return handler.apply(request).mapEmpty();
+                })
+                .recover(failure -> failure instanceof InvalidFieldException
+                                || (failure instanceof ProblemException problem
+                                        && !isRetryable(problem.getProblem().status())
+                                        && problem.getProblem().status() != 401)
+                        ? request.checkRevocation().compose(unused -> Future.failedFuture(failure))
+                        : Future.failedFuture(failure));
+    }
+
+    private static boolean isRetryable(int status) {
+        return status == 429 || status == 503;
     }
 
     private static void validateParameterNames(MultiMap parameters, Operation operation) {
@@ -139,7 +170,8 @@ public final class ApiRouter {
     private static void sendProblem(RoutingContext context, ProblemException exception) {
         int status = exception.getProblem().status();
         HttpServerResponse response = context.response().setStatusCode(status);
-        if (status == 429 || status == 503) {
+        response.headers().remove("ETag");
+        if (isRetryable(status)) {
             response.putHeader("Retry-After", RETRY_AFTER_SECONDS);
         } else if (status == 401) {
             response.putHeader("WWW-Authenticate", "Bearer");

@@ -3,10 +3,13 @@ package io.bulkhead.gateway.http;
 import io.bulkhead.model.EnumNames;
 import io.bulkhead.protocol.AccessRole;
 import io.bulkhead.protocol.TokenRecord;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a request's bearer token against the role that its operation needs. */
 public final class Authorizer {
@@ -20,13 +23,35 @@ public final class Authorizer {
         this.failureLog = failureLog;
     }
 
-    /** Returns the caller's token, or throws 401 or 403. */
-    TokenRecord authorizeRequest(HttpServerRequest request, String operationId, AccessRole requiredRole) {
+    /**
+     * Returns the caller's token, or fails with 401 or 403. The gateway's copy of the tokens may lag, so a success holds
+     * only after {@link #createRevocationCheck}.
+     */
+    Future<TokenRecord> authorizeRequest(HttpServerRequest request, String operationId, AccessRole requiredRole) {
         Matcher bearer = BEARER.matcher(Objects.requireNonNullElse(request.getHeader("Authorization"), ""));
         if (!bearer.matches()) {
             throw rejectRequest(request, operationId, 401, "", "must be 'Bearer TOKEN'");
         }
-        TokenRecord token = tokens.findBySecret(bearer.group(1));
+        String secret = bearer.group(1);
+        TokenRecord token = tokens.findBySecret(secret);
+        // Only the parent knows whether an unknown token is new, and whether one with too low a role is revoked.
+        Future<Void> update = token == null || token.getRole().compareTo(requiredRole) < 0
+                ? tokens.createReadBarrier().get()
+                : Future.succeededFuture();
+        return update.map(unused -> checkToken(request, operationId, requiredRole, tokens.findBySecret(secret)));
+    }
+
+    /**
+     * Returns a check that fails with 401 if the revocation of {@code token} was acknowledged before this call, or has
+     * reached the gateway since. It sends no request if the parent has answered another meanwhile.
+     */
+    Supplier<Future<?>> createRevocationCheck(HttpServerRequest request, String operationId, TokenRecord token) {
+        Supplier<Future<Void>> barrier = tokens.createReadBarrier();
+        return () -> barrier.get().map(unused -> checkToken(request, operationId, token.getRole(), token));
+    }
+
+    private TokenRecord checkToken(
+            HttpServerRequest request, String operationId, AccessRole requiredRole, @Nullable TokenRecord token) {
         if (token == null) {
             throw rejectRequest(request, operationId, 401, "", "the token is unknown");
         }

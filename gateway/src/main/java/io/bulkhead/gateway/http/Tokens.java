@@ -7,12 +7,14 @@ import io.bulkhead.model.EnumNames;
 import io.bulkhead.protocol.AccessRole;
 import io.bulkhead.protocol.TokenRecord;
 import io.bulkhead.protocol.TokenSet;
+import io.vertx.core.Future;
 import java.time.Clock;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens of the gateway's configuration and those that the parent stores, which override them by name. */
@@ -76,6 +78,12 @@ public final class Tokens {
         return current.getExpiresAtMs() != 0 && current.getExpiresAtMs() <= clock.millis()
                 ? State.EXPIRED
                 : State.ACTIVE;
+    }
+
+    /** Returns a function that completes once this copy has every change that was acknowledged before this call. */
+    Supplier<Future<Void>> createReadBarrier() {
+        long requestId = parent.getLastRequestId();
+        return () -> parent.awaitReplyAfter(requestId);
     }
 
     private void updateIndexes() {

@@ -51,6 +51,8 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
     private LongSupplier parentHeapSupplier = () -> 0;
     private Consumer<TokenSet> tokenListener = tokens -> {};
     private long lastRequestId;
+    private long lastAnsweredRequestId;
+    private @Nullable Future<LeaderMessage> roundTrip;
 
     /** @param timeout how long a request waits for a leader and its answer */
     public ParentLink(Vertx vertx, Duration timeout) {
@@ -124,6 +126,24 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
         });
     }
 
+    public long getLastRequestId() {
+        return lastRequestId;
+    }
+
+    /**
+     * Completes once a request later than {@code requestId} is answered. The token set then has every change that any
+     * gateway had acknowledged while {@code requestId} was the last. Concurrent callers share one request.
+     */
+    public Future<Void> awaitReplyAfter(long requestId) {
+        if (lastAnsweredRequestId > requestId) {
+            return Future.succeededFuture();
+        }
+        if (roundTrip == null || roundTrip.isComplete()) {
+            roundTrip = sendRequest(createSequenceRequest());
+        }
+        return roundTrip.compose(unused -> awaitReplyAfter(requestId));
+    }
+
     @Override
     public void onConnected(Connection<GatewayMessage> connection, Identity peer) {
         LOG.debug("Connected to {}", peer.name());
@@ -184,6 +204,7 @@ public final class ParentLink implements ConnectionListener<LeaderMessage, Gatew
         } else {
             PendingRequest pending = pendingRequests.remove(message.getRequestId());
             if (pending != null) {
+                lastAnsweredRequestId = Math.max(lastAnsweredRequestId, message.getRequestId());
                 pending.reply().tryComplete(message);
             }
         }

@@ -76,15 +76,18 @@ public final class EventStreams implements FlowMirror.Listener {
         long requestedSequence = lastEventId != null
                 ? ApiRequest.parseLong("Last-Event-ID", lastEventId, 0, Long.MAX_VALUE)
                 : request.getLongParameter("after", 0, Long.MAX_VALUE, -1);
-        return parent.awaitCurrentMirror().map(unused -> {
-            if (subscribers.size() >= MAX_SUBSCRIBER_COUNT) {
-                throw new ProblemException(429, "the gateway has " + MAX_SUBSCRIBER_COUNT + " event streams open");
-            }
-            if (!request.getResponse().closed()) {
-                new Subscriber(request).start(requestedSequence < 0 ? mirror.getSequence() : requestedSequence);
-            }
-            return null;
-        });
+        return parent.awaitCurrentMirror()
+                .compose(unused -> request.checkRevocation())
+                .map(unused -> {
+                    if (subscribers.size() >= MAX_SUBSCRIBER_COUNT) {
+                        throw new ProblemException(
+                                429, "the gateway has " + MAX_SUBSCRIBER_COUNT + " event streams open");
+                    }
+                    if (!request.getResponse().closed()) {
+                        new Subscriber(request).start(requestedSequence < 0 ? mirror.getSequence() : requestedSequence);
+                    }
+                    return null;
+                });
     }
 
     private void onTick() {
@@ -144,7 +147,7 @@ public final class EventStreams implements FlowMirror.Listener {
         }
 
         void sendEvents() {
-            while (subscribers.contains(this) && !response.writeQueueFull()) {
+            while (subscribers.contains(this) && !response.writeQueueFull() && isTokenActive()) {
                 List<FlowRecord> flows = mirror.listChanges(sequence, EVENTS_PER_WRITE);
                 if (flows.isEmpty()) {
                     return;
@@ -156,7 +159,7 @@ public final class EventStreams implements FlowMirror.Listener {
         }
 
         void onTick() {
-            if (tokens.getState(request.getToken()) != Tokens.State.ACTIVE) {
+            if (!isTokenActive()) {
                 close();
             } else if (!response.writeQueueFull()) {
                 blockedTickCount = 0;
@@ -165,6 +168,11 @@ public final class EventStreams implements FlowMirror.Listener {
                 subscribers.remove(this);
                 response.reset();
             }
+        }
+
+        /** The parent sends a revocation before the changes that follow it. */
+        private boolean isTokenActive() {
+            return tokens.getState(request.getToken()) == Tokens.State.ACTIVE;
         }
 
         void close() {

@@ -62,7 +62,8 @@ public final class NetworkResource {
         router.bindOperation("getStatus", this::getStatus);
         router.bindOperation("getTopology", request -> fetchTopology().compose(view -> request.sendJson(200, view)));
         router.bindOperation("listDomains", this::listDomains);
-        router.bindOperation("listEndpoints", this::listEndpoints);
+        router.bindOperation(
+                "listEndpoints", request -> parent.awaitCurrentMirror().compose(unused -> listEndpoints(request)));
         router.bindOperation("quarantineDomain", this::quarantineDomain);
         router.bindOperation("releaseDomain", request -> setQuarantine(request, false, ""));
     }
