@@ -13,7 +13,7 @@ public interface Environment {
     /** Returns monotonic time. */
     long getTimeNs();
 
-    /** Returns Unix time, for display only. */
+    /** Returns Unix time, for display and for identifiers that must exceed those of a lost log. No timeout may use it. */
     long getWallTimeMs();
 
     /** Returns a generator whose output peers cannot predict. */

@@ -26,6 +26,7 @@ import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.FlowRecords;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.RouteTable;
+import io.bulkhead.controller.parent.state.SequenceGapLog;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.controller.region.Region;
@@ -38,6 +39,7 @@ import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.Overview;
 import io.bulkhead.protocol.ParentMessage;
+import io.bulkhead.protocol.SequenceGaps;
 import io.bulkhead.protocol.TrustState;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
@@ -99,7 +101,9 @@ public final class ParentController implements Controller {
         RouteTable routes = context.routes();
         TrustRegistry trust = context.trust();
         AbstractNetwork network = context.network();
-        feed = new ChangeFeed(counters.getSequence());
+        SequenceGaps gaps = SequenceGapLog.startTerm(
+                store, batch, counters, environment.getLog().getTerm(), environment.getWallTimeMs());
+        feed = new ChangeFeed(counters.getSequence(), gaps);
         LossAttribution attribution = new LossAttribution(trust, children);
         engine = new UpdateEngine(context, attribution);
         monitor = new RouteMonitor(

@@ -4,6 +4,8 @@ import io.bulkhead.model.FlowState;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowHealth;
 import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.SequenceGaps;
+import io.bulkhead.protocol.Sequences;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +53,7 @@ public final class FlowMirror {
     private final int[] stateCounts = new int[FlowState.values().length];
     private final int[] healthCounts = new int[FlowHealths.LEVELS.size()];
     private final List<Listener> listeners = new ArrayList<>();
+    private SequenceGaps gaps = SequenceGaps.getDefaultInstance();
     private long exclusionCount;
     private long sequence;
     private long purgedSequence;
@@ -66,7 +69,10 @@ public final class FlowMirror {
 
     /** Returns whether the records after {@code afterSequence} bring a reader at that sequence up to date. */
     public boolean canResume(long afterSequence) {
-        return afterSequence == 0 || (afterSequence >= purgedSequence && afterSequence <= sequence);
+        return afterSequence == 0
+                || (afterSequence >= purgedSequence
+                        && afterSequence <= sequence
+                        && !Sequences.isSkipped(gaps, afterSequence));
     }
 
     public int getFlowCount(FlowState state) {
@@ -122,6 +128,9 @@ public final class FlowMirror {
     void applyFeed(FlowFeed feed) {
         if (feed.getReset()) {
             clear();
+        }
+        if (feed.hasGaps()) {
+            gaps = feed.getGaps();
         }
         feed.getFlowsList().forEach(this::applyRecord);
         sequence = Math.max(sequence, feed.getSequence());

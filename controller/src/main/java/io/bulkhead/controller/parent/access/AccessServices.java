@@ -83,6 +83,7 @@ public final class AccessServices {
         nextAlarmTimeNs = environment.getTimeNs() + ALARM_INTERVAL_NS;
         firstClearTimeNs = environment.getTimeNs() + (alarms.hasActiveAlarms() ? ALARM_CLEAR_DELAY_NS : 0);
         restoreTerm = recordRestore(contents, writer);
+        alarms.skipIds(restoreTerm);
     }
 
     /** Audits the restore that this term follows, if any, and returns the term of the latest one. */
@@ -96,6 +97,8 @@ public final class AccessServices {
             return storedTerm;
         }
         writer.accept(AccessTable.RESTORE_TERM.createWrite(0, UInt64Value.of(term)));
+        // The term is the time of the restore in microseconds, so it exceeds every lost sequence and alarm ID.
+        auditLog.skipSequences(term);
         auditLog.appendChange(AuditRecord.newBuilder()
                 .setTimeMs(environment.getWallTimeMs())
                 .addItems(AuditItem.newBuilder()

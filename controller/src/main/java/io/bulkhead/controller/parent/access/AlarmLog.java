@@ -29,6 +29,8 @@ final class AlarmLog {
     /** The onset that this generation last saw for each active condition. */
     private final Map<Condition, Long> onsetTimesMs = new HashMap<>();
 
+    private long minId;
+
     AlarmLog(StoreContents contents, Consumer<Write> writer) {
         this.writer = writer;
         AccessTable.ALARMS.getEntries(contents).values().stream()
@@ -56,7 +58,7 @@ final class AlarmLog {
                         active.toBuilder().setClearedAtMs(Math.max(1, timeMs)).build());
             }
             storeAlarm(AlarmRecord.newBuilder()
-                    .setId(alarmsById.isEmpty() ? 1 : alarmsById.lastKey() + 1)
+                    .setId(Math.max(minId, alarmsById.isEmpty() ? 1 : alarmsById.lastKey() + 1))
                     .setKind(condition.getKind())
                     .setSubject(condition.getSubject())
                     .setDetail(condition.getDetail())
@@ -106,6 +108,11 @@ final class AlarmLog {
                     .build());
         }
         return Outcome.getDefaultInstance();
+    }
+
+    /** Gives no later alarm an ID below {@code id}. */
+    void skipIds(long id) {
+        minId = id;
     }
 
     boolean hasActiveAlarms() {

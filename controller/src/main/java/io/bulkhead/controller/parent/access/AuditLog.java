@@ -30,6 +30,11 @@ final class AuditLog {
         nextSequence = Math.max(changes.computeNextSequence(), failures.computeNextSequence());
     }
 
+    /** Gives no later record a sequence below {@code minSequence}. */
+    void skipSequences(long minSequence) {
+        nextSequence = Math.max(nextSequence, minSequence);
+    }
+
     void appendChange(AuditRecord record) {
         appendRecord(changes, record);
     }

@@ -5,6 +5,8 @@ import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.SequenceGaps;
+import io.bulkhead.protocol.Sequences;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,19 +24,22 @@ public final class ChangeFeed {
     private static final class Cursor {
         long sequence;
         boolean needsReset;
+        boolean hasGaps;
 
         /** The purged sequence when the subscriber last had a consistent mirror, or none at all. */
         long purgedSequence;
     }
 
     private final Map<Connection<LeaderMessage>, Cursor> cursors = new LinkedHashMap<>();
+    private final SequenceGaps gaps;
     private List<FlowRecord> records = new ArrayList<>();
     private long sequence;
     private long purgedSequence;
     private int compactionSize = MIN_COMPACTION_SIZE;
 
-    public ChangeFeed(long sequence) {
+    public ChangeFeed(long sequence, SequenceGaps gaps) {
         this.sequence = sequence;
+        this.gaps = gaps;
     }
 
     long getSequence() {
@@ -51,7 +56,7 @@ public final class ChangeFeed {
 
     void subscribe(Connection<LeaderMessage> connection, long afterSequence) {
         Cursor cursor = new Cursor();
-        cursor.needsReset = afterSequence == 0 || afterSequence > sequence;
+        cursor.needsReset = afterSequence == 0 || afterSequence > sequence || Sequences.isSkipped(gaps, afterSequence);
         cursor.sequence = afterSequence;
         cursors.put(connection, cursor);
     }
@@ -90,8 +95,12 @@ public final class ChangeFeed {
         cursor.purgedSequence = purgedSequence;
         cursor.sequence =
                 toIndex == records.size() ? sequence : records.get(toIndex - 1).getSequence();
-        return FlowFeed.newBuilder()
-                .setReset(isReset)
+        FlowFeed.Builder feed = FlowFeed.newBuilder();
+        if (!cursor.hasGaps) {
+            cursor.hasGaps = true;
+            feed.setGaps(gaps);
+        }
+        return feed.setReset(isReset)
                 .addAllFlows(records.subList(fromIndex, toIndex))
                 .setSequence(cursor.sequence)
                 .setPurgedSequence(purgedSequence)

@@ -1,6 +1,5 @@
 package io.bulkhead.controller.parent.state;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.bulkhead.openflow.DataPlane;
 import io.bulkhead.protocol.ParentCounters;
@@ -78,10 +77,13 @@ public final class Counters {
         return committedPosition;
     }
 
-    /** Skips the revisions up to {@code claimedRevision}, which a lying child may have chosen. */
-    public void skipLostRevisions(long claimedRevision) {
-        values.setRevision(
-                Longs.constrainToRange(claimedRevision, values.getRevision(), values.getRevision() + MAX_LOST_COUNT));
+    /**
+     * Every leader continues from the time in microseconds, since it cannot tell old or empty disks from current ones before
+     * it serves requests. The values stay below 2^53, so JSON numbers hold them exactly.
+     */
+    void skipLostRevisionsAndSequences(long wallTimeMs) {
+        values.setRevision(Math.max(values.getRevision(), wallTimeMs * MAX_KEYS_PER_MS))
+                .setSequence(Math.max(values.getSequence() + 1, wallTimeMs * MAX_KEYS_PER_MS));
     }
 
     int getLabelCount() {

@@ -36,9 +36,8 @@ final class PathAdopter {
      * The surveyed flows of one child that were not adopted.
      *
      * @param deferredFlows those that a later survey may allow to adopt
-     * @param maxRevision the highest revision among all its flows
      */
-    record Remainder(Map<Flow, SurveyedFlow> deferredFlows, List<SurveyedFlow> unknownFlows, long maxRevision) {}
+    record Remainder(Map<Flow, SurveyedFlow> deferredFlows, List<SurveyedFlow> unknownFlows) {}
 
     private final EngineContext context;
     private final ChildSurveys surveys;
@@ -57,10 +56,8 @@ final class PathAdopter {
         Set<Flow> absentFlows = new LinkedHashSet<>(child.ingressFlows);
         ListMultimap<EntryMatch, Flow> flowsByMatch = Multimaps.index(absentFlows, EntryMatch::new);
         Set<Long> unconfirmedKeys = surveys.findUnconfirmedKeys(child.number);
-        long maxRevision = 0;
         for (SurveyedFlow surveyed : surveys.listFlows(child)) {
             Ingress request = surveyed.getRequest();
-            maxRevision = Math.max(maxRevision, request.getRevision());
             Flow keyed = EntryMatch.findFlow(context.parent.flows(), request);
             Flow direction = keyed != null ? keyed : selectFlow(flowsByMatch.get(new EntryMatch(request)), surveyed);
             if (direction == null || !absentFlows.remove(direction)) {
@@ -87,7 +84,7 @@ final class PathAdopter {
                 resumeFlow(direction);
             }
         }
-        return new Remainder(deferredFlows, unknownFlows, maxRevision);
+        return new Remainder(deferredFlows, unknownFlows);
     }
 
     /** A deleted flow and its successor can have one match, and a region's log may lack the successor. */

@@ -173,9 +173,6 @@ public final class StateRecovery {
                 hasNewUnknownFlow |= source.unknownFlows.put(match, flow) == null;
             }
         }
-        if (acceptsUnknownFlows) {
-            context.parent.counters().skipLostRevisions(remainder.maxRevision());
-        }
     }
 
     private void retainHops(ChildSurveys current, Map<RetainedHops.Key, Hop> hops, long nowNs) {

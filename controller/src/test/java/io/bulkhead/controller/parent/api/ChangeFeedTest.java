@@ -8,6 +8,7 @@ import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.SequenceGaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -41,7 +42,7 @@ class ChangeFeedTest {
         }
     }
 
-    private final ChangeFeed feed = new ChangeFeed(0);
+    private final ChangeFeed feed = new ChangeFeed(0, SequenceGaps.getDefaultInstance());
     private final Subscriber subscriber = new Subscriber();
 
     private static FlowRecord createRecord(String id, long sequence, FlowState state) {
@@ -59,6 +60,22 @@ class ChangeFeedTest {
         feed.sendChanges();
         assertThat(subscriber.getSequences()).containsExactly(2L);
         assertThat(subscriber.feeds.get(0).getReset()).isFalse();
+    }
+
+    @Test
+    void subscriberAtASequenceOfALostLogIsReset() {
+        SequenceGaps gaps = SequenceGaps.newBuilder()
+                .addGaps(SequenceGaps.Gap.newBuilder().setStart(1).setEnd(100))
+                .build();
+        ChangeFeed continued = new ChangeFeed(100, gaps);
+        continued.append(
+                List.of(createRecord("a", 1, FlowState.PENDING), createRecord("b", 101, FlowState.PENDING)), 0);
+        for (long sequence : List.of(1L, 2L, 99L, 100L)) {
+            continued.subscribe(subscriber, sequence);
+            continued.sendChanges();
+        }
+        assertThat(subscriber.feeds).map(FlowFeed::getReset).containsExactly(false, true, true, false);
+        assertThat(subscriber.feeds).map(FlowFeed::getGaps).containsOnly(gaps);
     }
 
     @Test
