@@ -70,6 +70,11 @@ public record Deployment(Path root) {
             Path root, DomainBoundary boundary, List<DomainInventory> split, AddressPlan addresses) throws IOException {
         Deployment deployment = checkUnused(root);
         DomainInventory inventory = boundary.selectInventory(split);
+        Set<String> omittedIds = boundary.findOmittedIds(inventory);
+        if (!omittedIds.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "domain " + boundary.domain() + " lacks " + omittedIds + ", which the boundary file expects");
+        }
         DeploymentWriter writer = new DeploymentWriter(deployment, addresses);
         writer.planDomain(
                 InventoryNumbers.renumberDomain(inventory, inventory, boundary),

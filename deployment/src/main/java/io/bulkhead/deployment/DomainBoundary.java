@@ -49,7 +49,10 @@ public record DomainBoundary(
                         .collect(Collectors.toMap(SharedSrlg::getId, SharedSrlg::getNumber)));
     }
 
-    /** Returns this domain's inventory among {@code split}, after checking that it has exactly this boundary. */
+    /**
+     * Returns this domain's inventory among {@code split}, after checking that the boundary has all its links and
+     * endpoints. It may lack some, since either operator may remove one first.
+     */
     public DomainInventory selectInventory(List<DomainInventory> split) {
         DomainInventory inventory = split.stream()
                 .filter(candidate -> candidate.getId().equals(domain))
@@ -63,9 +66,19 @@ public record DomainBoundary(
         return inventory;
     }
 
+    /** Returns the IDs of the boundary's links and endpoints that {@code inventory} lacks. */
+    public Set<String> findOmittedIds(DomainInventory inventory) {
+        Set<String> links = new TreeSet<>(boundaryLinks.keySet());
+        inventory.getPortsList().forEach(port -> links.remove(port.getLinkId()));
+        Set<String> omitted = new TreeSet<>(endpoints.keySet());
+        inventory.getEndpointsList().forEach(endpoint -> omitted.remove(endpoint.getId()));
+        omitted.addAll(links);
+        return omitted;
+    }
+
     private void checkIds(String kind, Stream<String> ids, Set<String> expected) {
         Set<String> actual = ids.collect(Collectors.toCollection(TreeSet::new));
-        if (!actual.equals(expected)) {
+        if (!expected.containsAll(actual)) {
             throw new IllegalArgumentException("the " + kind + " of domain " + domain + " are " + actual
                     + ", but the boundary file expects " + new TreeSet<>(expected));
         }

@@ -7,7 +7,6 @@ import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.deployment.inventory.InventoryNumbers;
 import io.bulkhead.model.DomainInventory;
-import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Inventories;
 import java.io.IOException;
@@ -50,9 +49,6 @@ final class InventoryUpdateTest {
                 .map(InventoryChange::toString)
                 .containsExactly("remove link ring-1", "remove endpoint pmu", "add switch north-c", "add endpoint rtu");
         assertThat(update.north.getLinksList()).containsExactly(north.getLinks(1));
-        assertThat(InventoryNumbers.retainRemoved(parent, update.parent).getEndpointsList())
-                .map(EndpointEntry::getId)
-                .containsExactly("pmu", "pdc", "rtu");
     }
 
     @Test
@@ -93,6 +89,22 @@ final class InventoryUpdateTest {
                 .singleElement()
                 .matches(InventoryChange::isDisruptive)
                 .hasToString("modify boundary link lease (capacity_kbps 200000 -> 100000)");
+    }
+
+    @Test
+    void removalOfAnSrlgIsDisruptive() throws IOException {
+        Update update = renumber(TWO_DOMAINS.replace(", \"srlgs\": [\"duct\"]", ""));
+
+        assertThat(InventoryDiff.compare(north, update.north)).singleElement().matches(InventoryChange::isDisruptive);
+    }
+
+    @Test
+    void externalDomainMayOmitALinkOfItsBoundaryFile() throws IOException {
+        DomainBoundary boundary = DomainBoundary.extract(parent, "carrier", "parent", List.of());
+        Inventories split = TestNetworks.split(root, TWO_DOMAINS.replaceAll(",\n.*\"lease\".*", "],"));
+
+        assertThat(boundary.findOmittedIds(boundary.selectInventory(split.domains())))
+                .containsExactly("lease");
     }
 
     private Update renumber(String json) throws IOException {

@@ -1,6 +1,5 @@
 package io.bulkhead.node;
 
-import com.google.protobuf.ByteString;
 import io.bulkhead.controller.Controller;
 import io.bulkhead.controller.leadership.HandoverPolicy.Downstream;
 import io.bulkhead.deployment.ControllerConfig;
@@ -59,11 +58,7 @@ public final class ControllerProcess extends ReplicaProcess {
                             config, directory.readDomainInventory(), credentials, transport, loop, domainFactory)
                     : new RegionTier(config, credentials, transport, loop, regionFactory);
             leadership = new Leadership(
-                    tier,
-                    ByteString.copyFrom(Files.readAllBytes(directory.getInventoryFile())),
-                    loop,
-                    workers,
-                    this::fail);
+                    tier, new StoredInventory(directory, tier.getInventoryRules()), loop, workers, this::fail);
             long storeBytes = STORE_BYTES_PER_INVENTORY_BYTE * Files.size(directory.getInventoryFile());
             replica = addResource(
                     Replica.start(createReplicaConfig(config, directory, credentials), storeBytes, leadership, loop));

@@ -3,7 +3,9 @@ package io.bulkhead.node;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.InventoryUsage;
+import io.bulkhead.controller.domain.DomainCleanup;
 import io.bulkhead.controller.domain.DomainUsage;
+import io.bulkhead.controller.parent.ParentCleanup;
 import io.bulkhead.controller.parent.ParentUsage;
 import io.bulkhead.deployment.administration.ApplyInventory;
 import io.bulkhead.deployment.inventory.InventoryChange;
@@ -11,6 +13,7 @@ import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -31,6 +34,16 @@ enum InventoryRules {
         InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
             return ParentUsage.read(ParentInventory.parseFrom(inventory), store);
         }
+
+        @Override
+        List<Write> listCleanupWrites(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
+            return ParentCleanup.listWrites(ParentInventory.parseFrom(inventory), store);
+        }
+
+        @Override
+        long getRevision(ByteString inventory) throws InvalidProtocolBufferException {
+            return ParentInventory.parseFrom(inventory).getRevision();
+        }
     },
     DOMAIN {
         @Override
@@ -43,6 +56,16 @@ enum InventoryRules {
         InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
             return DomainUsage.read(DomainInventory.parseFrom(inventory), store);
         }
+
+        @Override
+        List<Write> listCleanupWrites(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException {
+            return DomainCleanup.listWrites(DomainInventory.parseFrom(inventory), store);
+        }
+
+        @Override
+        long getRevision(ByteString inventory) throws InvalidProtocolBufferException {
+            return DomainInventory.parseFrom(inventory).getRevision();
+        }
     };
 
     private static final int MAX_LISTED_CONFLICTS = 20;
@@ -51,6 +74,12 @@ enum InventoryRules {
             throws InvalidProtocolBufferException;
 
     abstract InventoryUsage readUsage(ByteString inventory, StoreContents store) throws InvalidProtocolBufferException;
+
+    /** Returns the writes after which {@code store} names no element that {@code inventory} lacks. */
+    abstract List<Write> listCleanupWrites(ByteString inventory, StoreContents store)
+            throws InvalidProtocolBufferException;
+
+    abstract long getRevision(ByteString inventory) throws InvalidProtocolBufferException;
 
     /** Returns why {@code apply} is refused, or null. */
     @Nullable
@@ -62,7 +91,7 @@ enum InventoryRules {
             List<InventoryChange> disruptive = compareInventories(present, apply.getInventory()).stream()
                     .filter(InventoryChange::isDisruptive)
                     .toList();
-            if (disruptive.isEmpty()) {
+            if (disruptive.isEmpty() && apply.getMovedIdsCount() == 0) {
                 return null;
             }
             InventoryUsage usage = readUsage(present, store.get());
@@ -71,7 +100,14 @@ enum InventoryRules {
                     .limit(MAX_LISTED_CONFLICTS)
                     .map(InventoryChange::toString)
                     .collect(Collectors.joining("; "));
-            return conflicts.isEmpty() ? null : "flows still use the elements of: " + conflicts;
+            if (!conflicts.isEmpty()) {
+                return "flows still use the elements of: " + conflicts;
+            }
+            usage.drainedIds().retainAll(apply.getMovedIdsList());
+            return usage.drainedIds().isEmpty()
+                    ? null
+                    : "the drains of " + usage.drainedIds()
+                            + " would end, since these pass to another group; undrain them, apply, and drain them again";
         } catch (InvalidProtocolBufferException e) {
             return "the inventory is malformed: " + e.getMessage();
         }

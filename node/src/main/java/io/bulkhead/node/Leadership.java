@@ -27,7 +27,7 @@ final class Leadership implements ReplicaListener {
 
     private final Tier tier;
     private final SurveyResponder surveyResponder;
-    private final ByteString initialInventory;
+    private final StoredInventory inventory;
     private final ControllerLoop loop;
     private final Executor workers;
     private final Consumer<Throwable> onFailure;
@@ -35,16 +35,15 @@ final class Leadership implements ReplicaListener {
     private @Nullable Controller controller;
     private long electionCount;
 
-    /** {@code initialInventory} applies until the store has one. */
     Leadership(
             Tier tier,
-            ByteString initialInventory,
+            StoredInventory inventory,
             ControllerLoop loop,
             Executor workers,
             Consumer<Throwable> onFailure) {
         this.tier = tier;
         surveyResponder = new SurveyResponder(tier::getLinks);
-        this.initialInventory = initialInventory;
+        this.inventory = inventory;
         this.loop = loop;
         this.workers = workers;
         this.onFailure = onFailure;
@@ -66,10 +65,10 @@ final class Leadership implements ReplicaListener {
         long startNs = System.nanoTime();
         electionCount++;
         try {
-            Term newTerm = new Term(
-                    log, StoredInventory.read(contents, initialInventory), new TermEnvironment(log, loop, workers));
+            StoredInventory.Contents prepared = inventory.prepareContents(contents, log);
+            Term newTerm = new Term(log, prepared.inventory(), new TermEnvironment(log, loop, workers));
             term = newTerm;
-            controller = tier.startTerm(newTerm.inventory, contents, newTerm.environment);
+            controller = tier.startTerm(newTerm.inventory, prepared.store(), newTerm.environment);
         } catch (InvalidProtocolBufferException e) {
             onFailed(e);
             return;
@@ -77,6 +76,15 @@ final class Leadership implements ReplicaListener {
         loop.setController(controller);
         long durationMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
         LOG.info("Leading term {}; the controller took {} ms to build", log.getTerm(), durationMs);
+    }
+
+    /** Takes the inventory that this follower has applied, as an encoded value of the store. */
+    void followInventory(ByteString stored) {
+        try {
+            tier.followInventory(inventory.selectNewest(stored));
+        } catch (InvalidProtocolBufferException e) {
+            onFailed(e);
+        }
     }
 
     @Override

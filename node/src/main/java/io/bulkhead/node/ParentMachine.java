@@ -14,7 +14,6 @@ import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.replay.Generation;
 import io.bulkhead.replay.StateMachine;
-import io.bulkhead.replication.StoreContents;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.PeerLimits;
 import java.util.List;
@@ -38,13 +37,12 @@ final class ParentMachine implements StateMachine, PeerHandler<AdminRequest, Adm
     private final PeerLimits childLimits;
     private boolean isStopped;
 
-    ParentMachine(ByteString initialInventory, StoreContents store, Generation generation)
-            throws InvalidProtocolBufferException {
+    ParentMachine(StoredInventory.Contents contents, Generation generation) throws InvalidProtocolBufferException {
         this.generation = generation;
-        inventory = StoredInventory.read(store, initialInventory);
+        inventory = contents.inventory();
         ParentInventory parsed = ParentInventory.parseFrom(inventory);
         childLimits = ChildLimits.compute(parsed);
-        controller = new ParentController(parsed, store, generation);
+        controller = new ParentController(parsed, contents.store(), generation);
     }
 
     @Override

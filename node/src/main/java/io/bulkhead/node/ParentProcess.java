@@ -77,8 +77,7 @@ public final class ParentProcess extends ReplicaProcess {
                 () -> agreement.getStatus().generation(),
                 System::nanoTime);
         ParentInventory inventory = directory.readParentInventory();
-        ParentServices services =
-                new ParentServices(config, inventory.toByteString(), transport, peers, decorator.wrapPeers(peers));
+        ParentServices services = new ParentServices(config, directory, transport, peers, decorator.wrapPeers(peers));
         Replay replay = new Replay(new ReplayContext(names, services, agreement, executors), peers);
 
         mesh.connect(config, meshTransport, decorator.wrapReplicas(mesh));

@@ -1,12 +1,11 @@
 package io.bulkhead.node;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.agreement.wire.SignedInput;
 import io.bulkhead.attestation.wire.ReplicaOutput;
 import io.bulkhead.deployment.ControllerConfig;
+import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.Service;
-import io.bulkhead.model.ParentInventory;
 import io.bulkhead.replay.Generation;
 import io.bulkhead.replay.PeerEndpoint;
 import io.bulkhead.replay.StateMachine;
@@ -24,7 +23,7 @@ import java.util.function.Predicate;
 
 /** A parent replica's servers for its children, gateways and administrators, and the machines that answer them. */
 final class ParentServices implements StateMachine.Factory {
-    private final ByteString initialInventory;
+    private final StoredInventory inventory;
     private final PeerEndpoint peers;
     private final ChildBlocklist blocklist = new ChildBlocklist();
     private final MessageServer childServer;
@@ -32,12 +31,12 @@ final class ParentServices implements StateMachine.Factory {
     /** {@code listener} is {@code peers}, or passes every event to it. */
     ParentServices(
             ControllerConfig config,
-            ByteString initialInventory,
+            ProcessDirectory directory,
             Transport transport,
             PeerEndpoint peers,
             ConnectionListener<SignedInput, ReplicaOutput> listener)
             throws IOException {
-        this.initialInventory = initialInventory;
+        inventory = new StoredInventory(directory, InventoryRules.PARENT);
         this.peers = peers;
         childServer = transport.listen(
                 config.getListenAddress(Service.CHILDREN),
@@ -45,7 +44,7 @@ final class ParentServices implements StateMachine.Factory {
                         peer -> peer.role() == Role.CONTROLLER
                                 && !peer.group().equals(config.group())
                                 && !blocklist.isBlocked(peer.group()),
-                        ChildLimits.compute(ParentInventory.parseFrom(initialInventory)),
+                        ChildLimits.compute(directory.readParentInventory()),
                         listener));
         transport.listen(
                 config.getListenAddress(Service.GATEWAYS),
@@ -58,7 +57,7 @@ final class ParentServices implements StateMachine.Factory {
     @Override
     public StateMachine createMachine(StoreContents store, Generation generation)
             throws InvalidProtocolBufferException {
-        return new ParentMachine(initialInventory, store, generation);
+        return new ParentMachine(inventory.prepareContents(store, generation.getLog()), generation);
     }
 
     @Override

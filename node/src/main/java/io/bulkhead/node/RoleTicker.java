@@ -1,8 +1,6 @@
 package io.bulkhead.node;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.bulkhead.controller.leadership.HandoverPolicy;
 import io.bulkhead.replication.Replica;
 import io.bulkhead.replication.Survey;
@@ -75,11 +73,7 @@ final class RoleTicker implements HandoverPolicy.Followers {
         ByteString stored = StoredInventory.findApplied(replica);
         if (stored != null && !stored.equals(followedInventory)) {
             followedInventory = stored;
-            try {
-                tier.followInventory(BytesValue.parseFrom(stored).getValue());
-            } catch (InvalidProtocolBufferException e) {
-                leadership.onFailed(e);
-            }
+            leadership.followInventory(stored);
         }
     }
 }

@@ -1,25 +1,56 @@
 package io.bulkhead.node;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.bulkhead.controller.PatchedStore;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.replication.LeaderLog;
 import io.bulkhead.replication.Replica;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.replication.Write;
+import io.bulkhead.transport.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The inventory that {@code network apply} has put in a group's store. */
+/**
+ * A replica's inventory: the one that {@code network apply} has put in the store, or that of {@code inventory.pb} if it
+ * has a higher revision. The file follows the store, so it outlasts a loss of the data directory and an older backup.
+ */
 final class StoredInventory {
+    private static final Logger LOG = LoggerFactory.getLogger(StoredInventory.class);
+
     /** The controllers number their tables from 0. */
     private static final int TABLE = 255;
 
     private static final long KEY = 0;
 
-    private StoredInventory() {}
+    /** The hash of the inventory for which the records were last cleaned. It spares a failover that scan. */
+    private static final long CLEANED_HASH_KEY = 1;
 
-    static ByteString read(StoreContents store, ByteString initialInventory) throws InvalidProtocolBufferException {
-        ByteString stored = store.getTable(TABLE).get(KEY);
-        return stored == null ? initialInventory : BytesValue.parseFrom(stored).getValue();
+    /** What a controller is built from. {@code store} names no element that {@code inventory} lacks. */
+    record Contents(ByteString inventory, StoreContents store) {}
+
+    private final Path file;
+    private final InventoryRules rules;
+    private ByteString newest;
+    private boolean isFileStale;
+
+    StoredInventory(ProcessDirectory directory, InventoryRules rules) throws IOException {
+        this.rules = rules;
+        file = directory.getInventoryFile();
+        newest = ByteString.copyFrom(Files.readAllBytes(file));
+    }
+
+    static Write createWrite(ByteString inventory) {
+        return new Write(TABLE, KEY, BytesValue.of(inventory));
     }
 
     /** Returns the encoded {@link BytesValue} that a follower has applied, if any. */
@@ -27,7 +58,43 @@ final class StoredInventory {
         return replica.findAppliedValue(TABLE, KEY);
     }
 
-    static Write createWrite(ByteString inventory) {
-        return new Write(TABLE, KEY, BytesValue.of(inventory));
+    /** Selects the inventory of a new controller, and appends to {@code log} what fits the store to it. */
+    Contents prepareContents(StoreContents store, LeaderLog log) throws InvalidProtocolBufferException {
+        ByteString stored = store.getTable(TABLE).get(KEY);
+        ByteString inventory = selectNewest(stored);
+        BytesValue hash = BytesValue.of(ByteString.copyFrom(
+                Hashing.sha256().hashBytes(inventory.asReadOnlyByteBuffer()).asBytes()));
+        if (hash.toByteString().equals(store.getTable(TABLE).get(CLEANED_HASH_KEY))) {
+            return new Contents(inventory, store);
+        }
+        List<Write> writes = new ArrayList<>(rules.listCleanupWrites(inventory, store));
+        if (!writes.isEmpty()) {
+            LOG.info("Cleaning {} records that name elements which the inventory lacks", writes.size());
+        }
+        writes.add(new Write(TABLE, CLEANED_HASH_KEY, hash));
+        if (rules.getRevision(inventory) > 0) {
+            writes.add(createWrite(inventory));
+        }
+        log.append(writes, () -> {});
+        return new Contents(inventory, new PatchedStore(store, writes));
+    }
+
+    /** Takes a committed value of the store. */
+    synchronized ByteString selectNewest(@Nullable ByteString stored) throws InvalidProtocolBufferException {
+        ByteString inventory =
+                stored == null ? newest : BytesValue.parseFrom(stored).getValue();
+        if (!inventory.equals(newest) && rules.getRevision(inventory) >= rules.getRevision(newest)) {
+            newest = inventory;
+            isFileStale = true;
+        }
+        if (isFileStale) {
+            try {
+                PrivateFiles.write(file, newest.toByteArray());
+                isFileStale = false;
+            } catch (IOException e) {
+                LOG.error("Cannot write {}; a replica that loses its data would use an earlier network", file, e);
+            }
+        }
+        return newest;
     }
 }

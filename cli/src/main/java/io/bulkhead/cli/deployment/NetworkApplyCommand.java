@@ -62,6 +62,9 @@ final class NetworkApplyCommand implements Callable<Integer> {
             update.getChanges()
                     .forEach((group, changes) -> changes.forEach(change -> output.println(group + ": " + change)));
             update.getNewDomainIds().forEach(domain -> output.println(domain + ": write its directories"));
+            update.getUncheckedDomainIds()
+                    .forEach(domain -> output.println("Warning: " + domain
+                            + " did not answer. It is assumed to have the network that was last applied."));
             printMissingContracts(update, deployment, output);
             update.check();
             if (isConfirmed) {
@@ -99,6 +102,11 @@ final class NetworkApplyCommand implements Callable<Integer> {
             DomainBoundary boundary = JsonFiles.read(boundaryFile, DomainBoundary.class);
             externalInventory = boundary.selectInventory(split.domains());
             update.planDomain(externalInventory, boundary);
+            for (String id : boundary.findOmittedIds(externalInventory)) {
+                spec.commandLine()
+                        .getOut()
+                        .println("Warning: " + boundaryFile + " has " + id + ", which " + networkFile + " lacks.");
+            }
         } else if (deployment.hasGroup(Network.PARENT_GROUP)) {
             update.planNetwork(split, Hierarchy.fromNetwork(network), placement.getExternalDomains(network));
         } else {

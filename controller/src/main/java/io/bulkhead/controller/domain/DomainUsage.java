@@ -8,6 +8,7 @@ import io.bulkhead.controller.InventoryUsage;
 import io.bulkhead.model.AccessPort;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.InteriorLink;
+import io.bulkhead.protocol.DrainList;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.replication.StoreContents;
 import java.util.HashSet;
@@ -49,6 +50,8 @@ public final class DomainUsage {
                 usage.switches().set(link.getSwitchB());
             }
         }
+        StoreTables.readTable(store, DomainTable.DOMAIN_TABLE_DRAINS, DrainList.parser())
+                .forEach(usage::addDrains);
         return usage;
     }
 }

@@ -5,9 +5,11 @@ import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.model.ParentInventory;
 import io.bulkhead.protocol.ChildRecord;
 import io.bulkhead.protocol.Welcome;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.routing.BoundaryFilter;
 import java.util.BitSet;
 
 /**
@@ -17,6 +19,7 @@ import java.util.BitSet;
 final class ChildRecords {
     private static final long MAX_CLAIMED_TERM = Long.MAX_VALUE / 2;
 
+    private final ParentInventory inventory;
     private final LogBatch batch;
     private final Counters counters;
     private final long term;
@@ -28,6 +31,7 @@ final class ChildRecords {
     private final BitSet currentChildren = new BitSet();
 
     ChildRecords(ParentContext context, StoreContents store) {
+        inventory = context.topology().getInventory();
         batch = context.batch();
         counters = context.counters();
         term = context.environment().getLog().getTerm();
@@ -49,7 +53,10 @@ final class ChildRecords {
     }
 
     Welcome.Builder createWelcome(Child child) {
-        return Welcome.newBuilder().setParentTerm(getTerm(child)).setMaxLogPosition(getMaxLogPosition(child));
+        return Welcome.newBuilder()
+                .setParentTerm(getTerm(child))
+                .setMaxLogPosition(getMaxLogPosition(child))
+                .setBoundary(BoundaryFilter.createBoundary(inventory, child.number));
     }
 
     /** Returns whether a rejection by {@code child} shows no loss: one is known already, or the child has accepted this leader. */

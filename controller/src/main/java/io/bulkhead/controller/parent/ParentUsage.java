@@ -6,12 +6,15 @@ import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
+import io.bulkhead.protocol.DrainList;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.InheritedRouteRecord;
 import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.PlanEntryRecord;
 import io.bulkhead.protocol.RouteRecord;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 
 /** Finds what the parent's store refers to, and a later inventory must therefore keep. */
@@ -42,7 +45,25 @@ public final class ParentUsage {
                     topology,
                     LogBatch.parseValue(InheritedRouteRecord.parser(), value).getRoute());
         }
+        addActivatedEntries(usage, topology, store);
+        for (ByteString value : store.getTable(LogBatch.DRAIN_TABLE).values()) {
+            usage.addDrains(LogBatch.parseValue(DrainList.parser(), value));
+        }
         return usage;
+    }
+
+    /** An ingress may use these paths before its flow's record has them. */
+    private static void addActivatedEntries(InventoryUsage usage, BoundaryTopology topology, StoreContents store) {
+        Long2ObjectMap<ByteString> activations = store.getTable(LogBatch.ACTIVATION_TABLE);
+        if (activations.isEmpty()) {
+            return;
+        }
+        for (ByteString value : store.getTable(LogBatch.PLAN_ENTRY_TABLE).values()) {
+            PlanEntryRecord entry = LogBatch.parseValue(PlanEntryRecord.parser(), value);
+            if (activations.containsKey(entry.getPlan())) {
+                addPaths(usage, topology, entry.getPathsList());
+            }
+        }
     }
 
     private static void addEndpoint(InventoryUsage usage, EndpointEntry endpoint) {

@@ -5,8 +5,10 @@ import io.bulkhead.protocol.Commands;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Report;
 import io.bulkhead.protocol.Welcome;
+import io.bulkhead.routing.BoundaryFilter;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 
 /** One session with a leader of the parent, from its Welcome until the connection closes. */
 public final class ParentSession {
@@ -41,6 +43,7 @@ public final class ParentSession {
     final Connection<ChildMessage> connection;
     final long parentTerm;
     final boolean requestsSurvey;
+    final UnaryOperator<Report> reportFilter;
     State state = State.WELCOMED;
     long reportedAtNs;
     long receivedSequence;
@@ -57,6 +60,9 @@ public final class ParentSession {
         this.connection = connection;
         parentTerm = welcome.getParentTerm();
         requestsSurvey = welcome.getRequestsSurvey();
+        reportFilter = welcome.hasBoundary()
+                ? new BoundaryFilter(welcome.getBoundary())::filterReport
+                : UnaryOperator.identity();
     }
 
     /** Returns the Commands to apply. The caller removes each, and passes it to {@link #addPending}. */
@@ -114,8 +120,9 @@ public final class ParentSession {
 
     /** Sends a report that overtakes other events, and therefore acknowledges no further Commands. */
     public void sendEarlyReport(Report.Builder report) {
+        report.setAppliedSequence(reportedSequence).setReceivedSequence(receivedSequence);
         connection.send(ChildMessage.newBuilder()
-                .setReport(report.setAppliedSequence(reportedSequence).setReceivedSequence(receivedSequence))
+                .setReport(reportFilter.apply(report.build()))
                 .build());
     }
 

@@ -186,7 +186,8 @@ public final class Uplink implements PeerHandler<ParentMessage, ChildMessage> {
             child.describePaths(hello.getSurveyBuilder());
         }
         child.describeState(hello, nowNs);
-        hello.getReportBuilder().setReceivedSequence(0);
+        hello.setReport(current.reportFilter.apply(
+                hello.getReportBuilder().setReceivedSequence(0).build()));
         current.connection.send(ChildMessage.newBuilder().setHello(hello).build());
         LOGGER.info("Opened a session with parent term {}", current.parentTerm);
     }

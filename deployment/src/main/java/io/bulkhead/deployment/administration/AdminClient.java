@@ -1,7 +1,6 @@
 package io.bulkhead.deployment.administration;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import io.bulkhead.attestation.QuorumClient;
 import io.bulkhead.attestation.QuorumProtocol;
 import io.bulkhead.deployment.AdministratorConfig;
@@ -16,6 +15,7 @@ import io.bulkhead.transport.PeerLimits;
 import io.bulkhead.transport.Transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Sends requests to the leader of one group, one at a time. */
 final class AdminClient implements AutoCloseable, ConnectionListener<AdminReply, AdminRequest> {
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final long RETRY_INTERVAL_MS = 250;
 
     private final AdministratorConfig config;
@@ -59,16 +59,12 @@ final class AdminClient implements AutoCloseable, ConnectionListener<AdminReply,
         }
     }
 
-    ByteString fetchInventory() throws IOException {
-        return callLeader(AdminRequest.newBuilder().setGetInventory(GetInventory.getDefaultInstance()));
+    ByteString fetchInventory(Duration timeout) throws IOException {
+        return callLeader(AdminRequest.newBuilder().setGetInventory(GetInventory.getDefaultInstance()), timeout);
     }
 
-    void applyInventory(MessageLite expected, MessageLite inventory, boolean isDryRun) throws IOException {
-        callLeader(AdminRequest.newBuilder()
-                .setApplyInventory(ApplyInventory.newBuilder()
-                        .setExpectedInventory(expected.toByteString())
-                        .setInventory(inventory.toByteString())
-                        .setDryRun(isDryRun)));
+    void applyInventory(ApplyInventory.Builder request) throws IOException {
+        callLeader(AdminRequest.newBuilder().setApplyInventory(request), TIMEOUT);
     }
 
     @Override
@@ -94,16 +90,16 @@ final class AdminClient implements AutoCloseable, ConnectionListener<AdminReply,
         credentials.close();
     }
 
-    private ByteString callLeader(AdminRequest.Builder body) throws IOException {
+    private ByteString callLeader(AdminRequest.Builder body, Duration timeout) throws IOException {
         AdminRequest request = body.setRequestId(++lastRequestId).build();
-        long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+        long deadlineNs = System.nanoTime() + timeout.toNanos();
         try {
             while (System.nanoTime() - deadlineNs < 0) {
                 connections.forEach(connection -> connection.send(request));
                 AdminReply reply = replies.poll(RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS);
                 if (reply != null && reply.getRequestId() == request.getRequestId()) {
                     if (reply.hasRefusal()) {
-                        throw new IOException("group " + config.group() + " refuses the change: " + reply.getRefusal());
+                        throw new RefusalException(config.group(), reply.getRefusal());
                     }
                     return reply.getInventory();
                 }
@@ -112,7 +108,7 @@ final class AdminClient implements AutoCloseable, ConnectionListener<AdminReply,
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while waiting for group " + config.group());
         }
-        throw new IOException("no leader of group " + config.group() + " answered within " + TIMEOUT.toSeconds()
+        throw new ConnectException("no leader of group " + config.group() + " answered within " + timeout.toSeconds()
                 + " s at " + config.replicas().values());
     }
 }

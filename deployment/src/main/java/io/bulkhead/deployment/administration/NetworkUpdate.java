@@ -9,6 +9,7 @@ import io.bulkhead.deployment.Hierarchy;
 import io.bulkhead.deployment.HostList;
 import io.bulkhead.deployment.ProcessDirectory;
 import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.deployment.inventory.DrainableElements;
 import io.bulkhead.deployment.inventory.InventoryChange;
 import io.bulkhead.deployment.inventory.InventoryDiff;
 import io.bulkhead.deployment.inventory.InventoryNumbers;
@@ -18,10 +19,15 @@ import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Contracts;
 import io.bulkhead.model.network.Inventories;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,24 +35,39 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The change from a running network to another. The parent learns of new elements first and forgets old ones last, so
- * that no honest domain ever reports a port that the parent does not know. An interrupted update can be planned and
- * applied again.
+ * The change from a running network to another. The top group and the regions change first, so that no new flow takes
+ * an element that is about to go. An interrupted update can be planned and applied again.
  */
 public final class NetworkUpdate implements AutoCloseable {
-    private record Step(String group, MessageLite expected, MessageLite inventory) {}
+    /** For all the domains that are expected to be unchanged, and may be down. */
+    private static final Duration UNCHANGED_DOMAINS_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration MIN_FETCH_TIMEOUT = Duration.ofMillis(500);
+
+    private static final String INCOMPLETE_HINT = "; the change is applied in part, so repeat this command";
+
+    /** {@code rollback} is {@code expected} with a revision above that of {@code inventory}. */
+    private record Step(
+            String group, MessageLite expected, MessageLite inventory, MessageLite rollback, List<String> leavingIds) {}
 
     private final Deployment deployment;
     private final Map<String, AdminClient> clients = new HashMap<>();
     private final Map<String, List<InventoryChange>> changesByGroup = new LinkedHashMap<>();
     private final List<Step> steps = new ArrayList<>();
-    private final List<Step> dryRuns = new ArrayList<>();
+    private final Map<String, MessageLite> unchangedInventories = new LinkedHashMap<>();
+    private final List<String> uncheckedDomains = new ArrayList<>();
+
+    /** The IDs of the new network's switches, links and SRLGs. */
+    private final Set<String> elementIds = new HashSet<>();
+
     private final List<DomainInventory> newDomains = new ArrayList<>();
     private final List<String> externalDomains = new ArrayList<>();
     private ParentInventory flat = ParentInventory.getDefaultInstance();
     private Hierarchy hierarchy = Hierarchy.TWO_TIERS;
+    private Duration remainingTimeout = UNCHANGED_DOMAINS_TIMEOUT;
 
     public NetworkUpdate(Deployment deployment) {
         this.deployment = deployment;
@@ -56,20 +77,40 @@ public final class NetworkUpdate implements AutoCloseable {
     public void planNetwork(Inventories split, Hierarchy newHierarchy, Set<String> newExternalDomains)
             throws IOException {
         hierarchy = newHierarchy;
-        Map<String, ParentInventory> previousByGroup = fetchParentInventories();
+        Map<String, ParentInventory> runningByGroup = fetchParentInventories();
+        Map<String, ParentInventory> latestByGroup = new LinkedHashMap<>();
+        for (Map.Entry<String, ParentInventory> running : runningByGroup.entrySet()) {
+            ParentInventory applied = ParentInventory.parseFrom(readLastApplied(running.getKey()));
+            latestByGroup.put(
+                    running.getKey(),
+                    applied.getRevision() > running.getValue().getRevision() ? applied : running.getValue());
+        }
         Predicate<String> isExternal = id -> !deployment.hasGroup(id)
                 && (newExternalDomains.contains(id) || Files.exists(deployment.getBoundaryFile(id)));
+        for (DomainInventory domain : split.domains()) {
+            addElementIds(domain);
+            if (deployment.hasGroup(domain.getId())) {
+                // All clients connect at once.
+                getClient(domain.getId());
+            }
+        }
+        // A drain of a shared SRLG is stored at the top, so the SRLG stays shared while a domain may have links in it.
+        boolean hasExternalDomain =
+                split.domains().stream().map(DomainInventory::getId).anyMatch(isExternal);
+        ParentInventory latest = InventoryNumbers.collectElements(latestByGroup.values());
         flat = InventoryNumbers.renumberParent(
-                deployment.replaceExternalContracts(split.parent(), isExternal),
-                InventoryNumbers.collectElements(previousByGroup.values()));
-        List<Step> lastSteps = new ArrayList<>();
-        hierarchy.splitInventory(flat).forEach((group, next) -> {
-            ParentInventory previous = Objects.requireNonNull(previousByGroup.get(group));
-            ParentInventory union = InventoryNumbers.retainRemoved(previous, next);
-            addChanges(InventoryDiff.compare(previous, next), new Step(group, previous, next));
-            steps.add(new Step(group, previous, union));
-            lastSteps.add(0, new Step(group, union, next));
-        });
+                InventoryNumbers.retainSharedSrlgs(
+                        deployment.replaceExternalContracts(split.parent(), isExternal),
+                        latest,
+                        id -> hasExternalDomain || elementIds.contains(id)),
+                latest);
+        hierarchy
+                .splitInventory(flat)
+                .forEach((group, next) -> planParent(
+                        group,
+                        Objects.requireNonNull(runningByGroup.get(group)),
+                        Objects.requireNonNull(latestByGroup.get(group)).getRevision(),
+                        next));
         for (DomainInventory domain : split.domains()) {
             String id = domain.getId();
             DomainBoundary boundary = DomainBoundary.extract(flat, id, hierarchy.getParentGroup(id), List.of());
@@ -81,28 +122,74 @@ public final class NetworkUpdate implements AutoCloseable {
                 newDomains.add(InventoryNumbers.renumberDomain(domain, domain, boundary));
             }
         }
-        steps.addAll(lastSteps);
     }
 
-    /** Plans the update of one domain. It is contacted only if it may differ, so that it may be down otherwise. */
+    private void planParent(String group, ParentInventory running, long latestRevision, ParentInventory split) {
+        ParentInventory.Builder next = split.toBuilder().setRevision(latestRevision);
+        if (group.equals(PARENT_GROUP) && flat.hasNextNumbers()) {
+            next.setNextNumbers(flat.getNextNumbers());
+        }
+        if (next.build().equals(running)) {
+            unchangedInventories.put(group, running);
+            return;
+        }
+        addStep(
+                new Step(
+                        group,
+                        running,
+                        next.setRevision(latestRevision + 1).build(),
+                        running.toBuilder().setRevision(latestRevision + 2).build(),
+                        subtractIds(DrainableElements.collectIds(running), DrainableElements.collectIds(split))),
+                InventoryDiff.compare(running, split));
+    }
+
+    /** Plans the update of one domain. If the last update gave it this inventory already, it may be down. */
     public void planDomain(DomainInventory split, DomainBoundary boundary) throws IOException {
         String id = split.getId();
-        ProcessDirectory administrator = getAdministrator(id);
-        if (Files.exists(administrator.getInventoryFile())) {
-            DomainInventory lastApplied = administrator.readDomainInventory();
-            if (InventoryNumbers.renumberDomain(split, lastApplied, boundary).equals(lastApplied)) {
-                return;
-            }
+        addElementIds(split);
+        DomainInventory applied = DomainInventory.parseFrom(readLastApplied(id));
+        DomainInventory running =
+                InventoryNumbers.renumberDomain(split, applied, boundary).equals(applied)
+                        ? fetchIfRunning(id)
+                        : fetchDomainInventory(id);
+        if (running == null) {
+            uncheckedDomains.add(id);
+            unchangedInventories.put(id, applied);
+            return;
         }
-        DomainInventory previous = fetchDomainInventory(id);
-        DomainInventory next = InventoryNumbers.renumberDomain(split, previous, boundary);
-        Step step = new Step(id, previous, next);
-        addChanges(InventoryDiff.compare(previous, next), step);
-        steps.add(step);
+        DomainInventory next = InventoryNumbers.renumberDomain(
+                split, applied.getRevision() > running.getRevision() ? applied : running, boundary);
+        if (next.equals(running)) {
+            unchangedInventories.put(id, running);
+            return;
+        }
+        addStep(
+                new Step(
+                        id,
+                        running,
+                        next.toBuilder().setRevision(next.getRevision() + 1).build(),
+                        running.toBuilder().setRevision(next.getRevision() + 2).build(),
+                        subtractIds(DrainableElements.collectIds(running), DrainableElements.collectIds(next))),
+                InventoryDiff.compare(running, next));
     }
 
     public DomainInventory fetchDomainInventory(String domain) throws IOException {
-        return DomainInventory.parseFrom(getClient(domain).fetchInventory());
+        return DomainInventory.parseFrom(getClient(domain).fetchInventory(AdminClient.TIMEOUT));
+    }
+
+    private @Nullable DomainInventory fetchIfRunning(String domain) throws IOException {
+        AdminClient client = getClient(domain);
+        try {
+            return DomainInventory.parseFrom(client.fetchInventory(remainingTimeout));
+        } catch (ConnectException e) {
+            remainingTimeout = MIN_FETCH_TIMEOUT;
+            return null;
+        }
+    }
+
+    /** Returns the domains that did not answer, and that the last update gave their inventory already. */
+    public List<String> getUncheckedDomainIds() {
+        return Collections.unmodifiableList(uncheckedDomains);
     }
 
     /** Returns the changes of each running group that has any. */
@@ -122,26 +209,91 @@ public final class NetworkUpdate implements AutoCloseable {
 
     /** Throws if a group would refuse its change. */
     public void check() throws IOException {
-        for (Step step : dryRuns) {
-            getClient(step.group).applyInventory(step.expected, step.inventory, true);
+        for (Step step : steps) {
+            getClient(step.group).applyInventory(createRequest(step).setDryRun(true));
         }
     }
 
-    /** Makes the planned changes. {@code hosts} places the processes of new domains. */
+    /** Makes the planned changes, or takes them back if a group refuses. {@code hosts} places the processes of new domains. */
     public void apply(HostList hosts) throws IOException {
+        for (int index = 0; index < steps.size(); index++) {
+            Step step = steps.get(index);
+            try {
+                applyInventory(step.group, createRequest(step), step.inventory);
+            } catch (RefusalException e) {
+                rollBack(index, e);
+                throw e;
+            } catch (ConnectException e) {
+                throw new IOException(e.getMessage() + INCOMPLETE_HINT, e);
+            }
+        }
+        for (Map.Entry<String, MessageLite> unchanged : unchangedInventories.entrySet()) {
+            writeCopies(unchanged.getKey(), unchanged.getValue());
+        }
         if (!newDomains.isEmpty()) {
             deployment.addDomains(newDomains, hosts);
-        }
-        for (Step step : steps) {
-            ProcessDirectory administrator = getAdministrator(step.group);
-            // Without this copy, the plan after an interruption asks the group.
-            Files.deleteIfExists(administrator.getInventoryFile());
-            getClient(step.group).applyInventory(step.expected, step.inventory, false);
-            administrator.writeInventory(step.inventory);
         }
         for (String domain : externalDomains) {
             deployment.writeBoundary(flat, domain, hierarchy.getParentGroup(domain));
         }
+    }
+
+    /** A flow can take an element into use after {@link #check}. */
+    private void rollBack(int appliedCount, RefusalException cause) throws IOException {
+        try {
+            for (int index = appliedCount - 1; index >= 0; index--) {
+                Step step = steps.get(index);
+                applyInventory(step.group, createRequest(step.inventory, step.rollback), step.rollback);
+            }
+        } catch (IOException e) {
+            throw new IOException(cause.getMessage() + "; in the rollback, " + e.getMessage() + INCOMPLETE_HINT, e);
+        }
+    }
+
+    private void applyInventory(String group, ApplyInventory.Builder request, MessageLite inventory)
+            throws IOException {
+        getClient(group).applyInventory(request);
+        writeCopies(group, inventory);
+    }
+
+    private ApplyInventory.Builder createRequest(Step step) {
+        return createRequest(step.expected, step.inventory)
+                .addAllMovedIds(
+                        step.leavingIds.stream().filter(elementIds::contains).toList());
+    }
+
+    private static ApplyInventory.Builder createRequest(MessageLite expected, MessageLite inventory) {
+        return ApplyInventory.newBuilder()
+                .setExpectedInventory(expected.toByteString())
+                .setInventory(inventory.toByteString());
+    }
+
+    /** A replica that is installed from the master copy must not start with an earlier network. */
+    private void writeCopies(String group, MessageLite inventory) throws IOException {
+        getAdministrator(group).writeInventory(inventory);
+        for (String name : ProcessNames.getReplicaNames(group)) {
+            ProcessDirectory replica = deployment.getProcess(name);
+            Path file = replica.getInventoryFile();
+            if (Files.exists(file) && !Arrays.equals(Files.readAllBytes(file), inventory.toByteArray())) {
+                replica.writeInventory(inventory);
+            }
+        }
+    }
+
+    /** Returns an empty inventory if the administrator has no copy. */
+    private byte[] readLastApplied(String group) throws IOException {
+        Path file = getAdministrator(group).getInventoryFile();
+        return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    }
+
+    private static List<String> subtractIds(Set<String> previous, Set<String> next) {
+        return previous.stream().filter(id -> !next.contains(id)).toList();
+    }
+
+    private void addElementIds(DomainInventory domain) {
+        elementIds.addAll(DrainableElements.collectIds(domain));
+        domain.getPortsList().forEach(port -> elementIds.add(port.getLinkId()));
+        domain.getSharedSrlgsList().forEach(srlg -> elementIds.add(srlg.getId()));
     }
 
     @Override
@@ -151,7 +303,7 @@ public final class NetworkUpdate implements AutoCloseable {
 
     /** A region's number and its ports' far ends derive from its domains' numbers, so its members cannot change. */
     private Map<String, ParentInventory> fetchParentInventories() throws IOException {
-        ParentInventory top = ParentInventory.parseFrom(getClient(PARENT_GROUP).fetchInventory());
+        ParentInventory top = ParentInventory.parseFrom(getClient(PARENT_GROUP).fetchInventory(AdminClient.TIMEOUT));
         Map<String, String> regionIds = new HashMap<>();
         for (DomainEntry child : top.getDomainsList()) {
             child.getMemberDomainsList().forEach(domain -> regionIds.put(domain, child.getId()));
@@ -168,15 +320,15 @@ public final class NetworkUpdate implements AutoCloseable {
         }
         Map<String, ParentInventory> inventories = new HashMap<>(Map.of(PARENT_GROUP, top));
         for (String region : hierarchy.listRegions()) {
-            inventories.put(region, ParentInventory.parseFrom(getClient(region).fetchInventory()));
+            inventories.put(region, ParentInventory.parseFrom(getClient(region).fetchInventory(AdminClient.TIMEOUT)));
         }
         return inventories;
     }
 
-    private void addChanges(List<InventoryChange> changes, Step step) {
+    private void addStep(Step step, List<InventoryChange> changes) {
+        steps.add(step);
         if (!changes.isEmpty()) {
             changesByGroup.put(step.group, changes);
-            dryRuns.add(step);
         }
     }
 

@@ -71,8 +71,8 @@ public final class InventoryDiff {
 
     private static InventoryChange describeModification(Key key, Element before, Element after) {
         List<String> details = new ArrayList<>();
-        boolean isDisruptive = !before.srlgs.containsAll(after.srlgs);
-        if (!before.srlgs.equals(after.srlgs)) {
+        boolean isDisruptive = !before.srlgs.equals(after.srlgs);
+        if (isDisruptive) {
             details.add("srlgs " + before.srlgs + " -> " + after.srlgs);
         }
         for (FieldDescriptor field : before.fields.getDescriptorForType().getFields()) {

@@ -8,6 +8,7 @@ import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.NextNumbers;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.SharedSrlg;
 import io.bulkhead.model.SwitchEntry;
@@ -15,11 +16,14 @@ import io.bulkhead.model.network.Inventories;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,10 +36,15 @@ public final class InventoryNumbers {
     private InventoryNumbers() {}
 
     public static ParentInventory renumberParent(ParentInventory split, ParentInventory previous) {
-        var domains = new Numbering(previous.getDomainsList(), DomainEntry::getId, DomainEntry::getNumber);
-        var links = new Numbering(previous.getBoundaryLinksList(), BoundaryLink::getId, BoundaryLink::getNumber);
-        var endpoints = new Numbering(previous.getEndpointsList(), EndpointEntry::getId, EndpointEntry::getNumber);
-        var srlgs = new Numbering(previous.getSharedSrlgsList(), SharedSrlg::getId, SharedSrlg::getNumber);
+        NextNumbers next = previous.getNextNumbers();
+        var domains =
+                new Numbering(previous.getDomainsList(), DomainEntry::getId, DomainEntry::getNumber, next.getDomain());
+        var links = new Numbering(
+                previous.getBoundaryLinksList(), BoundaryLink::getId, BoundaryLink::getNumber, next.getBoundaryLink());
+        var endpoints = new Numbering(
+                previous.getEndpointsList(), EndpointEntry::getId, EndpointEntry::getNumber, next.getEndpoint());
+        var srlgs = new Numbering(
+                previous.getSharedSrlgsList(), SharedSrlg::getId, SharedSrlg::getNumber, next.getSharedSrlg());
         // In a split inventory, each number is also the element's index.
         List<DomainEntry> newDomains = split.getDomainsList().stream()
                 .map(domain -> domain.toBuilder()
@@ -62,11 +71,18 @@ public final class InventoryNumbers {
                         .setNumber(endpoints.assignNumber(endpoint.getId()))
                         .setDomain(newDomains.get(endpoint.getDomain()).getNumber())
                         .build());
-        return Inventories.copySettings(split)
+        ParentInventory.Builder renumbered = Inventories.copySettings(split)
                 .addAllDomains(sortByNumber(newDomains.stream(), DomainEntry::getNumber))
                 .addAllBoundaryLinks(sortByNumber(newLinks, BoundaryLink::getNumber))
                 .addAllEndpoints(sortByNumber(newEndpoints, EndpointEntry::getNumber))
-                .addAllSharedSrlgs(sortByNumber(newSrlgs.stream(), SharedSrlg::getNumber))
+                .addAllSharedSrlgs(sortByNumber(newSrlgs.stream(), SharedSrlg::getNumber));
+        NextNumbers newNext = NextNumbers.newBuilder()
+                .setDomain(domains.getNextNumber())
+                .setBoundaryLink(links.getNextNumber())
+                .setEndpoint(endpoints.getNextNumber())
+                .setSharedSrlg(srlgs.getNextNumber())
+                .build();
+        return (newNext.equals(NextNumbers.getDefaultInstance()) ? renumbered : renumbered.setNextNumbers(newNext))
                 .build();
     }
 
@@ -78,8 +94,10 @@ public final class InventoryNumbers {
      */
     public static DomainInventory renumberDomain(
             DomainInventory split, DomainInventory previous, DomainBoundary boundary) {
-        var switches = new Numbering(previous.getSwitchesList(), SwitchEntry::getId, SwitchEntry::getNumber);
-        var links = new Numbering(previous.getLinksList(), InteriorLink::getId, InteriorLink::getNumber);
+        var switches = new Numbering(
+                previous.getSwitchesList(), SwitchEntry::getId, SwitchEntry::getNumber, previous.getNextSwitchNumber());
+        var links = new Numbering(
+                previous.getLinksList(), InteriorLink::getId, InteriorLink::getNumber, previous.getNextLinkNumber());
         Map<String, Integer> sharedSrlgs = boundary.sharedSrlgs();
 
         List<SwitchEntry> newSwitches = split.getSwitchesList().stream()
@@ -131,6 +149,9 @@ public final class InventoryNumbers {
         return DomainInventory.newBuilder()
                 .setId(split.getId())
                 .setLegIdKey(previous.getLegIdKey())
+                .setRevision(previous.getRevision())
+                .setNextSwitchNumber(switches.getNextNumber())
+                .setNextLinkNumber(links.getNextNumber())
                 .addAllSwitches(sortByNumber(newSwitches.stream(), SwitchEntry::getNumber))
                 .addAllLinks(sortByNumber(newLinks.stream(), InteriorLink::getNumber))
                 .addAllPorts(sortByNumber(newPorts, BoundaryPort::getNumber))
@@ -149,26 +170,23 @@ public final class InventoryNumbers {
                     .forEach(all::addDomains);
             all.addAllBoundaryLinks(inventory.getBoundaryLinksList())
                     .addAllEndpoints(inventory.getEndpointsList())
-                    .addAllSharedSrlgs(inventory.getSharedSrlgsList());
+                    .addAllSharedSrlgs(inventory.getSharedSrlgsList())
+                    .mergeNextNumbers(inventory.getNextNumbers());
         }
         return all.build();
     }
 
-    /** Returns {@code next} with the elements that only {@code previous} has. */
-    public static ParentInventory retainRemoved(ParentInventory previous, ParentInventory next) {
-        return next.toBuilder()
-                .clearDomains()
-                .clearBoundaryLinks()
-                .clearEndpoints()
-                .clearSharedSrlgs()
-                .addAllDomains(mergeByNumber(previous.getDomainsList(), next.getDomainsList(), DomainEntry::getNumber))
-                .addAllBoundaryLinks(mergeByNumber(
-                        previous.getBoundaryLinksList(), next.getBoundaryLinksList(), BoundaryLink::getNumber))
-                .addAllEndpoints(
-                        mergeByNumber(previous.getEndpointsList(), next.getEndpointsList(), EndpointEntry::getNumber))
-                .addAllSharedSrlgs(
-                        mergeByNumber(previous.getSharedSrlgsList(), next.getSharedSrlgsList(), SharedSrlg::getNumber))
-                .build();
+    /** Returns {@code split} with the shared SRLGs of {@code previous} that it lacks, and {@code isRetained} accepts. */
+    public static ParentInventory retainSharedSrlgs(
+            ParentInventory split, ParentInventory previous, Predicate<String> isRetained) {
+        ParentInventory.Builder extended = split.toBuilder();
+        Set<String> ids = new HashSet<>(indexSrlgIds(split.getSharedSrlgsList()).values());
+        for (SharedSrlg srlg : previous.getSharedSrlgsList()) {
+            if (isRetained.test(srlg.getId()) && ids.add(srlg.getId())) {
+                extended.addSharedSrlgs(srlg.toBuilder().setNumber(extended.getSharedSrlgsCount()));
+            }
+        }
+        return extended.build();
     }
 
     static Map<Integer, String> indexSrlgIds(List<SharedSrlg> srlgs) {
@@ -188,12 +206,5 @@ public final class InventoryNumbers {
 
     private static <T> List<T> sortByNumber(Stream<T> elements, ToIntFunction<T> getNumber) {
         return elements.sorted(Comparator.comparingInt(getNumber)).toList();
-    }
-
-    private static <T> List<T> mergeByNumber(List<T> previous, List<T> next, ToIntFunction<T> getNumber) {
-        SortedMap<Integer, T> merged = new TreeMap<>();
-        Stream.concat(previous.stream(), next.stream())
-                .forEach(element -> merged.put(getNumber.applyAsInt(element), element));
-        return List.copyOf(merged.values());
     }
 }

@@ -10,8 +10,11 @@ import java.util.function.ToIntFunction;
 final class Numbering {
     private final Map<String, Integer> numbers = new HashMap<>();
     private int nextNumber;
+    private int assignedLimit;
 
-    <T> Numbering(List<T> elements, Function<T, String> getId, ToIntFunction<T> getNumber) {
+    /** {@code minNextNumber} is the inventory's result of {@link #getNextNumber}. */
+    <T> Numbering(List<T> elements, Function<T, String> getId, ToIntFunction<T> getNumber, int minNextNumber) {
+        nextNumber = minNextNumber;
         for (T element : elements) {
             numbers.put(getId.apply(element), getNumber.applyAsInt(element));
             nextNumber = Math.max(nextNumber, getNumber.applyAsInt(element) + 1);
@@ -20,6 +23,13 @@ final class Numbering {
 
     /** Returns the number of {@code id}, which is above all earlier numbers if it is new. */
     int assignNumber(String id) {
-        return numbers.computeIfAbsent(id, unused -> nextNumber++);
+        int number = numbers.computeIfAbsent(id, unused -> nextNumber++);
+        assignedLimit = Math.max(assignedLimit, number + 1);
+        return number;
+    }
+
+    /** Returns the lowest number that was never issued, or 0 if that follows the highest assigned one. */
+    int getNextNumber() {
+        return nextNumber > assignedLimit ? nextNumber : 0;
     }
 }

@@ -8,8 +8,11 @@ import io.bulkhead.adversary.Lie;
 import io.bulkhead.adversary.LyingDomain;
 import io.bulkhead.adversary.LyingRegion;
 import io.bulkhead.controller.Controller;
+import io.bulkhead.controller.PatchedStore;
 import io.bulkhead.controller.PeerHandler;
+import io.bulkhead.controller.domain.DomainCleanup;
 import io.bulkhead.controller.domain.DomainController;
+import io.bulkhead.controller.parent.ParentCleanup;
 import io.bulkhead.controller.parent.ParentController;
 import io.bulkhead.model.DomainInventory;
 import io.bulkhead.model.ParentInventory;
@@ -24,6 +27,7 @@ import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.ParentMessage;
 import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
 import io.bulkhead.simulator.network.ControlConnection;
 import io.bulkhead.simulator.network.Fabric;
 import io.bulkhead.simulator.network.SwitchNode;
@@ -48,6 +52,9 @@ public final class Cluster {
     private final DomainWrapper wrapper;
     private final Map<String, String> regionIds;
     private final Map<String, ParentInventory> parentInventories;
+    private final Map<String, DomainInventory> domainInventories = new HashMap<>();
+    private final Map<String, ParentInventory> changedParentInventories = new HashMap<>();
+    private final Map<String, DomainInventory> changedDomainInventories = new HashMap<>();
     private final Operator operator;
     private final List<Group> groups = new ArrayList<>();
     private final List<Peer<ChildMessage, ParentMessage>> parentLeaders = new ArrayList<>();
@@ -84,15 +91,16 @@ public final class Cluster {
                         scheduler,
                         id,
                         peers -> listPeerHosts(id, peers),
-                        host -> (leader, store) -> createParent(id, inventory, leader, store)));
+                        host -> (leader, store) -> createParent(id, leader, store)));
             }
         });
         for (DomainInventory inventory : inventories.domains()) {
+            domainInventories.put(inventory.getId(), inventory);
             groups.add(new Group(
                     scheduler,
                     inventory.getId(),
                     peers -> listPeerHosts(inventory.getId(), peers),
-                    host -> startDomainReplica(inventory, host)));
+                    host -> startDomainReplica(inventory.getId(), host)));
         }
     }
 
@@ -126,6 +134,20 @@ public final class Cluster {
     /** Returns the inventory of the top group, and then those of the regions, by group ID. */
     public Map<String, ParentInventory> getParentInventories() {
         return parentInventories;
+    }
+
+    /** Gives the next leaders of a region, or of a top group that is a model, an edit of its first inventory. */
+    public void changeParentInventory(String groupId, Consumer<ParentInventory.Builder> edit) {
+        ParentInventory.Builder inventory = Objects.requireNonNull(parentInventories.get(groupId)).toBuilder();
+        edit.accept(inventory);
+        changedParentInventories.put(groupId, inventory.build());
+    }
+
+    /** Gives the next leaders of a domain an edit of its first inventory. */
+    public void changeDomainInventory(String domainId, Consumer<DomainInventory.Builder> edit) {
+        DomainInventory.Builder inventory = Objects.requireNonNull(domainInventories.get(domainId)).toBuilder();
+        edit.accept(inventory);
+        changedDomainInventories.put(domainId, inventory.build());
     }
 
     /** Returns whether {@code groupId} names a region whose parent is a region. */
@@ -212,7 +234,16 @@ public final class Cluster {
         };
     }
 
-    private Controller createParent(String id, ParentInventory inventory, Leader leader, StoreContents store) {
+    private static StoreContents applyCleanup(StoreContents store, List<Write> writes, Leader leader) {
+        leader.getLog().append(writes, () -> {});
+        return new PatchedStore(store, writes);
+    }
+
+    private Controller createParent(String id, Leader leader, StoreContents stored) {
+        ParentInventory changed = changedParentInventories.get(id);
+        ParentInventory inventory = changed == null ? Objects.requireNonNull(parentInventories.get(id)) : changed;
+        StoreContents store =
+                changed == null ? stored : applyCleanup(stored, ParentCleanup.listWrites(changed, stored), leader);
         ParentController controller = new ParentController(inventory, store, leader);
         if (inventory.hasOutsideDomain()) {
             LyingRegion region = new LyingRegion(inventory, controller, leader, () -> findLie(id));
@@ -247,14 +278,17 @@ public final class Cluster {
         }
     }
 
-    private BiFunction<Leader, StoreContents, Controller> startDomainReplica(DomainInventory inventory, Host host) {
-        String id = inventory.getId();
+    private BiFunction<Leader, StoreContents, Controller> startDomainReplica(String id, Host host) {
+        DomainInventory changed = changedDomainInventories.get(id);
+        DomainInventory inventory = changed == null ? Objects.requireNonNull(domainInventories.get(id)) : changed;
         SwitchDriver driver = new SwitchDriver(inventory, task -> host.schedule(0, task));
         host.repeat(SwitchDriver.TICK_INTERVAL_MS * MILLISECOND_NS, driver::tick);
         for (SwitchNode node : fabric.getDomainSwitches(id)) {
             new ControlConnection(scheduler, fabric, node, host, driver).scheduleConnect();
         }
-        return (leader, store) -> {
+        return (leader, stored) -> {
+            StoreContents store =
+                    changed == null ? stored : applyCleanup(stored, DomainCleanup.listWrites(changed, stored), leader);
             DataPlane dataPlane = wrapper.wrapDataPlane(id, driver.openDataPlane());
             LyingDomain controller = new LyingDomain(
                     inventory,

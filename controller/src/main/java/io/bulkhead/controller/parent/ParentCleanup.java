@@ -1,0 +1,133 @@
+package io.bulkhead.controller.parent;
+
+import io.bulkhead.controller.RecordCleaner;
+import io.bulkhead.controller.parent.state.LogBatch;
+import io.bulkhead.model.EndpointEntry;
+import io.bulkhead.model.FlowState;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.protocol.FlowRecord;
+import io.bulkhead.protocol.InheritedRouteRecord;
+import io.bulkhead.protocol.PathRecord;
+import io.bulkhead.protocol.PlanEntryRecord;
+import io.bulkhead.protocol.RouteRecord;
+import io.bulkhead.replication.StoreContents;
+import io.bulkhead.replication.Write;
+import io.bulkhead.routing.BoundaryTopology;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fits the store of the top group or a region to another inventory. After a change that {@link ParentUsage} admitted,
+ * only broken and pinned paths are affected. A backup that is older than the inventory can lose flows and live paths too.
+ */
+public final class ParentCleanup {
+    private static final Logger LOG = LoggerFactory.getLogger(ParentCleanup.class);
+
+    private final BoundaryTopology topology;
+    private final BitSet links = new BitSet();
+
+    private ParentCleanup(ParentInventory inventory) {
+        topology = new BoundaryTopology(inventory);
+        inventory.getBoundaryLinksList().forEach(link -> links.set(link.getNumber()));
+    }
+
+    public static List<Write> listWrites(ParentInventory inventory, StoreContents store) {
+        ParentCleanup cleanup = new ParentCleanup(inventory);
+        RecordCleaner cleaner = new RecordCleaner(store);
+        cleaner.cleanTable(LogBatch.FLOW_TABLE, FlowRecord.parser(), (key, flow) -> cleanup.cleanFlow(flow));
+        cleaner.cleanTable(
+                LogBatch.INHERITED_ROUTE_TABLE,
+                InheritedRouteRecord.parser(),
+                (key, stored) -> cleanup.hasLinks(stored.getRoute()) ? stored : null);
+        // Without an activation, a new controller deletes the entries unread.
+        if (!store.getTable(LogBatch.ACTIVATION_TABLE).isEmpty()) {
+            cleaner.cleanTable(
+                    LogBatch.PLAN_ENTRY_TABLE, PlanEntryRecord.parser(), (key, entry) -> cleanup.cleanEntry(entry));
+        }
+        // A lower number is never issued again, and its records apply again if the removal is rolled back.
+        int nextDomain = Math.max(
+                cleanup.topology.getDomainCount(), inventory.getNextNumbers().getDomain());
+        cleaner.deleteKeys(LogBatch.TRUST_TABLE, domain -> domain >= nextDomain);
+        cleaner.deleteKeys(LogBatch.CHILD_TABLE, domain -> domain >= nextDomain);
+        return cleaner.getWrites();
+    }
+
+    private @Nullable FlowRecord cleanFlow(FlowRecord flow) {
+        EndpointEntry source = topology.findEndpoint(flow.getSpec().getSource());
+        EndpointEntry destination = topology.findEndpoint(flow.getSpec().getDestination());
+        if (flow.hasInheritance()) {
+            return source == null ? null : cleanPaths(flow, this::hasLinks).build();
+        }
+        if (source == null || destination == null) {
+            if (flow.getState() == FlowState.DELETED) {
+                return cleanPaths(flow, this::hasLinks).build();
+            }
+            LOG.warn(
+                    "Dropping flow {}, since one of its endpoints has left the network",
+                    flow.getSpec().getId());
+            return null;
+        }
+        FlowRecord.Builder cleaned = cleanPaths(flow, route -> connectsEndpoints(route, source, destination));
+        if (flow.hasReverse()) {
+            cleaned.setReverse(cleanPaths(flow.getReverse(), route -> connectsEndpoints(route, destination, source)));
+        }
+        boolean hasLostPath = cleaned.getPathsCount() + cleaned.getReverse().getPathsCount()
+                < flow.getPathsCount() + flow.getReverse().getPathsCount();
+        if (hasLostPath && flow.getState() == FlowState.INSTALLED) {
+            cleaned.setState(FlowState.PENDING);
+        }
+        return cleaned.build();
+    }
+
+    private FlowRecord.Builder cleanPaths(FlowRecord direction, Predicate<RouteRecord> isValid) {
+        return direction.toBuilder()
+                .clearPaths()
+                .addAllPaths(selectPaths(direction.getPathsList(), isValid))
+                .clearOfferedPaths()
+                .addAllOfferedPaths(selectPaths(direction.getOfferedPathsList(), isValid))
+                .clearBrokenPaths()
+                .addAllBrokenPaths(selectPaths(direction.getBrokenPathsList(), isValid))
+                .clearPinnedPaths()
+                .addAllPinnedPaths(selectPaths(direction.getPinnedPathsList(), isValid));
+    }
+
+    private @Nullable PlanEntryRecord cleanEntry(PlanEntryRecord entry) {
+        List<PathRecord> paths = selectPaths(entry.getPathsList(), this::hasLinks);
+        return paths.size() < entry.getPathsCount()
+                ? null
+                : entry.toBuilder().clearPaths().addAllPaths(paths).build();
+    }
+
+    private List<PathRecord> selectPaths(List<PathRecord> paths, Predicate<RouteRecord> isValid) {
+        return paths.stream()
+                .filter(path -> isValid.test(path.getRoute()))
+                .map(path -> path.toBuilder()
+                        .clearSharedSrlgs()
+                        .addAllSharedSrlgs(path.getSharedSrlgsList().stream()
+                                .filter(topology::hasSrlg)
+                                .toList())
+                        .build())
+                .toList();
+    }
+
+    private boolean hasLinks(RouteRecord route) {
+        return route.getLinksList().stream().allMatch(directedLink -> links.get(directedLink >> 1));
+    }
+
+    /** A link or an endpoint keeps its number when it moves to another domain. */
+    private boolean connectsEndpoints(RouteRecord route, EndpointEntry source, EndpointEntry destination) {
+        int domain = source.getDomain();
+        for (int directedLink : route.getLinksList()) {
+            if (!links.get(directedLink >> 1) || topology.getFromDomain(directedLink) != domain) {
+                return false;
+            }
+            domain = topology.getToDomain(directedLink);
+        }
+        return route.getLinksCount() == 0
+                || (domain == destination.getDomain() && route.getEndpoint() == destination.getNumber());
+    }
+}
