@@ -1,0 +1,298 @@
+package io.bulkhead.node;
+
+import static io.bulkhead.transport.Identity.PARENT_GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.bulkhead.agreement.DiskStore;
+import io.bulkhead.deployment.ControllerConfig;
+import io.bulkhead.deployment.Deployment;
+import io.bulkhead.deployment.Hierarchy;
+import io.bulkhead.deployment.HostList;
+import io.bulkhead.deployment.ProcessDirectory;
+import io.bulkhead.deployment.ProcessNames;
+import io.bulkhead.deployment.Service;
+import io.bulkhead.deployment.administration.NetworkUpdate;
+import io.bulkhead.model.BoundaryLink;
+import io.bulkhead.model.DomainInventory;
+import io.bulkhead.model.InteriorLink;
+import io.bulkhead.model.ParentInventory;
+import io.bulkhead.model.SharedSrlg;
+import io.bulkhead.model.network.Inventories;
+import io.bulkhead.model.network.NetworkFile;
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.Drain;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.protocol.SetDrain;
+import io.bulkhead.transport.Address;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.transport.Credentials;
+import io.bulkhead.transport.Identity;
+import io.bulkhead.transport.MessageProtocol;
+import io.bulkhead.transport.PeerLimits;
+import io.bulkhead.transport.PortAllocator;
+import io.bulkhead.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes the network of a parent and one domain that run in this process. The second domain is external. */
+final class NetworkUpdateTest {
+    private static final String NETWORK = """
+            {"domains": [{"id": "north"}, {"id": "carrier"}],
+             "switches": [
+              {"id": "n1", "domain": "north", "datapath_id": 1},
+              {"id": "n2", "domain": "north", "datapath_id": 2},
+              {"id": "c1", "domain": "carrier", "datapath_id": 3}],
+             "links": [
+              {"id": "ring-1", "a": "n1", "b": "n2", "a_port": 1, "b_port": 1, "latency_us": 10, "capacity_mbps": 100, "srlgs": ["duct", "bridge"]},
+              {"id": "lease-1", "a": "n2", "b": "c1", "a_port": 3, "b_port": 1, "latency_us": 30, "capacity_mbps": 100}%s],
+             "endpoints": [{"id": "pmu", "switch": "n1", "port": 9, "ip": "10.0.0.1"}]}
+            """;
+
+    /** An interior link and a boundary link, which have the highest numbers. */
+    private static final String EXTRA_LINKS = """
+            ,{"id": "ring-%1$d", "a": "n1", "b": "n2", "a_port": 2, "b_port": 2, "latency_us": 10, "capacity_mbps": 100},
+             {"id": "lease-%1$d", "a": "n2", "b": "c1", "a_port": 4, "b_port": 2, "latency_us": 30, "capacity_mbps": 100, "srlgs": ["%2$s"]}
+            """;
+
+    private static final List<String> GROUPS = List.of(PARENT_GROUP, "north");
+
+    private final PortAllocator ports = new PortAllocator();
+    private final Path root;
+    private final Deployment master;
+
+    /** The copies from which the replicas run. */
+    private final Deployment hosts;
+
+    private final Map<String, ReplicaProcess> processes = new HashMap<>();
+
+    NetworkUpdateTest(@TempDir Path root) throws IOException {
+        this.root = root;
+        Inventories split = splitNetwork(EXTRA_LINKS.formatted(2, "duct"));
+        master = Deployment.create(
+                root.resolve("master"),
+                Hierarchy.TWO_TIERS,
+                split.parent(),
+                split.domains().subList(0, 1),
+                1,
+                (process, service) -> new Address(Address.LOOPBACK, ports.allocatePort()));
+        hosts = new Deployment(root.resolve("hosts"));
+        FileUtils.copyDirectory(master.root().toFile(), hosts.root().toFile());
+        startReplicas();
+    }
+
+    @AfterEach
+    void stopProcesses() throws IOException {
+        stopReplicas();
+        ports.close();
+    }
+
+    @Test
+    void newElementsGetNewNumbers() throws IOException {
+        applyNetwork("");
+        applyNetwork(EXTRA_LINKS.formatted(3, "tunnel"));
+
+        assertThat(readParent(master).getBoundaryLinksList())
+                .extracting(BoundaryLink::getNumber)
+                .containsExactly(0, 2);
+        assertThat(readNorth(master).getLinksList())
+                .extracting(InteriorLink::getNumber)
+                .containsExactly(0, 2);
+    }
+
+    @Test
+    void srlgStaysSharedWithoutABoundaryLink() throws IOException {
+        applyNetwork("");
+
+        assertThat(readParent(master).getSharedSrlgsList())
+                .extracting(SharedSrlg::getId)
+                .containsExactly("duct");
+        assertThat(readNorth(master).getLinks(0).getSharedSrlgsList()).containsExactly(0);
+    }
+
+    @Test
+    void networkOutlastsAnOlderBackupAndEmptyDisks() throws IOException {
+        applyNetwork(EXTRA_LINKS.formatted(3, "duct"));
+        Path backup = root.resolve("parent.backup");
+        DiskStore.backUp(getFirstReplica(hosts, PARENT_GROUP).getDataDirectory(), backup);
+        applyNetwork("");
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
+
+        stopReplicas();
+        deleteData();
+        for (String name : ProcessNames.getReplicaNames(PARENT_GROUP)) {
+            DiskStore.restore(backup, hosts.getProcess(name).getDataDirectory());
+        }
+        startReplicas();
+
+        try (NetworkUpdate update = planUpdate("")) {
+            assertThat(update.getChanges()).isEmpty();
+        }
+        assertThat(readNorth(hosts).getLinksCount()).isOne();
+    }
+
+    @Test
+    void repeatedUpdateRepairsADomainWithOldDirectories() throws IOException {
+        DomainInventory first = readNorth(master);
+        applyNetwork("");
+        stopReplicas();
+        deleteData();
+        for (String name : ProcessNames.getReplicaNames("north")) {
+            hosts.getProcess(name).writeInventory(first);
+        }
+        startReplicas();
+
+        try (NetworkUpdate update = new NetworkUpdate(master)) {
+            assertThat(update.fetchDomainInventory("north")).isEqualTo(first);
+        }
+        applyNetwork("");
+
+        assertThat(readNorth(master).getLinksCount()).isOne();
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
+    }
+
+    /** The private SRLG would become shared, and its drain would miss the boundary link. */
+    @Test
+    void refusalAfterTheCheckIsRolledBack() throws IOException {
+        ParentInventory first = readParent(master);
+        try (NetworkUpdate update = planUpdate(EXTRA_LINKS.formatted(3, "bridge"))) {
+            update.check();
+            drainPrivateSrlg("bridge");
+
+            assertThatThrownBy(() -> update.apply(HostList.createLoopback(HostList.DEFAULT_FIRST_PORT)))
+                    .hasMessageContaining("group north refuses the change: the drains of [bridge] would end");
+        }
+
+        assertThat(readParent(master).toBuilder().clearRevision().build()).isEqualTo(first);
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(this::assertHostsHaveMasterInventories);
+    }
+
+    private Inventories splitNetwork(String extraLinks) throws IOException {
+        Path file = Files.writeString(root.resolve("network.json"), NETWORK.formatted(extraLinks));
+        return Inventories.split(NetworkFile.read(file), new Random(1));
+    }
+
+    private NetworkUpdate planUpdate(String extraLinks) throws IOException {
+        NetworkUpdate update = new NetworkUpdate(master);
+        update.planNetwork(splitNetwork(extraLinks), Hierarchy.TWO_TIERS, Set.of());
+        return update;
+    }
+
+    private void applyNetwork(String extraLinks) throws IOException {
+        try (NetworkUpdate update = planUpdate(extraLinks)) {
+            update.check();
+            update.apply(HostList.createLoopback(HostList.DEFAULT_FIRST_PORT));
+        }
+    }
+
+    /** Returns once the domain has a leader. */
+    private void startReplicas() throws IOException {
+        for (String name : ProcessNames.getReplicaNames(PARENT_GROUP)) {
+            processes.put(name, new ParentProcess(hosts.getProcess(name), ParentDecorator.NONE));
+        }
+        for (String name : ProcessNames.getReplicaNames("north")) {
+            processes.put(
+                    name,
+                    new ControllerProcess(hosts.getProcess(name), DomainFactory.STANDARD, RegionFactory.STANDARD));
+        }
+        try (NetworkUpdate update = new NetworkUpdate(master)) {
+            update.fetchDomainInventory("north");
+        }
+    }
+
+    private void stopReplicas() {
+        processes.values().forEach(ReplicaProcess::close);
+        processes.clear();
+    }
+
+    private void deleteData() throws IOException {
+        for (String group : GROUPS) {
+            for (String name : ProcessNames.getReplicaNames(group)) {
+                FileUtils.deleteDirectory(
+                        hosts.getProcess(name).getDataDirectory().toFile());
+            }
+        }
+    }
+
+    private void assertHostsHaveMasterInventories() {
+        for (String group : GROUPS) {
+            for (String name : ProcessNames.getReplicaNames(group)) {
+                assertThat(hosts.getProcess(name).getInventoryFile())
+                        .hasSameBinaryContentAs(master.getProcess(name).getInventoryFile());
+            }
+        }
+    }
+
+    private static ProcessDirectory getFirstReplica(Deployment deployment, String group) {
+        return deployment.getProcess(ProcessNames.getReplicaName(group, 1));
+    }
+
+    private static ParentInventory readParent(Deployment deployment) throws IOException {
+        return getFirstReplica(deployment, PARENT_GROUP).readParentInventory();
+    }
+
+    private static DomainInventory readNorth(Deployment deployment) throws IOException {
+        return getFirstReplica(deployment, "north").readDomainInventory();
+    }
+
+    private void drainPrivateSrlg(String id) throws IOException {
+        InteriorRequest request = InteriorRequest.newBuilder()
+                .setRequestId(1)
+                .setSetDrain(SetDrain.newBuilder()
+                        .setDrained(true)
+                        .setDrain(Drain.newBuilder()
+                                .setElement(Element.newBuilder()
+                                        .setKind(Element.Kind.SRLG)
+                                        .setId(id))))
+                .build();
+        List<InteriorReply> replies = new CopyOnWriteArrayList<>();
+        ConnectionListener<InteriorReply, InteriorRequest> gateway = new ConnectionListener<>() {
+            @Override
+            public void onConnected(Connection<InteriorRequest> connection, Identity peer) {}
+
+            @Override
+            public void onMessage(Connection<InteriorRequest> connection, InteriorReply reply) {
+                if (reply.getIsLeader()) {
+                    connection.send(request);
+                } else {
+                    replies.add(reply);
+                }
+            }
+
+            @Override
+            public void onDisconnected(Connection<InteriorRequest> connection) {}
+        };
+        try (Credentials credentials = master.getProcess("gateway-1").loadCredentials();
+                Transport transport = new Transport(credentials, 1)) {
+            for (String name : ProcessNames.getReplicaNames("north")) {
+                transport.connect(
+                        master.getProcess(name)
+                                .readConfig(ControllerConfig.class)
+                                .getListenAddress(Service.GATEWAYS),
+                        new MessageProtocol<>(
+                                InteriorReply.parser(),
+                                peer -> peer.isControllerOf("north"),
+                                PeerLimits.CHILD,
+                                Runnable::run,
+                                gateway));
+            }
+            await().atMost(Duration.ofMinutes(1)).until(() -> !replies.isEmpty());
+        }
+        assertThat(replies.get(0).getCode()).isEqualTo(InteriorReply.Code.OK);
+    }
+}
