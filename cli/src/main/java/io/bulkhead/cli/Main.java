@@ -20,10 +20,13 @@ import io.bulkhead.cli.deployment.UpgradeCommand;
 import io.bulkhead.cli.lab.BenchCommand;
 import io.bulkhead.cli.lab.DemoCommand;
 import io.bulkhead.cli.lab.LabCommand;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The root command. Subcommands inherit {@code --help}, and report errors by throwing: see {@link ErrorReporter}. */
@@ -87,9 +90,23 @@ public final class Main {
         CommandLine root = new CommandLine(new Main());
         subcommands.forEach(root::addSubcommand);
         ErrorReporter errorReporter = new ErrorReporter();
-        return root.setCaseInsensitiveEnumValuesAllowed(true)
+        // Picocli's own writer would hide the errors of System.out from checkError.
+        return root.setOut(new PrintWriter(System.out, true, Charset.defaultCharset()))
+                .setExecutionStrategy(Main::executeCommand)
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
+    }
+
+    /** A PrintWriter throws no exception, so a full disk would otherwise truncate the output silently. */
+    private static int executeCommand(ParseResult parseResult) {
+        int exitCode = new CommandLine.RunLast().execute(parseResult);
+        CommandLine root = parseResult.commandSpec().commandLine();
+        if (root.getOut().checkError()) {
+            root.getErr().println("bulkhead: cannot write to standard output, so the output is incomplete");
+            return CommandLine.ExitCode.SOFTWARE;
+        }
+        return exitCode;
     }
 
     static final class ManifestVersion implements IVersionProvider {

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import okhttp3.OkHttpClient;
 import okhttp3.Request;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator's commands against a lab of real processes. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -88,6 +92,34 @@ final class ApiCommandsIT {
         Files.writeString(file, sheet.replace("pcd;TCP;102;64", "pdc;TCP;102;128"));
         assertThat(runApiCommand(0, "flow import --dry-run", file))
                 .contains("0 new, 1 replaced, 1 unchanged", "Would replace sheet-2");
+    }
+
+    /** With 5,000 filler rows, the dependent rows are in different batches. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5_000})
+    void importValidatesEachRowAfterEarlierRows(int fillerCount) throws IOException {
+        runApiCommand(0, "flow put moved --port 301 --max-latency-us 50000" + PUT_OPTIONS);
+        String header =
+                "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us,bidirectional,diversity_group\n";
+        String filler = IntStream.range(0, fillerCount)
+                .mapToObj(index -> "filler-%d,pmu,pdc,tcp,%d,1,50000,,\n".formatted(index, 30_000 + index))
+                .collect(Collectors.joining());
+        String members = IntStream.rangeClosed(1, 8)
+                .mapToObj(index -> "member-%d,pmu,pdc,udp,31%1$d,1,50000,,relays\n".formatted(index))
+                .collect(Collectors.joining());
+        Path file = root.resolve("dependent.csv");
+
+        Files.writeString(
+                file,
+                header + "moved,pmu,pdc,udp,302,1,50000,true,\n" + members + filler
+                        + "reply,pdc,pmu,udp,302,1,50000,,\nmember-9,pmu,pdc,udp,319,1,50000,,relays\n");
+        assertThat(runApiCommand(1, "flow import", file))
+                .contains("2 invalid, 0 imported", "opposite direction", "already has 8 members");
+
+        Files.writeString(
+                file, header + "moved,pmu,pdc,udp,302,1,50000,,\n" + filler + "successor,pmu,pdc,udp,301,1,50000,,\n");
+        assertThat(runApiCommand(0, "flow import --dry-run", file)).contains("0 invalid");
+        runApiCommand(0, "flow delete moved");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.bulkhead.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
+import io.bulkhead.model.FlowState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class BulkheadClient implements AutoCloseable {
     public static final int MAX_BATCH_SIZE = 5_000;
     public static final int MAX_PAGE_SIZE = 10_000;
+
+    /** The longest {@code wait} that a gateway accepts. */
+    private static final Duration MAX_WAIT = Duration.ofSeconds(60);
 
     private static final MediaType JSON = MediaType.get("application/json");
 
@@ -78,6 +82,17 @@ public final class BulkheadClient implements AutoCloseable {
 
     /** Returns a flow as soon as it is not pending, or after {@code waitTimeout}. An unknown ID gets 404. */
     public Flow getFlow(String id, Duration waitTimeout) throws IOException {
+        Duration remaining = waitTimeout;
+        for (; remaining.compareTo(MAX_WAIT) > 0; remaining = remaining.minus(MAX_WAIT)) {
+            Flow flow = fetchFlow(id, MAX_WAIT);
+            if (flow.state() != FlowState.PENDING) {
+                return flow;
+            }
+        }
+        return fetchFlow(id, remaining);
+    }
+
+    private Flow fetchFlow(String id, Duration waitTimeout) throws IOException {
         byte[] body = gateways.sendRequest(
                 getFlowPath(id),
                 Map.of("wait", waitTimeout.toMillis() + "ms"),

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stored flow.
  *
+ * @param deleteRequested whether the latest change is a delete, which may still be pending
  * @param detail explains {@code reason} with numbers
  * @param forwarding whether {@code health} is OK or DEGRADED; a refused flow may still forward
  * @param healthCause null if {@code health} is OK
@@ -19,6 +20,7 @@ public record Flow(
         long revision,
         FlowSpec spec,
         FlowState state,
+        boolean deleteRequested,
         @Nullable RefusalReason reason,
         @Nullable String detail,
         boolean forwarding,

@@ -642,6 +642,7 @@ components:
         revision: {type: integer, format: int64}
         spec: {$ref: "#/components/schemas/FlowSpec"}
         state: {$ref: "#/components/schemas/FlowState"}
+        delete_requested: {type: boolean, description: The latest change is a delete. The state is `pending` or `deleted`.}
         reason: {$ref: "#/components/schemas/RefusalReason"}
         detail: {type: string, nullable: true, description: Explains the refusal.}
         forwarding: {type: boolean, description: The health is `ok` or `degraded`. A refused flow may still forward.}

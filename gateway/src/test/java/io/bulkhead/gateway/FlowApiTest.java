@@ -23,6 +23,14 @@ import org.junit.jupiter.api.Test;
 
 class FlowApiTest extends GatewayTestBase {
     @Test
+    void distinguishesPendingDeleteFromPendingPut() throws Exception {
+        cluster.parent.updateFlows(cluster.putFlows(2).subList(0, 1), flow -> flow.setDeleteRequested(true));
+
+        assertThat(listValues("/v1/flows?state=pending", "flows", "delete_requested"))
+                .containsExactly("true", "false");
+    }
+
+    @Test
     void putsReadsAndDeletesFlow() throws Exception {
         Response put =
                 cluster.send("PUT", "/v1/flows/f1", SPEC_JSON, "Content-Type", "application/x-www-form-urlencoded");

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param exponent the power of ten that converts the heading's unit to the field's
  */
 record FlowColumn(FlowField field, int exponent) {
+    static final String COMMENT_PREFIX = "#";
+
     private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^a-z0-9]");
 
     /** 2.5, 2,5 and 0.256, but not 1.500, whose separator may be that of thousands. */
@@ -33,7 +35,9 @@ record FlowColumn(FlowField field, int exponent) {
 
     static @Nullable FlowColumn findColumn(String heading) {
         // kBps and MBps count bytes.
-        return heading.contains("Bps") ? null : BY_HEADING.get(normalizeHeading(heading));
+        return heading.contains("Bps") || heading.startsWith(COMMENT_PREFIX)
+                ? null
+                : BY_HEADING.get(normalizeHeading(heading));
     }
 
     /** Returns the optional field that an unknown {@code heading} probably stands for. */

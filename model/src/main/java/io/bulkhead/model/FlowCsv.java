@@ -23,7 +23,6 @@ final class FlowCsv {
     private static final Pattern SURROUNDING_SPACE = Pattern.compile("^[\\s\\h]+|[\\s\\h]+$");
     private static final Pattern DIVERSITY_LIST =
             Pattern.compile("(?i)(link|node|srlg|domain)([|,;\\s]+(link|node|srlg|domain)){0,3}");
-    private static final String COMMENT_PREFIX = "#";
 
     private record Header(int lineIndex, String delimiter) {}
 
@@ -100,7 +99,7 @@ final class FlowCsv {
         for (int index = 0; index < cells.size(); index++) {
             FlowColumn column = FlowColumn.findColumn(cells.get(index));
             if (column == null) {
-                if (!cells.get(index).startsWith(COMMENT_PREFIX)) {
+                if (!cells.get(index).startsWith(FlowColumn.COMMENT_PREFIX)) {
                     unknownIndexes.add(index);
                 }
             } else if (absentFields.remove(column.field())) {
@@ -134,7 +133,7 @@ final class FlowCsv {
                 "column " + (index + 1),
                 headings.get(index),
                 "is not a field, but resembles " + rule.getName() + " (rename it, or start its heading with "
-                        + COMMENT_PREFIX + " to ignore it)");
+                        + FlowColumn.COMMENT_PREFIX + " to ignore it)");
     }
 
     /** Recognizes a diversity column by its values, and reports values that have no heading. */

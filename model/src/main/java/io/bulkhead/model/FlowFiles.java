@@ -15,10 +15,17 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.io.input.BOMInputStream;
@@ -96,16 +103,55 @@ public final class FlowFiles {
         if (bytes.length > MAX_FILE_BYTES) {
             throw new IOException("the content exceeds " + (MAX_FILE_BYTES >> 20) + " MiB");
         }
-        String text = new String(bytes, UTF_8);
-        if (text.indexOf('\0') >= 0) {
-            throw new IOException("the content is not UTF-8 text; save it as \"CSV UTF-8\"");
-        }
-        List<String> lines = text.lines().toList();
+        List<String> lines = decodeText(bytes).lines().toList();
         return format == Format.CSV ? FlowCsv.parseSheet(lines) : parseJsonLines(lines);
     }
 
+    private static String decodeText(byte[] bytes) throws IOException {
+        String message = "the content is not UTF-8 text; save it as \"CSV UTF-8\"";
+        try {
+            String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+            // UTF-16 without a byte order mark can be valid UTF-8.
+            if (text.indexOf('\0') >= 0) {
+                throw new IOException(message);
+            }
+            return text;
+        } catch (CharacterCodingException e) {
+            throw new IOException(message, e);
+        }
+    }
+
+    /** Replaces a regular {@code file} atomically, so that a failure leaves its earlier content. */
     public static void writeFlows(Path file, Iterable<FlowSpec> specs) throws IOException {
-        try (OutputStream stored = Files.newOutputStream(file);
+        boolean exists = Files.exists(file);
+        if (exists && !Files.isRegularFile(file)) {
+            encodeFlows(Files.newOutputStream(file), file, specs);
+            return;
+        }
+        if (exists && !Files.isWritable(file)) {
+            throw new AccessDeniedException(file.toString());
+        }
+        Path target = exists ? file.toRealPath() : file;
+        Path temporary = Files.createFile(target.resolveSibling(target.getFileName() + "." + UUID.randomUUID()));
+        try {
+            if (exists) {
+                Files.setPosixFilePermissions(temporary, Files.getPosixFilePermissions(target));
+            }
+            encodeFlows(Files.newOutputStream(temporary), file, specs);
+            try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
+                channel.force(true);
+            }
+            Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new IOException(file + ": " + e.getMessage(), e);
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+    }
+
+    /** Writes in the format that the name of {@code file} selects, and closes {@code stored}. */
+    private static void encodeFlows(OutputStream stored, Path file, Iterable<FlowSpec> specs) throws IOException {
+        try (stored;
                 OutputStream output = isCompressed(file) ? new GZIPOutputStream(stored) : stored;
                 Writer writer = new BufferedWriter(new OutputStreamWriter(output, UTF_8))) {
             writeFlows(writer, Format.forFile(file), specs);

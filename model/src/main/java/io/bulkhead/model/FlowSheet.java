@@ -1,6 +1,7 @@
 package io.bulkhead.model;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.bulkhead.model.FlowOverlay.Match;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,8 +31,6 @@ public final class FlowSheet {
             return "line " + lineNumber + ": " + message;
         }
     }
-
-    private record Match(String source, String destination, IpProtocol protocol, int port) {}
 
     private final List<Row> rows = new ArrayList<>();
     private final List<RowError> errors = new ArrayList<>();
@@ -69,8 +68,7 @@ public final class FlowSheet {
                 descriptorLists.computeIfAbsent(
                         omittedFields,
                         fields -> fields.stream().map(FlowField::descriptor).toList()));
-        Row sameMatch = rowsByMatch.putIfAbsent(
-                new Match(spec.getSource(), spec.getDestination(), spec.getProtocol(), spec.getPort()), row);
+        Row sameMatch = rowsByMatch.putIfAbsent(Match.listMatches(spec).get(0), row);
         if (sameMatch != null) {
             throw new InvalidFieldException(
                     "port",

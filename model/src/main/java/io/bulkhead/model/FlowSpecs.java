@@ -6,6 +6,9 @@ import java.util.regex.Pattern;
 
 /** The rules for a flow specification that hold in every network. */
 public final class FlowSpecs {
+    /** Every request for a member names the legs of all others, and few sites have more disjoint exits than this. */
+    public static final int MAX_GROUP_MEMBER_COUNT = 8;
+
     /** 1 Tbit/s. The sum of two bandwidths fits in an {@code int}; longer sums need a {@code long}. */
     public static final int MAX_BANDWIDTH_KBPS = 1_000_000_000;
 

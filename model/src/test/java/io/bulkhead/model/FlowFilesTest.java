@@ -1,5 +1,6 @@
 package io.bulkhead.model;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,9 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.bulkhead.model.FlowFiles.Format;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +73,40 @@ class FlowFilesTest {
 
         assertThat(sheet.getErrors()).isEmpty();
         assertThat(sheet.getRows()).extracting(FlowSheet.Row::spec).containsExactly(SPEC);
+    }
+
+    @Test
+    void ignoresCommentColumnThatNamesRule() throws IOException {
+        FlowSheet sheet = parseSheet("#pinned,# priority," + HEADER + "true,1," + ROW, Format.CSV);
+
+        assertThat(sheet.getRows()).extracting(FlowSheet.Row::spec).containsExactly(SPEC);
+    }
+
+    @Test
+    void rejectsBytesThatAreNotUtf8() {
+        byte[] bytes = ("note," + HEADER + "Z\u00fcrich," + ROW).getBytes(ISO_8859_1);
+
+        assertThatThrownBy(() -> FlowFiles.readSheet(new ByteArrayInputStream(bytes), Format.CSV))
+                .hasMessageContaining("not UTF-8");
+    }
+
+    @Test
+    void replacesFileOnlyWhenCompleteAndKeepsItsLinkAndPermissions(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("flows.csv"), "earlier");
+        Set<PosixFilePermission> permissions = PosixFilePermissions.fromString("rw-r-----");
+        Files.setPosixFilePermissions(file, permissions);
+        Path link = Files.createSymbolicLink(directory.resolve("latest.csv"), file);
+        Iterable<FlowSpec> failing = () -> {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+        };
+
+        assertThatThrownBy(() -> FlowFiles.writeFlows(link, failing)).hasMessageContaining("No space");
+        assertThat(file).hasContent("earlier");
+        assertThat(directory.toFile().list()).hasSize(2);
+
+        FlowFiles.writeFlows(link, List.of(SPEC));
+        assertThat(FlowFiles.readFlows(file)).containsExactly(SPEC);
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(permissions);
     }
 
     @ParameterizedTest

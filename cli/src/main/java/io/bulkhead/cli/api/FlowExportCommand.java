@@ -3,6 +3,7 @@ package io.bulkhead.cli.api;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.model.FlowFiles;
 import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.FlowState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +29,12 @@ final class FlowExportCommand extends ApiCommand {
     @Override
     protected int execute(BulkheadClient client) throws IOException {
         List<FlowSpec> specs = new ArrayList<>();
-        client.forEachFlow(filterOptions.createQuery(), flow -> specs.add(flow.spec()));
+        client.forEachFlow(filterOptions.createQuery(), flow -> {
+            // Importing a pending delete would revive the flow. Only --state deleted lists a completed one.
+            if (!flow.deleteRequested() || flow.state() == FlowState.DELETED) {
+                specs.add(flow.spec());
+            }
+        });
         if (file == null) {
             FlowFiles.writeFlows(getOutput(), isJsonOutput() ? FlowFiles.Format.JSONL : FlowFiles.Format.CSV, specs);
         } else {

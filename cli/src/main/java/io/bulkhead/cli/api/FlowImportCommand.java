@@ -1,14 +1,16 @@
 package io.bulkhead.cli.api;
 
+import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.bulkhead.client.BulkheadClient;
 import io.bulkhead.client.Change;
 import io.bulkhead.client.ChangeResult;
-import io.bulkhead.client.Flow;
 import io.bulkhead.client.FlowQuery;
 import io.bulkhead.client.Problem;
 import io.bulkhead.model.FlowFiles;
+import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSheet;
 import io.bulkhead.model.FlowSheet.Row;
 import io.bulkhead.model.FlowSheet.RowError;
@@ -20,16 +22,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,8 +46,7 @@ final class FlowImportCommand extends ApiCommand {
     private static final int MAX_PRINTED_ID_COUNT = 50;
     private static final long POLL_INTERVAL_MS = 200;
 
-    /** Well below the 10 batches that a gateway accepts at once. */
-    private static final int VALIDATION_THREAD_COUNT = 6;
+    private static final int MAX_UPLOAD_ROUND_COUNT = 5;
 
     private record Summary(
             boolean dryRun,
@@ -62,10 +60,10 @@ final class FlowImportCommand extends ApiCommand {
     /** How the valid rows compare with the stored flows. */
     private record Difference(int newCount, int unchangedCount, List<String> replacedIds) {}
 
-    /** {@code revision} is null for a pending flow, which may be a delete that no precondition matches. */
-    private record StoredFlow(FlowSpec spec, @Nullable Long revision) {}
+    private record StoredFlow(FlowSpec spec, long revision) {}
 
-    private record States(long installed, long refused, long pending) {}
+    /** {@code deleted} counts the flows that another client has deleted since. */
+    private record States(long installed, long refused, long pending, long deleted) {}
 
     @Parameters(paramLabel = "FILE", description = "A .csv or .jsonl file, optionally with .gz.")
     private Path file;
@@ -80,7 +78,8 @@ final class FlowImportCommand extends ApiCommand {
             names = "--wait",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
-            description = "Wait up to this long until no imported flow is pending. Exits with 3 if one is refused.")
+            description =
+                    "Wait up to this long until no imported flow is pending. Exits with 3 if one is refused, and otherwise with 4 if one is still pending.")
     private @Nullable Duration waitTimeout;
 
     private final List<RowError> errors = new ArrayList<>();
@@ -96,16 +95,12 @@ final class FlowImportCommand extends ApiCommand {
             printMessage("Warning: ignoring the unknown columns " + String.join(", ", sheet.getIgnoredColumns()));
         }
         errors.addAll(sheet.getErrors());
-        client.forEachFlow(
-                FlowQuery.ALL,
-                flow -> storedFlows.put(
-                        flow.id(),
-                        new StoredFlow(flow.spec(), flow.state() == FlowState.PENDING ? null : flow.revision())));
+        loadStoredFlows(client);
         FlowLimitCheck.checkLimits(
                 client,
                 sheet.getRows().stream()
-                        .map(Row::spec)
-                        .filter(spec -> !storedFlows.containsKey(spec.getId()))
+                        .filter(this::addsFlow)
+                        .map(this::mergeSpec)
                         .toList());
         List<Row> validRows = validateRows(client, sheet.getRows());
         List<Row> importedRows =
@@ -127,50 +122,102 @@ final class FlowImportCommand extends ApiCommand {
         if (!errors.isEmpty()) {
             return 1;
         }
-        return states != null && states.refused() > 0 ? FlowPutCommand.REFUSED_EXIT_CODE : 0;
-    }
-
-    /** Returns the valid rows. Validation changes nothing, so the batches are sent in parallel. */
-    private List<Row> validateRows(BulkheadClient client, List<Row> rows) throws IOException, InterruptedException {
-        ExecutorService executor = Executors.newFixedThreadPool(VALIDATION_THREAD_COUNT);
-        try {
-            List<Future<List<ChangeResult>>> responses = Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE).stream()
-                    .map(batch -> executor.submit(() -> client.submitBatch(createPuts(batch), true)))
-                    .toList();
-            List<ChangeResult> results = new ArrayList<>();
-            for (Future<List<ChangeResult>> response : responses) {
-                results.addAll(response.get());
-            }
-            return collectAcceptedRows(rows, results);
-        } catch (ExecutionException e) {
-            throw new CompletionException(e.getCause());
-        } finally {
-            executor.shutdownNow();
+        if (states != null && states.refused() > 0) {
+            return FlowPutCommand.REFUSED_EXIT_CODE;
         }
+        return states != null && states.pending() > 0 && !Duration.ZERO.equals(waitTimeout)
+                ? FlowPutCommand.PENDING_EXIT_CODE
+                : 0;
     }
 
-    /** Returns the imported rows. Batches are sent in file order, which decides the flows that get scarce capacity. */
+    private void loadStoredFlows(BulkheadClient client) throws IOException {
+        storedFlows.clear();
+        client.forEachFlow(FlowQuery.ALL, flow -> {
+            if (!flow.deleteRequested()) {
+                storedFlows.put(flow.id(), new StoredFlow(flow.spec(), flow.revision()));
+            }
+        });
+    }
+
+    private FlowSpec mergeSpec(Row row) {
+        StoredFlow stored = storedFlows.get(row.spec().getId());
+        return stored == null ? row.spec() : row.mergeSpec(stored.spec());
+    }
+
+    /** A flow with a new match counts beside the one that it replaces, until the switches have dropped that. */
+    private boolean addsFlow(Row row) {
+        StoredFlow stored = storedFlows.get(row.spec().getId());
+        return stored == null || !FlowOverlay.hasSameMatches(stored.spec(), mergeSpec(row));
+    }
+
+    /** Returns the valid rows, and adds an error for each of the others. */
+    private List<Row> validateRows(BulkheadClient client, List<Row> rows) throws InterruptedException {
+        Map<Integer, String> errorsByIndex = PutValidation.findErrors(
+                client,
+                storedFlows.values().stream().map(StoredFlow::spec).toList(),
+                rows.stream().map(this::mergeSpec).toList());
+        errorsByIndex.forEach(
+                (index, error) -> errors.add(new RowError(rows.get(index).lineNumber(), error)));
+        return IntStream.range(0, rows.size())
+                .filter(index -> !errorsByIndex.containsKey(index))
+                .mapToObj(rows::get)
+                .toList();
+    }
+
+    /** Returns the imported rows. A row whose flow another client has changed meanwhile is merged and sent again. */
     private List<Row> importRows(BulkheadClient client, List<Row> rows) throws IOException {
-        List<ChangeResult> results = new ArrayList<>();
-        for (List<Row> batch : Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE)) {
-            results.addAll(client.submitBatch(createPuts(batch), false));
-            if (rows.size() > BulkheadClient.MAX_BATCH_SIZE) {
-                printMessage("Sent " + results.size() + " of " + rows.size() + " rows");
+        List<Row> importedRows = new ArrayList<>();
+        try {
+            Map<Row, Problem> rejections = uploadRows(client, rows, importedRows);
+            for (int round = 1;
+                    round < MAX_UPLOAD_ROUND_COUNT
+                            && rejections.values().stream().anyMatch(problem -> problem.status() == 412);
+                    round++) {
+                loadStoredFlows(client);
+                rejections = uploadRows(client, List.copyOf(rejections.keySet()), importedRows);
             }
+            rejections.forEach((row, problem) -> errors.add(new RowError(row.lineNumber(), problem.detail())));
+        } catch (IOException e) {
+            throw new IOException(
+                    importedRows.size() + " of " + rows.size() + " rows are imported, and one more batch may be;"
+                            + " run the import again: " + e.getMessage(),
+                    e);
         }
-        return collectAcceptedRows(rows, results);
+        return importedRows;
     }
 
-    private List<Change> createPuts(List<Row> rows) {
-        return rows.stream().map(this::createPut).toList();
+    /**
+     * Adds the accepted rows to {@code importedRows}, and returns the others. Batches are sent in file order, which
+     * decides the flows that get scarce capacity.
+     */
+    private Map<Row, Problem> uploadRows(BulkheadClient client, List<Row> rows, List<Row> importedRows)
+            throws IOException {
+        Map<Row, Problem> rejections = new LinkedHashMap<>();
+        int sentCount = 0;
+        for (List<Row> batch : Lists.partition(rows, BulkheadClient.MAX_BATCH_SIZE)) {
+            List<ChangeResult> results =
+                    client.submitBatch(batch.stream().map(this::createPut).toList(), false);
+            for (int index = 0; index < batch.size(); index++) {
+                Problem problem = results.get(index).problem();
+                if (problem == null) {
+                    importedRows.add(batch.get(index));
+                } else {
+                    rejections.put(batch.get(index), problem);
+                }
+            }
+            sentCount += batch.size();
+            if (rows.size() > BulkheadClient.MAX_BATCH_SIZE) {
+                printMessage("Sent " + sentCount + " of " + rows.size() + " rows");
+            }
+        }
+        return rejections;
     }
 
     /** The precondition protects a rule that another operator sets during the import. */
     private Change createPut(Row row) {
         StoredFlow stored = storedFlows.get(row.spec().getId());
-        return stored == null || row.omittedFields().isEmpty()
-                ? Change.createPut(row.spec())
-                : Change.createPut(row.mergeSpec(stored.spec())).withExpectedRevision(stored.revision());
+        Change put = Change.createPut(mergeSpec(row));
+        return row.omittedFields().isEmpty() ? put : put.withExpectedRevision(stored == null ? 0 : stored.revision());
     }
 
     /** Counts, by field, the flows that keep a stored rule because their row omits it. */
@@ -186,20 +233,6 @@ final class FlowImportCommand extends ApiCommand {
             }
         }
         return counts;
-    }
-
-    /** Also adds an error for each rejected row. */
-    private List<Row> collectAcceptedRows(List<Row> rows, List<ChangeResult> results) {
-        List<Row> acceptedRows = new ArrayList<>();
-        for (int index = 0; index < rows.size(); index++) {
-            Problem problem = results.get(index).problem();
-            if (problem == null) {
-                acceptedRows.add(rows.get(index));
-            } else {
-                errors.add(new RowError(rows.get(index).lineNumber(), problem.detail()));
-            }
-        }
-        return acceptedRows;
     }
 
     private Difference compareRows(List<Row> rows) {
@@ -220,20 +253,33 @@ final class FlowImportCommand extends ApiCommand {
             throws IOException, InterruptedException {
         Set<String> ids = rows.stream().map(row -> row.spec().getId()).collect(Collectors.toSet());
         long deadlineNs = System.nanoTime() + timeout.toNanos();
-        long pendingCount = countFlows(client, ids, "pending");
-        while (pendingCount > 0 && System.nanoTime() - deadlineNs < 0) {
-            Thread.sleep(POLL_INTERVAL_MS);
-            pendingCount = countFlows(client, ids, "pending");
+        try {
+            while (countFlows(client, ids, FlowQuery.ALL.withFilter("state", "pending"))
+                            .contains(FlowState.PENDING)
+                    && System.nanoTime() - deadlineNs < 0) {
+                Thread.sleep(POLL_INTERVAL_MS);
+            }
+            Multiset<FlowState> states = countFlows(client, ids, FlowQuery.ALL);
+            return new States(
+                    states.count(FlowState.INSTALLED),
+                    states.count(FlowState.REFUSED),
+                    states.count(FlowState.PENDING),
+                    ids.size() - states.size());
+        } catch (IOException e) {
+            throw new IOException(
+                    rows.size() + " rows are imported, but their states are unknown: " + e.getMessage(), e);
         }
-        long refusedCount = countFlows(client, ids, "refused");
-        return new States(ids.size() - refusedCount - pendingCount, refusedCount, pendingCount);
     }
 
-    private static long countFlows(BulkheadClient client, Set<String> ids, String state) throws IOException {
-        return client.listFlows(FlowQuery.ALL.withFilter("state", state)).stream()
-                .map(Flow::id)
-                .filter(ids::contains)
-                .count();
+    private static Multiset<FlowState> countFlows(BulkheadClient client, Set<String> ids, FlowQuery query)
+            throws IOException {
+        Multiset<FlowState> states = EnumMultiset.create(FlowState.class);
+        client.forEachFlow(query, flow -> {
+            if (ids.contains(flow.id()) && !flow.deleteRequested()) {
+                states.add(flow.state());
+            }
+        });
+        return states;
     }
 
     private void printSummary(Summary summary) {
@@ -264,7 +310,8 @@ final class FlowImportCommand extends ApiCommand {
         States states = summary.states();
         if (states != null) {
             printLine("Flows: " + states.installed() + " installed, " + states.refused() + " refused, "
-                    + states.pending() + " pending.");
+                    + states.pending() + " pending"
+                    + (states.deleted() > 0 ? ", " + states.deleted() + " deleted meanwhile." : "."));
             if (states.refused() > 0) {
                 printMessage("'bulkhead flow list --state refused' shows the reasons.");
             }

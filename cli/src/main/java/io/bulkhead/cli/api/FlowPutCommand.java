@@ -12,9 +12,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "put", description = "Create or replace a flow, and show the result. Exits with 3 if it is refused.")
+@Command(
+        name = "put",
+        description =
+                "Create or replace a flow, and show the result. Exits with 3 if it is refused, and with 4 if it is still pending after the wait.")
 final class FlowPutCommand extends ApiCommand {
     static final int REFUSED_EXIT_CODE = 3;
+    static final int PENDING_EXIT_CODE = 4;
 
     @Mixin
     private FlowSpecOptions specOptions;
@@ -36,9 +40,20 @@ final class FlowPutCommand extends ApiCommand {
     @Override
     protected int execute(BulkheadClient client) throws IOException {
         FlowSpec spec = specOptions.createSpec();
-        client.submitChange(Change.createPut(spec).withExpectedRevision(expectedRevision));
-        Flow flow = client.getFlow(spec.getId(), waitTimeout);
+        long revision = client.submitChange(Change.createPut(spec).withExpectedRevision(expectedRevision));
+        Flow flow;
+        try {
+            flow = client.getFlow(spec.getId(), waitTimeout);
+        } catch (IOException e) {
+            throw new IOException(
+                    "flow " + spec.getId() + " is stored at revision " + revision + ", but its state is unknown: "
+                            + e.getMessage(),
+                    e);
+        }
         printResult(flow, () -> FlowText.describeFlow(flow).forEach(this::printLine));
+        if (flow.state() == FlowState.PENDING && !waitTimeout.isZero()) {
+            return PENDING_EXIT_CODE;
+        }
         return flow.state() == FlowState.REFUSED ? REFUSED_EXIT_CODE : 0;
     }
 }

@@ -19,7 +19,12 @@ final class FlowText {
         List<String> lines = new ArrayList<>();
         addLine(lines, "id", flow.id());
         addLine(lines, "revision", flow.revision() + ", last change " + Instant.ofEpochMilli(flow.changedAtMs()));
-        addLine(lines, "state", EnumNames.formatName(flow.state()) + (flow.forwarding() ? ", forwarding" : ""));
+        addLine(
+                lines,
+                "state",
+                EnumNames.formatName(flow.state())
+                        + (flow.deleteRequested() ? ", delete requested" : "")
+                        + (flow.forwarding() ? ", forwarding" : ""));
         addLine(lines, "health", formatHealth(flow));
         addLine(lines, "reason", flow.reason() == null ? "" : formatReason(flow) + ": " + flow.detail());
         addLine(

@@ -36,6 +36,10 @@ public final class TokenCommand {
             JsonNode token = client.sendJson(
                     "POST", "/v1/tokens", Map.of("name", name, "role", role, "lifetime_seconds", lifetime.toSeconds()));
             printResult(token, () -> printLine(token.path("secret").asText()));
+            if (getOutput().checkError()) {
+                printMessage("Revoking token " + name + ", whose secret is lost; create one with another name");
+                client.sendJson("DELETE", "/v1/tokens/" + name, null);
+            }
             return 0;
         }
     }

@@ -7,9 +7,9 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowTable;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.update.UpdateEngine;
-import io.bulkhead.model.EndpointEntry;
 import io.bulkhead.model.FieldErrors;
 import io.bulkhead.model.FlowLimits;
+import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
@@ -20,7 +20,6 @@ import io.bulkhead.protocol.Outcome;
 import io.bulkhead.protocol.Submit;
 import io.bulkhead.protocol.SubmitReply;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +33,9 @@ public final class RequestHandler {
      * seconds of work, so a client that waits for Retry-After leaves the controller busy.
      */
     private static final int MAX_BATCH_BACKLOG = 50_000;
+
+    /** The revision of a flow that a dry run has changed. No precondition names it. */
+    private static final long UNISSUED_REVISION = -1;
 
     private final BoundaryTopology topology;
     private final Children children;
@@ -64,12 +66,14 @@ public final class RequestHandler {
                 flows.countFlows(FlowState.PENDING)
                         + flows.countFlows(FlowState.INSTALLED)
                         + flows.countFlows(FlowState.REFUSED));
+        // A dry run records its changes here, and any other request in the flow table.
+        FlowOverlay overlay = new FlowOverlay(new StoredFlows(topology, flows));
         SubmitReply.Builder reply = SubmitReply.newBuilder();
         for (FlowChange change : submit.getChangesList()) {
             reply.addOutcomes(
                     isOverloaded
                             ? buildError(Outcome.Code.OVERLOADED, "", "", backlog + " changes are waiting")
-                            : handleChange(change, submit.getDryRun(), quota));
+                            : handleChange(change, submit.getDryRun(), overlay, quota));
         }
         return reply.build();
     }
@@ -90,80 +94,90 @@ public final class RequestHandler {
         return stored != null && !stored.getSpec().equals(change.getPut());
     }
 
-    private Outcome handleChange(FlowChange change, boolean isDryRun, FlowQuota quota) {
+    private Outcome handleChange(FlowChange change, boolean isDryRun, FlowOverlay overlay, FlowQuota quota) {
         try {
-            return change.hasPut() ? handlePut(change, isDryRun, quota) : handleDelete(change, isDryRun);
+            return change.hasPut()
+                    ? handlePut(change, isDryRun, overlay, quota)
+                    : handleDelete(change, isDryRun, overlay);
         } catch (InvalidFieldException e) {
-            return buildError(Outcome.Code.INVALID, e.getField(), e.getValue(), e.getDetail());
+            return buildError(Outcome.Code.INVALID, e);
         }
     }
 
-    private Outcome handlePut(FlowChange change, boolean isDryRun, FlowQuota quota) {
+    private Outcome handlePut(FlowChange change, boolean isDryRun, FlowOverlay overlay, FlowQuota quota) {
         FlowSpec spec = FlowSpecs.validate(change.getPut());
         checkNames(spec);
-        EndpointEntry source = Objects.requireNonNull(topology.findEndpoint(spec.getSource()));
-        EndpointEntry destination = Objects.requireNonNull(topology.findEndpoint(spec.getDestination()));
-        Flow stored = flows.findById(spec.getId());
-        Flow live = stored == null || stored.isDeleteRequested() ? null : stored;
-        // Before the precondition, so that the retry of a conditional put succeeds.
-        if (live != null && live.getSpec().equals(spec)) {
-            return buildAcceptance(live.getRevision());
+        FlowSpec stored = overlay.findById(spec.getId());
+        long revision = stored == null ? 0 : getRevision(spec.getId(), overlay);
+        if (!meetsPrecondition(change, revision)) {
+            return buildMismatch(change, revision);
         }
-        if (!meetsPrecondition(change, live)) {
-            return buildMismatch(change, live);
+        if (stored != null && spec.equals(stored)) {
+            return buildAcceptance(isDryRun ? 0 : revision);
         }
-        Flow sameMatch = flows.findByMatch(new FlowTable.Match(source, destination, spec));
-        if (sameMatch != null && sameMatch != live) {
-            return buildDuplicate(spec, sameMatch);
-        }
-        Flow oppositeMatch =
-                spec.getBidirectional() ? flows.findByMatch(new FlowTable.Match(destination, source, spec)) : null;
-        if (oppositeMatch != null && oppositeMatch != live) {
-            return buildDuplicate(spec, oppositeMatch);
-        }
-        flows.groups.checkMemberCount(spec.getDiversityGroup(), live);
-        Flow flow = sameMatch != null
-                        && sameMatch.source.equals(source)
-                        && sameMatch.getSpec().getBidirectional() == spec.getBidirectional()
-                ? sameMatch
-                : null;
-        if (flow == null) {
-            Child ingress = children.getChild(source.getDomain());
-            Outcome rejection = quota.tryAddFlow(
-                    spec.getBidirectional()
-                            ? List.of(ingress, children.getChild(destination.getDomain()))
-                            : List.of(ingress));
-            if (rejection != null) {
-                return rejection;
-            }
-        } else if (quota.isFull()
-                && spec.getExcludeDomainsCount()
-                        > Math.max(
-                                FlowLimits.EXCLUSIONS_PER_FLOW, flow.getSpec().getExcludeDomainsCount())) {
-            return quota.createTotalRejection();
+        Outcome rejection = admitPut(spec, stored, overlay, quota);
+        if (rejection != null) {
+            return rejection;
         }
         if (isDryRun) {
+            overlay.putFlow(spec);
             return buildAcceptance(0);
         }
         return buildAcceptance(
-                flow == null ? engine.requests.createFlow(spec) : engine.requests.modifyFlow(flow, spec));
+                FlowOverlay.hasSameMatches(stored, spec)
+                        ? engine.requests.modifyFlow(getFlow(spec.getId()), spec)
+                        : engine.requests.createFlow(spec));
     }
 
-    private Outcome handleDelete(FlowChange change, boolean isDryRun) {
-        Flow flow = flows.findById(change.getDelete());
-        if (flow == null) {
-            return buildError(Outcome.Code.NOT_FOUND, "id", change.getDelete(), "is not a known flow");
+    /** Returns why {@code spec} cannot replace {@code stored}, or null. Counts a new flow in {@code quota}. */
+    private @Nullable Outcome admitPut(FlowSpec spec, @Nullable FlowSpec stored, FlowOverlay overlay, FlowQuota quota) {
+        InvalidFieldException matchConflict = overlay.findMatchConflict(spec);
+        if (matchConflict != null) {
+            return buildError(Outcome.Code.DUPLICATE_MATCH, matchConflict);
         }
-        if (flow.isDeleteRequested()) {
-            return buildAcceptance(flow.getRevision());
+        InvalidFieldException groupConflict = overlay.findGroupConflict(spec);
+        if (groupConflict != null) {
+            return buildError(Outcome.Code.INVALID, groupConflict);
         }
-        if (!meetsPrecondition(change, flow)) {
-            return buildMismatch(change, flow);
+        if (stored == null || !FlowOverlay.hasSameMatches(stored, spec)) {
+            return quota.tryAddFlow(FlowOverlay.Match.listMatches(spec).stream()
+                    .map(match -> children.getChild(
+                            topology.getEndpoint(match.source()).getDomain()))
+                    .toList());
+        }
+        boolean addsExclusions = spec.getExcludeDomainsCount()
+                > Math.max(FlowLimits.EXCLUSIONS_PER_FLOW, stored.getExcludeDomainsCount());
+        return quota.isFull() && addsExclusions ? quota.createTotalRejection() : null;
+    }
+
+    private Outcome handleDelete(FlowChange change, boolean isDryRun, FlowOverlay overlay) {
+        String id = change.getDelete();
+        if (flows.findById(id) == null && !overlay.hasChange(id)) {
+            return buildError(Outcome.Code.NOT_FOUND, "id", id, "is not a known flow");
+        }
+        long revision = getRevision(id, overlay);
+        if (overlay.findById(id) == null) {
+            // A read shows the revision of a pending delete, so that one matches too.
+            return meetsPrecondition(change, 0) || change.getExpectedRevision() == revision
+                    ? buildAcceptance(isDryRun ? 0 : revision)
+                    : buildMismatch(change, 0);
+        }
+        if (!meetsPrecondition(change, revision)) {
+            return buildMismatch(change, revision);
         }
         if (isDryRun) {
+            overlay.deleteFlow(id);
             return buildAcceptance(0);
         }
-        return buildAcceptance(engine.requests.deleteFlow(flow));
+        return buildAcceptance(engine.requests.deleteFlow(getFlow(id)));
+    }
+
+    private Flow getFlow(String id) {
+        return Objects.requireNonNull(flows.findById(id));
+    }
+
+    private long getRevision(String id, FlowOverlay overlay) {
+        return overlay.hasChange(id) ? UNISSUED_REVISION : getFlow(id).getRevision();
     }
 
     private void checkNames(FlowSpec spec) {
@@ -182,22 +196,24 @@ public final class RequestHandler {
         errors.throwIfAny();
     }
 
-    private static boolean meetsPrecondition(FlowChange change, @Nullable Flow flow) {
-        return !change.hasExpectedRevision() || change.getExpectedRevision() == (flow == null ? 0 : flow.getRevision());
+    /** {@code revision} is 0 if there is no flow. A retry is not checked again: its idempotency key has a reply. */
+    private static boolean meetsPrecondition(FlowChange change, long revision) {
+        return !change.hasExpectedRevision() || change.getExpectedRevision() == revision;
     }
 
-    private static Outcome buildMismatch(FlowChange change, @Nullable Flow flow) {
-        String detail = flow == null ? "the flow does not exist" : "the flow is at revision " + flow.getRevision();
+    private static Outcome buildMismatch(FlowChange change, long revision) {
+        String detail = "the flow is at revision " + revision;
+        if (revision == 0) {
+            detail = "the flow does not exist";
+        } else if (revision == UNISSUED_REVISION) {
+            detail = "an earlier request of the batch changes the flow";
+        }
         return buildError(
                 Outcome.Code.REVISION_MISMATCH, "revision", Long.toString(change.getExpectedRevision()), detail);
     }
 
-    private static Outcome buildDuplicate(FlowSpec spec, Flow other) {
-        String detail = "flow " + other.getSpec().getId()
-                + (other.getSpec().getSource().equals(spec.getSource())
-                        ? " has the same source, destination, protocol and port"
-                        : " has the same protocol and port in the opposite direction, and one of the two flows is bidirectional");
-        return buildError(Outcome.Code.DUPLICATE_MATCH, "port", Integer.toString(spec.getPort()), detail);
+    private static Outcome buildError(Outcome.Code code, InvalidFieldException error) {
+        return buildError(code, error.getField(), error.getValue(), error.getDetail());
     }
 
     private static Outcome buildAcceptance(long revision) {

@@ -1,5 +1,6 @@
 package io.bulkhead.controller.parent.state;
 
+import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.routing.RelatedPaths.GroupPath;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
@@ -12,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * have or are about to get. So no member ever has to move for another.
  */
 public final class DiversityGroup {
-    /** Every request for a member names the legs of all others, and few sites have more disjoint exits than this. */
-    static final int MAX_MEMBER_COUNT = 8;
+    static final int MAX_MEMBER_COUNT = FlowSpecs.MAX_GROUP_MEMBER_COUNT;
 
     final String name;
     final List<Flow> members = new ArrayList<>(2);

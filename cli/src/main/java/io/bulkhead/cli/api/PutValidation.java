@@ -1,0 +1,82 @@
+package io.bulkhead.cli.api;
+
+import com.google.common.collect.Lists;
+import io.bulkhead.client.BulkheadClient;
+import io.bulkhead.client.Change;
+import io.bulkhead.client.ChangeResult;
+import io.bulkhead.client.Problem;
+import io.bulkhead.model.FlowOverlay;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.InvalidFieldException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Validates any number of puts as if each valid one were applied before the next. */
+final class PutValidation {
+    /** Well below the 10 batches that a gateway accepts at once. */
+    private static final int THREAD_COUNT = 6;
+
+    private PutValidation() {}
+
+    /** Returns the error of each invalid put, by its index in {@code specs}. */
+    static Map<Integer, String> findErrors(BulkheadClient client, List<FlowSpec> storedSpecs, List<FlowSpec> specs)
+            throws InterruptedException {
+        List<ChangeResult> results = submitDryRuns(client, specs);
+        FlowOverlay overlay = new FlowOverlay(new FlowOverlay.Base() {});
+        storedSpecs.forEach(overlay::putFlow);
+        Map<Integer, String> errors = new HashMap<>();
+        for (int index = 0; index < specs.size(); index++) {
+            Problem problem = results.get(index).problem();
+            String error =
+                    problem == null || isConflict(problem) ? findConflict(overlay, specs.get(index)) : problem.detail();
+            if (error == null) {
+                overlay.putFlow(specs.get(index));
+            } else {
+                errors.put(index, error);
+            }
+        }
+        return errors;
+    }
+
+    /** A dry run does not know the earlier batches, so the overlay decides these errors. */
+    private static boolean isConflict(Problem problem) {
+        return (problem.status() == 409 && "port".equals(problem.field())) || "diversity_group".equals(problem.field());
+    }
+
+    private static @Nullable String findConflict(FlowOverlay overlay, FlowSpec spec) {
+        InvalidFieldException conflict = overlay.findMatchConflict(spec);
+        if (conflict == null) {
+            conflict = overlay.findGroupConflict(spec);
+        }
+        return conflict == null ? null : conflict.getMessage();
+    }
+
+    /** A dry run changes nothing, so the batches are sent in parallel. */
+    private static List<ChangeResult> submitDryRuns(BulkheadClient client, List<FlowSpec> specs)
+            throws InterruptedException {
+        ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+        try {
+            List<Future<List<ChangeResult>>> responses = Lists.partition(specs, BulkheadClient.MAX_BATCH_SIZE).stream()
+                    .map(batch -> executor.submit(() -> client.submitBatch(
+                            batch.stream().map(Change::createPut).toList(), true)))
+                    .toList();
+            List<ChangeResult> results = new ArrayList<>();
+            for (Future<List<ChangeResult>> response : responses) {
+                results.addAll(response.get());
+            }
+            return results;
+        } catch (ExecutionException e) {
+            throw new CompletionException(e.getCause());
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+}

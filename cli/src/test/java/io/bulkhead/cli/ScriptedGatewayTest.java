@@ -1,0 +1,219 @@
+package io.bulkhead.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.bulkhead.cli.TestDeployment.Result;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import okhttp3.tls.HandshakeCertificates;
+import okhttp3.tls.HeldCertificate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands against scripted responses, for the interleavings that a real gateway cannot be made to repeat. */
+final class ScriptedGatewayTest {
+    private static final String PUT =
+            "flow put f1 --source a --destination b --protocol udp --port 1 --bandwidth-kbps 1 --max-latency-us 1";
+    private static final String ACCEPTED = "{'results': [{'id': 'f1', 'status': 202, 'revision': 7}]}";
+
+    /** By path: the next responses, of which the last repeats. Any other path gets 404. */
+    private final Map<String, List<String>> responses = new ConcurrentHashMap<>();
+
+    private final List<String> requests = new CopyOnWriteArrayList<>();
+    private HttpsServer server;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        HeldCertificate certificate = new HeldCertificate.Builder()
+                .addSubjectAlternativeName("127.0.0.1")
+                .build();
+        server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setHttpsConfigurator(new HttpsConfigurator(new HandshakeCertificates.Builder()
+                .heldCertificate(certificate)
+                .build()
+                .sslContext()));
+        server.createContext("/", exchange -> {
+            requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI() + " "
+                    + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            List<String> script = responses.get(exchange.getRequestURI().getPath());
+            String body = script == null ? "{}" : script.size() > 1 ? script.remove(0) : script.get(0);
+            exchange.sendResponseHeaders(script == null ? 404 : 200, 0);
+            exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
+            exchange.close();
+        });
+        server.start();
+        Files.writeString(directory.resolve("ca.pem"), certificate.certificatePem());
+        Files.writeString(
+                directory.resolve("client.json"),
+                "{\"url\": \"https://127.0.0.1:%d\", \"token\": \"secret\", \"ca_file\": \"ca.pem\"}"
+                        .formatted(server.getAddress().getPort()));
+        setResponses("/v1/limits", "{'flow_count': 1, 'max_flow_count': 100}");
+        setResponses("/v1/endpoints", "{}");
+        setResponses("/v1/flows:batch", ACCEPTED);
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @Test
+    void exportOmitsFlowWhoseDeleteIsPending() {
+        setResponses("/v1/flows", createPage(createFlow("kept", "pending", 0), createDeletingFlow("retired")));
+
+        assertThat(runCommand("flow export").output()).contains("kept").doesNotContain("retired");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flow export", "flow list --json", "flow list", "flow --help"})
+    void failsIfOutputCannotBeWritten(String command) throws IOException {
+        setResponses("/v1/flows", createPage(createFlow("f1", "installed", 0)));
+
+        Result result = runWithBrokenOutput(command);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.output()).contains("cannot write to standard output");
+    }
+
+    @Test
+    void revokesTokenWhoseSecretCannotBeWritten() throws IOException {
+        setResponses("/v1/tokens", "{'secret': 'lost'}");
+        setResponses("/v1/tokens/alice", "{}");
+
+        assertThat(runWithBrokenOutput("token create alice --role admin").exitCode())
+                .isEqualTo(1);
+        assertThat(requests).last().asString().startsWith("DELETE /v1/tokens/alice");
+    }
+
+    @Test
+    void putSplitsWaitAboveLimitOfGateway() {
+        setResponses("/v1/flows/f1", createFlow("f1", "pending", 0), createFlow("f1", "installed", 0));
+
+        assertThat(runCommand(PUT + " --wait 2m").exitCode()).isZero();
+        assertThat(requests)
+                .filteredOn(request -> request.startsWith("GET"))
+                .hasSize(2)
+                .allMatch(request -> request.contains("wait=60000ms"));
+    }
+
+    @Test
+    void putSaysThatFlowIsStoredIfItsResultIsUnknown() {
+        assertThat(runCommand(PUT).output()).contains("f1 is stored at revision 7");
+
+        setResponses("/v1/flows/f1", createFlow("f1", "pending", 0));
+        assertThat(runCommand(PUT + " --wait 1ms").exitCode()).isEqualTo(4);
+        assertThat(runCommand(PUT + " --wait 0s").exitCode()).isZero();
+    }
+
+    @Test
+    void importKeepsRuleOfFlowThatIsCreatedMeanwhile() throws IOException {
+        setResponses("/v1/flows", createPage(), createPage(createFlow("f1", "pending", 5)));
+        setResponses(
+                "/v1/flows:batch",
+                ACCEPTED,
+                "{'results': [{'id': 'f1', 'status': 412, 'problem': {'status': 412, 'detail': 'at revision 3'}}]}",
+                ACCEPTED);
+
+        Result result = runCommand("flow import " + writeSheet());
+
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        assertThat(requests).anyMatch(request -> request.contains("\"if_revision\":0"));
+        assertThat(requests).last().asString().contains("\"priority\":5", "\"if_revision\":3");
+    }
+
+    @Test
+    void importKeepsNoRuleOfDeletedFlow() throws IOException {
+        setResponses("/v1/flows", createPage(createDeletingFlow("f1")));
+
+        runCommand("flow import " + writeSheet());
+
+        assertThat(requests).last().asString().contains("\"priority\":0", "\"if_revision\":0");
+    }
+
+    @Test
+    void importCountsOnlyInstalledFlowsAsInstalled() throws IOException {
+        setResponses("/v1/flows", createPage());
+        assertThat(runCommand("flow import --wait 1s " + writeSheet()).output()).contains("0 installed", "1 deleted");
+
+        setResponses("/v1/flows", createPage(createFlow("f1", "pending", 0)));
+        assertThat(runCommand("flow import --wait 1ms " + writeSheet()).exitCode())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void importReportsProgressOfInterruptedUpload() throws IOException {
+        setResponses("/v1/flows", createPage());
+        setResponses("/v1/flows:batch", ACCEPTED, "truncated");
+
+        assertThat(runCommand("flow import " + writeSheet()).output()).contains("0 of 1 rows are imported");
+    }
+
+    private Path writeSheet() throws IOException {
+        return Files.writeString(
+                directory.resolve("flows.csv"),
+                "id,source,destination,protocol,port,bandwidth_kbps,max_latency_us\nf1,a,b,udp,1,2,1\n");
+    }
+
+    private void setResponses(String path, String... bodies) {
+        responses.put(path, new ArrayList<>(List.of(bodies)));
+    }
+
+    private static String createPage(String... flows) {
+        return "{'flows': [" + String.join(",", flows) + "], 'sequence': 1}";
+    }
+
+    private static String createFlow(String id, String state, int priority) {
+        return """
+                {'id': '%s', 'revision': 3, 'state': '%s', 'health': 'down', 'paths': [], 'spec': {'id': '%1$s',
+                 'source': 'a', 'destination': 'b', 'protocol': 'udp', 'port': 1, 'bandwidth_kbps': 1,
+                 'max_latency_us': 1, 'priority': %d}}""".formatted(id, state, priority);
+    }
+
+    private static String createDeletingFlow(String id) {
+        return createFlow(id, "pending", 5).replace("'paths'", "'delete_requested': true, 'paths'");
+    }
+
+    private Result runCommand(String command) {
+        return TestDeployment.tryCommand((Object[]) createArguments(command));
+    }
+
+    private Result runWithBrokenOutput(String command) throws IOException {
+        Writer output = Writer.nullWriter();
+        output.close();
+        StringWriter errors = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errors))
+                .execute(createArguments(command));
+        return new Result(exitCode, errors.toString());
+    }
+
+    private String[] createArguments(String command) {
+        return Stream.concat(
+                        Stream.of(command.split(" ")),
+                        Stream.of("--client", directory.resolve("client.json").toString()))
+                .toArray(String[]::new);
+    }
+}

@@ -1,0 +1,17 @@
+# Preconditions were skipped, or failed although they held
+
+**Found by** two model-made testers, on real processes.
+
+**Symptom.** A put that equalled the stored flow got 202 whatever its condition, so two clients could both win a create or a
+compare-and-set. So did the delete of a deleted flow.
+
+**Cause.** The parent accepted a change without effect before it looked at the condition, so that a retry would succeed.
+
+**Fix.** The condition comes first. A retry needs no exception: it has the `Idempotency-Key` of its first attempt, and gets the
+stored reply. The gateway's own resends, the Java client and the console all have one.
+
+**Rejected design.** Accepting an equal put from the same token would spare clients without a key, but two processes often share a token.
+
+**Cost.** A conditional change that is repeated without its key gets 412.
+
+**Tests.** `SubmitTest.checksPreconditionOfChangeThatWouldHaveNoEffect` and `acceptsRetryOfConditionalPutOnlyUnderItsKey`.
