@@ -277,8 +277,169 @@ class ConsoleIT extends GatewayTestBase {
                 .noneMatch(WebElement::isEnabled);
     }
 
+    @Test
+    void showsNoErrorAfterSelectingAndSubmitting() throws Exception {
+        List<String> ids = cluster.putFlows(1);
+        cluster.installFlows(ids);
+        cluster.parent.updateFlows(ids, flow -> flow.getPathsBuilder(0).setLatencyUs(4));
+        selectFlow(ids.get(0));
+        awaitText("#details", "0.004 ms");
+        selectMapElement("link:west-core");
+        awaitText("#details", "Capacity");
+        clickButton("Quarantine");
+        findElement("dialog [name=domain]").sendKeys("core\n");
+        awaitText("#details", "quarantined");
+
+        assertThat(findElement("#connection-error").getText()).doesNotContain("function");
+        await().atMost(TIMEOUT).until(() -> !findElement("#connection-error").isDisplayed());
+    }
+
+    @Test
+    void offersNoButtonOfPreviousSelection() throws Exception {
+        List<String> ids = cluster.putFlows(2);
+        selectFlow(ids.get(0));
+        awaitText("#details", "Delete flow");
+        cluster.parent.setPaused(true);
+
+        clickRow(ids.get(1));
+
+        assertThat(findElement("#details").getText()).contains(ids.get(1)).doesNotContain("Delete flow");
+        cluster.parent.setPaused(false);
+        clickButton("Delete flow");
+        findElement("dialog .primary").click();
+        awaitText("#details", "deleted");
+        assertThat(listValues("/v1/flows", "flows", "id")).containsExactly(ids.get(0));
+
+        cluster.parent.purgeDeletedFlows();
+        awaitText("#details", "no such flow");
+        await().atMost(TIMEOUT).until(() -> !findElement("#connection-error").isDisplayed());
+    }
+
+    @Test
+    void deletesAndReleasesOnlyWhatOperatorHasSeen() throws Exception {
+        String id = cluster.putFlows(1).get(0);
+        selectFlow(id);
+        clickButton("Delete flow");
+        cluster.send("PUT", "/v1/flows/" + id, TestCluster.SPEC_JSON.replace("256", "512"));
+        findElement("dialog .primary").click();
+        awaitText("dialog .error", "has changed");
+        assertThat(listValues("/v1/flows", "flows", "id")).containsExactly(id);
+        clickButton("Cancel");
+
+        cluster.send("PUT", "/v1/domains/core/quarantine", "{}");
+        selectMapElement("domain:core");
+        clickButton("Release");
+        cluster.parent.updateOverview(
+                overview -> overview.getDomainsBuilder(1).addEvidenceBuilder().setKind("phantom_port"));
+        findElement("dialog .primary").click();
+        awaitText("dialog .error", "has changed");
+        assertThat(listValues("/v1/domains", "domains", "state")).contains("quarantined");
+    }
+
+    @Test
+    void marksMapAndFlowsAsUnknownWithoutParent() throws Exception {
+        String id = cluster.putFlows(1).get(0);
+        signIn(ADMIN_TOKEN);
+        awaitText("#flows", id);
+        cluster.parent.setPaused(true);
+
+        findElement("#flow-filter input").sendKeys("other");
+
+        awaitText("#flows", "The flows are unknown");
+        assertThat(findElement("#map").getCssValue("filter")).contains("grayscale");
+        browser.navigate().refresh();
+        awaitText("#connection-error", "out of date");
+        awaitText("#flows", "The flows are unknown");
+        cluster.parent.setPaused(false);
+        awaitText("#flows", id);
+    }
+
+    @Test
+    void explainsRequestsThatChangeNothing() throws Exception {
+        String id = cluster.putFlows(1).get(0);
+        cluster.parent.updateOverview(overview -> overview.addAlarmsBuilder().setKind("link_down"));
+        signIn(ADMIN_TOKEN);
+        clickButton("Undrain");
+        findElement("dialog [name=id]").sendKeys("west-core\n");
+        awaitText("dialog .error", "is not drained");
+        clickButton("Cancel");
+
+        submitFlowForm(id);
+        awaitText("dialog .error", "already exists");
+        clickButton("Cancel");
+
+        failNextPut(false);
+        clickButton("Acknowledge");
+        awaitText("#alarm-error", "not acknowledged");
+    }
+
+    @Test
+    void repeatsCreationWhoseResponseWasLost() {
+        signIn(ADMIN_TOKEN);
+        failNextPut(true);
+        submitFlowForm("f1");
+        awaitText("dialog .error", "may still take effect");
+
+        findElement("dialog .primary").click();
+
+        awaitText("#details", "Flow f1");
+    }
+
+    @Test
+    void countsNoEventsAsFlows() throws Exception {
+        signIn(ADMIN_TOKEN);
+        awaitText("#updates", "No update in progress");
+
+        cluster.installFlows(cluster.putFlows(1));
+
+        awaitText("#updates", "Last flow change");
+    }
+
+    @Test
+    void signsInOnceAndExplainsRejectedTokens() throws Exception {
+        String secret = cluster.createToken("alice", "operator");
+        signIn("\u201c" + secret + "\u201d");
+        awaitText("#sign-in .error", "quotes");
+
+        findElement("#sign-in input").clear();
+        findElement("#sign-in input").sendKeys(secret);
+        browser.executeScript("const form = document.forms['sign-in']; form.requestSubmit(); form.requestSubmit()");
+        awaitText("#counts", "Installed");
+        assertThat(browser.findElements(By.xpath("//button[text()='Request flow']")))
+                .hasSize(1);
+
+        cluster.send("DELETE", "/v1/tokens/alice", "");
+        awaitText("#sign-in .error", "revoked");
+    }
+
+    private void submitFlowForm(String id) {
+        clickButton("Request flow");
+        findElement("dialog [name=id]").sendKeys(id + "\tpmu-1\tpdc-1\t\t4713\t256\t20000\n");
+    }
+
+    /** The next PUT fails like a broken connection, after reaching the gateway if {@code isDelivered}. */
+    private void failNextPut(boolean isDelivered) {
+        browser.executeScript("""
+                const send = window.fetch;
+                window.fetch = async (path, options) => {
+                  if (options.method !== "PUT") return send(path, options);
+                  window.fetch = send;
+                  if (arguments[0]) await send(path, options);
+                  throw new Error("timeout");
+                };""", isDelivered);
+    }
+
+    private void selectMapElement(String id) {
+        await().atMost(TIMEOUT).until(() -> !getMapLabels("node").isEmpty());
+        browser.executeScript("document.getElementById('map')._cyreg.cy.$id(arguments[0]).emit('tap')", id);
+    }
+
     private void selectFlow(String id) {
         signIn(ADMIN_TOKEN);
+        clickRow(id);
+    }
+
+    private void clickRow(String id) {
         clickElement(By.xpath("//div[text()='" + id + "']"));
     }
 
@@ -304,6 +465,7 @@ class ConsoleIT extends GatewayTestBase {
 
     private void awaitText(String selector, String text) {
         await().atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(WebDriverException.class)
                 .untilAsserted(() -> assertThat(findElement(selector).getText()).contains(text));
     }
 

@@ -1,4 +1,4 @@
-import { callApi, getJson } from "./api.js";
+import { callApi, getJson, requireById } from "./api.js";
 import {
   createDefinitions,
   createElement,
@@ -10,7 +10,7 @@ import {
   formatPath,
   formatTime,
 } from "./dom.js";
-import { FORMS, getDrainPath } from "./forms.js";
+import { fetchDomain, FORMS, getDrainPath } from "./forms.js";
 
 const MAX_LISTED_FLOW_COUNT = 100;
 
@@ -30,6 +30,7 @@ async function describeFlow(id, topology, createFormButton) {
   const { spec } = flow;
   const definitions = createDefinitions([
     ["State", createStateLabel(flow.state)],
+    ["Revision", `${flow.revision}${flow.delete_requested ? " (a delete)" : ""}`],
     ["Health", createHealthLabel(flow)],
     ["Forwarding", flow.forwarding ? "yes" : "no"],
     ["Reason", flow.reason ? `${flow.reason}: ${flow.detail}` : ""],
@@ -43,18 +44,19 @@ async function describeFlow(id, topology, createFormButton) {
     ["Bidirectional", spec.bidirectional ? "yes" : ""],
     ...flow.paths.map((item) => [item.role === "active" ? "Active" : "Standby", formatPath(item)]),
   ]);
+  const canDelete = flow.state !== "deleted" && !flow.delete_requested;
   return {
     paths: flow.paths,
     content: [
       definitions,
-      createButtonRow(flow.state !== "deleted" && createFormButton(FORMS.deleteFlow, { id })),
+      createButtonRow(canDelete && createFormButton(FORMS.deleteFlow, { id, revision: flow.revision })),
       ...createList("History", history.entries.toReversed().map(describeHistoryEntry)),
     ],
   };
 }
 
-function describeDomain(id, topology, createFormButton) {
-  const domain = topology.domains.find((candidate) => candidate.id === id);
+async function describeDomain(id, topology, createFormButton) {
+  const domain = await fetchDomain(id);
   const evidence = domain.evidence.map(({ kind, detail, observed_at_ms: timeMs }) =>
     createElement("li", {}, `${kind}, ${formatTime(timeMs)}`, createHint(detail)),
   );
@@ -66,7 +68,8 @@ function describeDomain(id, topology, createFormButton) {
       ]),
       createButtonRow(
         domain.state !== "quarantined" && createFormButton(FORMS.quarantine, { domain: id }),
-        ["suspect", "quarantined"].includes(domain.state) && createFormButton(FORMS.release, { domain: id }),
+        ["suspect", "quarantined"].includes(domain.state) &&
+          createFormButton(FORMS.release, { domain: id, shownDomain: domain }),
       ),
       ...createList("Evidence", evidence),
     ],
@@ -74,7 +77,7 @@ function describeDomain(id, topology, createFormButton) {
 }
 
 function describeLink(id, topology, createFormButton) {
-  const link = topology.boundary_links.find((candidate) => candidate.id === id);
+  const link = requireById(topology.boundary_links, id);
   const formatLoad = (from, to) =>
     `${Math.round((100 * from.reserved_kbps) / link.capacity_kbps)}% from ${from.domain} to ${to.domain}`;
   const definitions = createDefinitions([
@@ -130,6 +133,11 @@ const KINDS = {
 
 const createTitle = (selection) => createElement("h2", {}, `${KINDS[selection.kind].title} ${selection.id}`);
 
+const describeEmptySelection = () => [createHint("Select a domain or link on the map, or a flow in the table.")];
+
+export const describeLoading = (selection) =>
+  selection ? [createTitle(selection), createHint("Loading…")] : describeEmptySelection();
+
 /** Replaces details that could not be refreshed, because an operator would act on their last state. */
 export const describeFailure = (selection, failure) => [
   createTitle(selection),
@@ -140,9 +148,17 @@ export const describeFailure = (selection, failure) => [
 /** Returns the `content` of the details panel, and the `paths` to draw on the map. */
 export async function describeSelection(selection, topology, createFormButton) {
   if (!selection) {
-    return { content: [createHint("Select a domain or link on the map, or a flow in the table.")] };
+    return { content: describeEmptySelection() };
   }
   const { describe } = KINDS[selection.kind];
-  const { content, paths } = await describe(selection.id, topology, createFormButton, selection);
-  return { content: [createTitle(selection), ...content], paths };
+  try {
+    const { content, paths } = await describe(selection.id, topology, createFormButton, selection);
+    return { content: [createTitle(selection), ...content], paths };
+  } catch (failure) {
+    // That the element no longer exists is a current answer.
+    if (failure.status !== 404) {
+      throw failure;
+    }
+    return { content: [createTitle(selection), createHint(failure.message)] };
+  }
 }

@@ -29,6 +29,6 @@ export function updateChildren(parent, children) {
 }
 
 export const formatCount = (count) => count.toLocaleString("en-US");
-export const formatLatency = (latencyUs) => `${(latencyUs / 1000).toFixed(2)} ms`;
+export const formatLatency = (latencyUs) => `${(latencyUs / 1000).toFixed(latencyUs % 10 === 0 ? 2 : 3)} ms`;
 export const formatTime = (timeMs) => new Date(timeMs).toLocaleString("sv-SE");
 export const formatPath = (path) => `${path.domains.join(" › ")} (${formatLatency(path.latency_us)})`;

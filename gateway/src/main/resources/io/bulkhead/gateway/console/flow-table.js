@@ -1,5 +1,5 @@
 import { getJson } from "./api.js";
-import { createHealthLabel, createStateLabel, formatPath } from "./dom.js";
+import { createElement, createHealthLabel, createStateLabel, formatPath } from "./dom.js";
 import { TabulatorFull as Tabulator } from "./tabulator.js";
 
 const PAGE_SIZE = 100;
@@ -27,6 +27,7 @@ export class FlowTable {
   #scopeButton = document.getElementById("flow-scope");
   #previousButton = document.getElementById("previous-page");
   #nextButton = document.getElementById("next-page");
+  #placeholder = createElement("div", { className: "tabulator-placeholder-contents" }, "Loading…");
   #table;
   #isBuilt;
   #cursors = [""];
@@ -34,6 +35,7 @@ export class FlowTable {
   #scope = {};
   #requestCount = 0;
   #shownJson = "";
+  #hasRowsOfEarlierQuery = false;
 
   /** `onQueryChanged` must lead to a call of `refreshRows`. */
   constructor(onSelect, onQueryChanged) {
@@ -42,13 +44,14 @@ export class FlowTable {
       columnDefaults: { headerSort: false },
       layout: "fitColumns",
       height: "100%",
-      placeholder: "No flow matches.",
+      placeholder: this.#placeholder,
     });
     this.#isBuilt = new Promise((resolve) => this.#table.on("tableBuilt", resolve));
     this.#table.on("rowClick", (event, row) => onSelect({ kind: "flow", id: row.getData().id }));
 
     const showPage = (cursors) => {
       this.#cursors = cursors;
+      this.#hasRowsOfEarlierQuery = true;
       this.#nextButton.disabled = true;
       onQueryChanged();
     };
@@ -67,6 +70,16 @@ export class FlowTable {
     this.#filterForm.oninput();
   }
 
+  /** Follows a refresh that failed or is late. Rows that need not match the filter are removed. */
+  async markStale() {
+    await this.#isBuilt;
+    this.#placeholder.textContent = "The flows are unknown.";
+    if (this.#hasRowsOfEarlierQuery) {
+      this.#shownJson = "";
+      await this.#table.replaceData([]);
+    }
+  }
+
   async refreshRows() {
     const requestNumber = ++this.#requestCount;
     const filter = Object.fromEntries(new FormData(this.#filterForm));
@@ -81,6 +94,8 @@ export class FlowTable {
     if (requestNumber !== this.#requestCount) {
       return;
     }
+    this.#hasRowsOfEarlierQuery = false;
+    this.#placeholder.textContent = "No flow matches.";
     this.#nextCursor = page.next_cursor;
     this.#nextButton.disabled = page.next_cursor === null;
     this.#previousButton.disabled = this.#cursors.length <= 1;

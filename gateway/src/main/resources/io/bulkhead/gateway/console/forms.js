@@ -1,4 +1,4 @@
-import { callApi } from "./api.js";
+import { callApi, getJson, requireById } from "./api.js";
 import { createElement, createHint } from "./dom.js";
 
 const splitList = (text) => text.split(/[\s,|]+/).filter(Boolean);
@@ -15,10 +15,13 @@ export function getDrainPath({ kind, id, domain }) {
   return `/v1/drains/${kind}/${encodeURIComponent(id)}${domain ? `?${new URLSearchParams({ domain })}` : ""}`;
 }
 
+/** Unlike the topology, this listing has the domains inside regions. */
+export const fetchDomain = async (id) => requireById((await getJson("/v1/domains")).domains, id);
+
 /**
  * The console's forms. A field has the attributes of its input, and `parse` if its value is not text. `submit` gets the
- * values by name, and may return what to select next, or null for nothing.
- * A form with `isInHeader` has a button in the header.
+ * values by name and a function like `callApi`, and may return what to select next, or null for nothing. `check` may throw
+ * to keep the request from being sent. `conflictMessage` explains a 412. A form with `isInHeader` has a button in the header.
  */
 export const FORMS = {
   requestFlow: {
@@ -39,8 +42,9 @@ export const FORMS = {
       { name: "bidirectional", label: "Bidirectional", type: "checkbox" },
       { name: "pinned", label: "Pinned", type: "checkbox" },
     ],
-    async submit(spec) {
-      await callApi("PUT", getFlowPath(spec.id), spec, { "If-None-Match": "*" });
+    conflictMessage: "A flow with this ID already exists.",
+    async submit(spec, sendChange) {
+      await sendChange("PUT", getFlowPath(spec.id), spec, { "If-None-Match": "*" });
       return { kind: "flow", id: spec.id };
     },
   },
@@ -48,17 +52,18 @@ export const FORMS = {
     title: "Delete flow",
     hint: "Its traffic stops.",
     fields: [{ name: "id", label: "ID", readOnly: true }],
-    async submit({ id }) {
-      await callApi("DELETE", getFlowPath(id));
+    conflictMessage: "The flow has changed since it was shown. Cancel, and check it again.",
+    async submit({ id, revision }, sendChange) {
+      await sendChange("DELETE", getFlowPath(id), undefined, { "If-Match": `"${revision}"` });
     },
   },
   drain: {
     title: "Drain",
     hint: "No new path uses the element, and its flows move without loss.",
     isInHeader: true,
-    fields: [...ELEMENT_FIELDS, { name: "reason", label: "Reason", maxLength: 500 }],
-    async submit({ reason, ...element }) {
-      await callApi("PUT", getDrainPath(element), { reason });
+    fields: [...ELEMENT_FIELDS, { name: "reason", label: "Reason" }],
+    async submit({ reason, ...element }, sendChange) {
+      await sendChange("PUT", getDrainPath(element), { reason });
       return { kind: "drain", id: element.id, element };
     },
   },
@@ -67,8 +72,18 @@ export const FORMS = {
     hint: "New paths may use the element again. Flows return when they are reoptimized.",
     isInHeader: true,
     fields: ELEMENT_FIELDS,
-    async submit(element) {
-      await callApi("DELETE", getDrainPath(element));
+    async check(element) {
+      try {
+        await callApi("GET", getDrainPath(element));
+      } catch (failure) {
+        // The API accepts an undrain of an element that is not drained, which is usually a mistyped one.
+        if (failure.status === 404) {
+          throw failure;
+        }
+      }
+    },
+    async submit(element, sendChange) {
+      await sendChange("DELETE", getDrainPath(element));
       return null;
     },
   },
@@ -78,10 +93,10 @@ export const FORMS = {
     isInHeader: true,
     fields: [
       { name: "domain", label: "Domain", required: true },
-      { name: "reason", label: "Reason", maxLength: 500 },
+      { name: "reason", label: "Reason" },
     ],
-    async submit({ domain, reason }) {
-      await callApi("PUT", getQuarantinePath(domain), { reason });
+    async submit({ domain, reason }, sendChange) {
+      await sendChange("PUT", getQuarantinePath(domain), { reason });
       return { kind: "domain", id: domain };
     },
   },
@@ -89,8 +104,13 @@ export const FORMS = {
     title: "Release",
     hint: "Lifts the quarantine, and clears the domain's suspicion and evidence.",
     fields: [{ name: "domain", label: "Domain", readOnly: true }],
-    async submit({ domain }) {
-      await callApi("DELETE", getQuarantinePath(domain));
+    async check({ domain, shownDomain }) {
+      if (JSON.stringify(await fetchDomain(domain)) !== JSON.stringify(shownDomain)) {
+        throw new Error("The domain has changed since it was shown. Cancel, and check it again.");
+      }
+    },
+    async submit({ domain }, sendChange) {
+      await sendChange("DELETE", getQuarantinePath(domain));
     },
   },
 };
@@ -134,6 +154,8 @@ function openForm(form, initialValues, onSubmitted) {
     createElement("div", { className: "buttons" }, submitButton, cancelButton),
   );
   let isSent = false;
+  // By values: the key of an attempt whose outcome is unknown, so that its repetition gets the first response.
+  const idempotencyKeys = new Map();
   const setSent = (value) => {
     isSent = value;
     cancelButton.disabled = value;
@@ -143,22 +165,33 @@ function openForm(form, initialValues, onSubmitted) {
   const dialog = createElement("dialog", { onclose: () => (isSent ? dialog.showModal() : dialog.remove()) }, formElement);
   formElement.onsubmit = async (event) => {
     event.preventDefault();
-    const values = readValues(form, formElement);
+    const values = { ...initialValues, ...readValues(form, formElement) };
+    const valuesJson = JSON.stringify(values);
+    const key = idempotencyKeys.get(valuesJson) ?? crypto.randomUUID();
+    const sendChange = (method, path, body, headers) =>
+      callApi(method, path, body, { ...headers, "Idempotency-Key": key });
     submitButton.disabled = true;
     error.textContent = "";
     progress.textContent = "Waiting for the controllers. Nothing is sent yet.";
     try {
       await callApi("GET", "/v1/status");
+      await form.check?.(values);
       if (dialog.open) {
         setSent(true);
-        const selection = await form.submit(values);
+        const selection = await form.submit(values, sendChange);
         setSent(false);
         dialog.close();
         onSubmitted(selection);
       }
     } catch (failure) {
       const isOutcomeUnknown = isSent && (failure.status === undefined || failure.status >= 500);
-      error.textContent = failure.message + (isOutcomeUnknown ? ". The request may still take effect." : "");
+      if (isOutcomeUnknown) {
+        idempotencyKeys.set(valuesJson, key);
+      } else if (isSent && failure.status !== 429) {
+        idempotencyKeys.delete(valuesJson);
+      }
+      const message = (failure.status === 412 && form.conflictMessage) || failure.message;
+      error.textContent = message + (isOutcomeUnknown ? ". The request may still take effect." : "");
       formElement.elements.namedItem(failure.field)?.focus();
       submitButton.disabled = false;
       setSent(false);

@@ -1,5 +1,5 @@
-import { callApi, clearToken, getJson, hasToken, storeToken } from "./api.js";
-import { describeFailure, describeSelection } from "./details.js";
+import { callApi, endSession, getJson, getSignOutReason, getStoredCaller, startSession } from "./api.js";
+import { describeFailure, describeLoading, describeSelection } from "./details.js";
 import { updateChildren } from "./dom.js";
 import { FlowTable } from "./flow-table.js";
 import { createFormButtonFactory, FORMS } from "./forms.js";
@@ -11,11 +11,6 @@ const STATUS_INTERVAL_MS = 300;
 const VIEW_INTERVAL_MS = 1000;
 const STALE_TIMEOUT_MS = 3000;
 
-function signOut() {
-  clearToken();
-  location.reload();
-}
-
 class Console {
   #canOperate;
   #createFormButton;
@@ -26,6 +21,8 @@ class Console {
   );
   #progress = new UpdateProgress();
   #selection = null;
+  #mapRequestCount = 0;
+  #shownMapRequest = 0;
   #errorsByView = new Map();
 
   constructor(caller) {
@@ -36,7 +33,7 @@ class Console {
     const headerForms = Object.values(FORMS).filter((form) => form.isInHeader);
     document.getElementById("actions").append(...headerForms.map((form) => this.#createFormButton(form)));
     document.getElementById("caller").textContent = `${caller.name} (${caller.role})`;
-    document.getElementById("sign-out").onclick = signOut;
+    document.getElementById("sign-out").onclick = () => endSession("");
   }
 
   startPolling() {
@@ -60,7 +57,7 @@ class Console {
       this.#setError(view, null);
     } catch (failure) {
       if (failure.status === 401) {
-        signOut();
+        endSession(`The session has ended. ${failure.message}`);
       }
       this.#setError(view, failure.message);
     } finally {
@@ -76,6 +73,9 @@ class Console {
     banner.textContent = error ? `This view may be out of date: ${error}` : "";
     banner.hidden = !error;
     document.getElementById("console").classList.toggle("stale", Boolean(error));
+    if (view === "flows" && message) {
+      this.#table.markStale();
+    }
   }
 
   #select(selection) {
@@ -83,7 +83,15 @@ class Console {
     if (["domain", "link"].includes(selection?.kind)) {
       this.#table.setScope(selection);
     }
-    this.#runTask(() => this.#refreshMap());
+    // The buttons of the previous selection must not outlast it.
+    this.#shownMapRequest = ++this.#mapRequestCount;
+    this.#showDetails({ content: describeLoading(selection) });
+    this.#runTask("map", () => this.#refreshMap());
+  }
+
+  #showDetails({ content, paths }) {
+    updateChildren(document.getElementById("details"), content);
+    this.#map.showSelection(this.#selection, paths);
   }
 
   async #refreshStatus() {
@@ -94,10 +102,11 @@ class Console {
 
   async #refreshMap() {
     const selection = this.#selection;
-    const showDetails = ({ content, paths }) => {
-      if (selection === this.#selection) {
-        updateChildren(document.getElementById("details"), content);
-        this.#map.showSelection(selection, paths);
+    const requestNumber = ++this.#mapRequestCount;
+    const showDetails = (details) => {
+      if (requestNumber > this.#shownMapRequest) {
+        this.#shownMapRequest = requestNumber;
+        this.#showDetails(details);
       }
     };
     try {
@@ -113,38 +122,50 @@ class Console {
   }
 
   async #refreshAlarms() {
-    const acknowledgeAlarm = (id) =>
-      this.#runTask("alarms", async () => {
-        await callApi("PUT", `/v1/alarms/${id}/acknowledgement`);
-        await this.#refreshAlarms();
-      });
-    showAlarms((await getJson("/v1/alarms")).alarms, this.#canOperate ? acknowledgeAlarm : null);
+    const { alarms } = await getJson("/v1/alarms");
+    showAlarms(alarms, this.#canOperate ? (id) => this.#acknowledgeAlarm(id) : null);
+  }
+
+  /** Has its own error message, which a successful refresh must not clear. */
+  async #acknowledgeAlarm(id) {
+    const error = document.getElementById("alarm-error");
+    error.textContent = "";
+    try {
+      await callApi("PUT", `/v1/alarms/${id}/acknowledgement`);
+    } catch (failure) {
+      error.textContent = `The alarm is not acknowledged, unless the list says so: ${failure.message}`;
+    }
+    await this.#runTask("alarms", () => this.#refreshAlarms());
   }
 }
 
 const signInForm = document.getElementById("sign-in");
+const signInError = signInForm.querySelector(".error");
+const signInButton = signInForm.querySelector("button");
 
-async function signIn() {
-  let caller;
-  try {
-    caller = await getJson("/v1/caller");
-  } catch (failure) {
-    signInForm.querySelector(".error").textContent = failure.message;
-    signInForm.hidden = false;
-    return;
-  }
+function openConsole(caller) {
   signInForm.hidden = true;
   document.getElementById("console").hidden = false;
   new Console(caller).startPolling();
 }
 
-signInForm.onsubmit = (event) => {
+signInForm.onsubmit = async (event) => {
   event.preventDefault();
-  storeToken(signInForm.elements.token.value.trim());
-  signIn();
+  if (signInButton.disabled) {
+    return;
+  }
+  signInButton.disabled = true;
+  signInError.textContent = "";
+  try {
+    openConsole(await startSession(signInForm.elements.token.value.trim()));
+  } catch (failure) {
+    signInError.textContent = failure.message;
+    signInButton.disabled = false;
+  }
 };
-if (hasToken()) {
-  signIn();
+if (getStoredCaller()) {
+  openConsole(getStoredCaller());
 } else {
+  signInError.textContent = getSignOutReason();
   signInForm.hidden = false;
 }

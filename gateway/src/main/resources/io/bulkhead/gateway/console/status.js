@@ -18,27 +18,27 @@ export function showCounts({ flows, flow_health: health, domains, boundary_links
   );
 }
 
-/** Shows the progress of a reroute. One that ends between two polls still shows as its number of flow changes. */
+/** Shows the progress of a reroute. One that ends between two polls still shows as the time of the last change. */
 export class UpdateProgress {
   #label = document.querySelector("#updates span");
   #bar = document.querySelector("#updates progress");
-  #idleSequence = null;
+  #idleStatus = null;
+  #idleText = "No update in progress";
   #peakCount = 0;
 
-  showStatus({ sequence, active_update_count: activeCount }) {
+  showStatus({ term, sequence, active_update_count: activeCount }) {
     this.#peakCount = activeCount > 0 ? Math.max(this.#peakCount, activeCount) : 0;
     this.#bar.value = activeCount > 0 ? 1 - activeCount / this.#peakCount : 1;
     if (activeCount > 0) {
       this.#label.textContent = `Updating: ${formatCount(activeCount)} of ${formatCount(this.#peakCount)} flows remain`;
       return;
     }
-    if (this.#idleSequence === null) {
-      this.#label.textContent = "No update in progress";
-    } else if (sequence !== this.#idleSequence || this.#label.textContent.startsWith("Updating")) {
-      const changeCount = formatCount(sequence - this.#idleSequence);
-      this.#label.textContent = `Done: ${changeCount} flow changes, ${formatTime(Date.now())}`;
+    // A flow can have several events, and a new term skips event IDs, so their difference counts no flows.
+    if (term === this.#idleStatus?.term && sequence !== this.#idleStatus.sequence) {
+      this.#idleText = `Last flow change: ${formatTime(Date.now())}`;
     }
-    this.#idleSequence = sequence;
+    this.#label.textContent = this.#idleText;
+    this.#idleStatus = { term, sequence };
   }
 }
 

@@ -1,0 +1,23 @@
+# The console broke at the first click, and acted on states that nobody had seen
+
+**Found by** a model-made tester, in a browser. The browser tests did click rows and submit forms, but none looked at the
+banner afterwards, and the next poll filled in the details that they waited for.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Any selection left a permanent "task is not a function". | One call lacked the name of its view. | It has it. A selected element that no longer exists raises no banner either. |
+| Delete hit the flow that was selected before. | The old details stayed until the new ones arrived. | A selection clears them at once, and a late response is dropped. |
+| Delete and Release ignored another operator's change. | They had no condition. | Delete sends the revision shown. Release reads the domain again, and compares it. |
+| Without the parent, the map stayed green, and the table kept the rows of another filter or said that none matches. | Only state labels turned grey. | The map and the counts do too, and the table says that the flows are unknown. |
+| An undrain without a drain, and a failed acknowledgement, looked like successes. | The API accepts the first. The next poll cleared the error of the second. | The form checks first. The acknowledgement has its own message. |
+| "Done" had a wrong count. | It counted events, not flows. | The header shows the time of the last change. |
+| Two consoles after a double click; "revision '0'" for an existing ID; 4 µs as 0.00 ms; no explanation for a revoked or quoted token. | | Each is handled where it arises. |
+
+A form that is submitted again after a lost response now repeats its `Idempotency-Key`, since its condition would otherwise fail.
+
+**Remaining limit.** The API has no conditional release, so evidence that arrives in the round trip between the console's read
+and its request is still cleared unseen.
+
+**Cost.** None measured.
+
+**Tests.** `ConsoleIT`, from `showsNoErrorAfterSelectingAndSubmitting` on.
