@@ -20,15 +20,21 @@ public final class DrainSet {
         stored.getDrainsList().forEach(drain -> drains.put(drain.getElement(), drain));
     }
 
-    /** Returns false, and changes nothing, if the change would exceed {@link #MAX_DRAIN_COUNT}. */
-    public boolean applyChange(SetDrain change) {
+    /** Returns whether the change would exceed {@link #MAX_DRAIN_COUNT}. */
+    public boolean exceedsLimit(SetDrain change) {
+        return change.getDrained()
+                && drains.size() >= MAX_DRAIN_COUNT
+                && !drains.containsKey(change.getDrain().getElement());
+    }
+
+    /** Ignores the limit, since the change may be acknowledged already. */
+    public void applyChange(SetDrain change) {
         Element element = change.getDrain().getElement();
-        if (!change.getDrained()) {
-            drains.remove(element);
-        } else if (drains.size() < MAX_DRAIN_COUNT) {
+        if (change.getDrained()) {
             drains.putIfAbsent(element, change.getDrain());
+        } else {
+            drains.remove(element);
         }
-        return drains.containsKey(element) == change.getDrained();
     }
 
     public @Nullable Drain findDrain(Element element) {

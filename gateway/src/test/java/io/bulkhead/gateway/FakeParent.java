@@ -9,6 +9,7 @@ import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.RefusalReason;
 import io.bulkhead.protocol.Connection;
 import io.bulkhead.protocol.Drain;
+import io.bulkhead.protocol.DrainRevisions;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.FlowFeed;
 import io.bulkhead.protocol.FlowRecord;
@@ -44,6 +45,7 @@ final class FakeParent implements Environment, LeaderLog {
     private static final int FEED_MESSAGE_SIZE = 2_000;
 
     private final DrainSet drains = new DrainSet();
+    private final DrainRevisions.Builder drainRevisions = DrainRevisions.newBuilder();
     private final ParentInventory inventory;
     private final Overview.Builder overview = Overview.newBuilder();
     private final AccessServices access;
@@ -175,7 +177,15 @@ final class FakeParent implements Environment, LeaderLog {
             }
             case GET_OVERVIEW -> reply.setOverview(overview);
             case SET_QUARANTINE -> reply.setOutcome(setQuarantine(message.getSetQuarantine()));
-            case COMMAND -> drains.applyChange(message.getCommand().getSetDrain());
+            case COMMAND -> {
+                if (message.getCommand().hasSetInteriorDrain()) {
+                    drainRevisions.putRevisions(
+                            message.getCommand().getSetInteriorDrain().getDomain(), ++revision);
+                    reply.getOutcomeBuilder().setRevision(revision);
+                } else {
+                    drains.applyChange(message.getCommand().getSetDrain());
+                }
+            }
             case QUERY -> reply.setOperationReply(describeDrains(message.getQuery()));
             default -> throw new AssertionError("unexpected request " + message.getBodyCase());
         }
@@ -185,6 +195,9 @@ final class FakeParent implements Environment, LeaderLog {
     /** Every drain is blocked by one pinned flow. */
     private OperationReply describeDrains(OperationQuery query) {
         OperationReply.Builder reply = OperationReply.newBuilder();
+        if (query.hasGetDrainRevisions()) {
+            return reply.setDrainRevisions(drainRevisions).build();
+        }
         if (query.hasListDrains()) {
             return reply.setDrains(drains.createList()).build();
         }

@@ -14,8 +14,11 @@ import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowState;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.RefusalReason;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.transport.Address;
 import io.bulkhead.transport.CertificateAuthority;
+import io.bulkhead.transport.ConnectionListener;
 import io.bulkhead.transport.Credentials;
 import io.bulkhead.transport.Identity;
 import io.bulkhead.transport.MessageProtocol;
@@ -33,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -69,6 +73,7 @@ final class TestCluster implements AutoCloseable {
     private final List<Credentials> replicaCredentials = new ArrayList<>();
     private final List<Transport> replicaTransports = new ArrayList<>();
     private final List<Address> parentAddresses = new ArrayList<>();
+    private final Map<String, List<Address>> domainAddresses = new HashMap<>();
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<BulkheadClient> clients = new ArrayList<>();
     private final CertificateAuthority authority;
@@ -99,8 +104,8 @@ final class TestCluster implements AutoCloseable {
         int index = gateways.size();
         String name = "gateway-" + index;
         List<ApiToken> tokens = List.of(new ApiToken("admin", ApiToken.ADMIN_ROLE, ApiToken.hashSecret(ADMIN_TOKEN)));
-        GatewayConfig config =
-                new GatewayConfig(name, new Address(Address.LOOPBACK, 0), parentAddresses, Map.of(), tokens);
+        GatewayConfig config = new GatewayConfig(
+                name, new Address(Address.LOOPBACK, 0), parentAddresses, Map.copyOf(domainAddresses), tokens);
         gateways.add(new Gateway(
                 config,
                 directory.resolve(name + "-revoked.pb"),
@@ -110,6 +115,18 @@ final class TestCluster implements AutoCloseable {
         await().atMost(TIMEOUT)
                 .until(() -> sendRequest(index, "", "GET", "/readyz", "").getStatus() == 200);
         return index;
+    }
+
+    /** Starts the leader of a domain, for the gateways that start later. */
+    void startDomain(String id, ConnectionListener<InteriorRequest, InteriorReply> leader) throws IOException {
+        Credentials credentials = issueCredentials(Role.CONTROLLER, id, "controller-" + id + "-1");
+        replicaCredentials.add(credentials);
+        Transport transport = new Transport(credentials, 1);
+        replicaTransports.add(transport);
+        var protocol = new MessageProtocol<>(
+                InteriorRequest.parser(), peer -> true, PeerLimits.TRUSTED, Runnable::run, leader);
+        int port = transport.listen(new Address(Address.LOOPBACK, 0), protocol).getPort();
+        domainAddresses.put(id, List.of(new Address(Address.LOOPBACK, port)));
     }
 
     void stopGateway(int index) {
@@ -214,7 +231,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     private Credentials issueCredentials(Role role, String name) throws IOException {
-        Identity identity = new Identity(role, Identity.PARENT_GROUP, name);
+        return issueCredentials(role, Identity.PARENT_GROUP, name);
+    }
+
+    private Credentials issueCredentials(Role role, String group, String name) throws IOException {
+        Identity identity = new Identity(role, group, name);
         authority.issueCredentials(identity, List.of(Address.LOOPBACK), directory.resolve(name));
         return Credentials.load(directory.resolve(name));
     }

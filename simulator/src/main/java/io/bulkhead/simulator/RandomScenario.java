@@ -128,8 +128,6 @@ public final class RandomScenario {
             runRoundWithLiars();
             simulation.quiescence().waitUntilResolved();
             simulation.fabric().getSwitches().forEach(node -> node.markRecovered(scheduler.getNowNs()));
-            // A region's older disks would bring back the quarantines that the operator has just ended.
-            simulation.cluster().getGroups().forEach(Group::saveBackup);
             if (drawFullChance(0.3)) {
                 runRound();
                 simulation.quiescence().waitUntilResolved();

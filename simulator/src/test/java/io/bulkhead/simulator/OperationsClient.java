@@ -5,12 +5,14 @@ import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.bulkhead.model.DomainEntry;
 import io.bulkhead.model.ParentInventory;
 import io.bulkhead.model.network.Network;
 import io.bulkhead.protocol.CutAssessment;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.DrainProgress;
 import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.EncryptedDrain;
 import io.bulkhead.protocol.Footprint;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.InteriorReply;
@@ -28,6 +30,7 @@ import io.bulkhead.protocol.Scope;
 import io.bulkhead.protocol.SetDrain;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -46,34 +49,69 @@ record OperationsClient(Simulation simulation) {
     }
 
     void setDrain(Target target, boolean isDrained) {
-        SetDrain change = SetDrain.newBuilder()
-                .setDrain(Drain.newBuilder().setElement(target.toElement()))
-                .setDrained(isDrained)
-                .build();
+        SetDrain change = createChange(target, isDrained);
         if (isDrained) {
             simulation.checker().permitMoves();
         }
-        if (target.domain() == null && isInRegion(target)) {
-            sendQuery(OperationQuery.newBuilder()
-                    .setSetRegionDrain(RegionDrain.newBuilder().setChange(change)));
-        } else if (target.domain() == null) {
-            sendCommand(OperationCommand.newBuilder().setSetDrain(change));
+        String domain = target.domain();
+        String region = findRegion(target);
+        if (domain != null) {
+            long revision =
+                    sendCommand(OperationCommand.newBuilder().setSetInteriorDrain(encryptDrain(domain, change)));
+            InteriorRequest request = InteriorRequest.newBuilder()
+                    .setListDrains(true)
+                    .setMinDrainRevision(revision)
+                    .build();
+            pollUntil(() -> sendInteriorRequest(domain, request), reply -> reply.getCode() == InteriorReply.Code.OK);
+        } else if (region != null) {
+            RegionDrain drain =
+                    RegionDrain.newBuilder().setRegion(region).setChange(change).build();
+            sendCommand(OperationCommand.newBuilder().setSetRegionDrain(drain));
+            sendQuery(OperationQuery.newBuilder().setCheckRegionDrain(drain));
         } else {
-            askDomain(target.domain(), InteriorRequest.newBuilder().setSetDrain(change));
+            sendCommand(OperationCommand.newBuilder().setSetDrain(change));
         }
     }
 
-    private boolean isInRegion(Target target) {
-        ParentInventory top = Objects.requireNonNull(
-                simulation.cluster().getParentInventories().get(Network.PARENT_GROUP));
-        return switch (target.kind()) {
-            case LINK ->
-                top.getBoundaryLinksList().stream()
-                        .noneMatch(link -> link.getId().equals(target.id()));
-            case DOMAIN ->
-                top.getDomainsList().stream().noneMatch(child -> child.getId().equals(target.id()));
-            default -> false;
+    static SetDrain createChange(Target target, boolean isDrained) {
+        return SetDrain.newBuilder()
+                .setDrain(Drain.newBuilder().setElement(target.toElement()))
+                .setDrained(isDrained)
+                .build();
+    }
+
+    EncryptedDrain encryptDrain(String domain, SetDrain change) {
+        return askDomain(domain, InteriorRequest.newBuilder().setEncryptDrain(change))
+                .getEncryptedDrain();
+    }
+
+    /** Returns the child of the top group that has the link or the domain inside it, if any. */
+    private @Nullable String findRegion(Target target) {
+        Map<String, ParentInventory> inventories = simulation.cluster().getParentInventories();
+        ParentInventory top = Objects.requireNonNull(inventories.get(Network.PARENT_GROUP));
+        String domainId = switch (target.kind()) {
+            case LINK -> {
+                if (target.domain() != null
+                        || top.getBoundaryLinksList().stream()
+                                .anyMatch(link -> link.getId().equals(target.id()))) {
+                    yield "";
+                }
+                Network network = simulation.fabric().getNetwork();
+                yield simulation
+                        .fabric()
+                        .getWires()
+                        .get(2 * network.getLinkIndex(target.id()))
+                        .to()
+                        .getDomain();
+            }
+            case DOMAIN -> target.id();
+            default -> "";
         };
+        return top.getDomainsList().stream()
+                .filter(child -> child.getMemberDomainsList().contains(domainId))
+                .map(DomainEntry::getId)
+                .findAny()
+                .orElse(null);
     }
 
     DrainProgress waitUntilDrained(Target target) {
@@ -117,10 +155,13 @@ record OperationsClient(Simulation simulation) {
     }
 
     InteriorReply askDomain(String domain, InteriorRequest.Builder request) {
-        InteriorReply reply =
-                waitForReply(onReply -> simulation.cluster().sendInteriorRequest(domain, request.build(), onReply));
+        InteriorReply reply = sendInteriorRequest(domain, request.build());
         assertThat(reply.getCode()).isEqualTo(InteriorReply.Code.OK);
         return reply;
+    }
+
+    InteriorReply sendInteriorRequest(String domain, InteriorRequest request) {
+        return waitForReply(onReply -> simulation.cluster().sendInteriorRequest(domain, request, onReply));
     }
 
     private Scope createScope(Target target) {
@@ -135,11 +176,14 @@ record OperationsClient(Simulation simulation) {
                 .build();
     }
 
-    private void sendCommand(OperationCommand.Builder command) {
-        askParent(GatewayMessage.newBuilder().setCommand(command));
+    /** Returns the revision in the outcome. */
+    private long sendCommand(OperationCommand.Builder command) {
+        return askParent(GatewayMessage.newBuilder().setCommand(command))
+                .getOutcome()
+                .getRevision();
     }
 
-    private LeaderMessage askParent(GatewayMessage.Builder request) {
+    LeaderMessage askParent(GatewayMessage.Builder request) {
         LeaderMessage reply = waitForReply(onReply -> simulation.getOperator().sendRequest(request, onReply));
         assertThat(reply.getOutcome().getCode()).as(reply.toString()).isEqualTo(Outcome.Code.ACCEPTED);
         return reply;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Decision;
 import io.bulkhead.protocol.FlowRecord;
 import io.bulkhead.protocol.Ingress;
 import io.bulkhead.protocol.IngressStatus;
@@ -17,7 +18,7 @@ import io.bulkhead.simulator.cluster.Group;
 import io.bulkhead.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,14 +76,20 @@ class UnknownPathTest {
         List<PathRecord> expectedPaths = fixture.getRecord(bystander).getPathsList();
         Script script = denyPaths(fixture, "west", denied);
 
-        AtomicBoolean isFirstMessage = new AtomicBoolean();
+        AtomicInteger messageIndex = new AtomicInteger(Integer.MIN_VALUE);
         script.helloFilter = hello -> {
-            isFirstMessage.set(true);
+            messageIndex.set(0);
             return hello;
         };
+        Decision release = Decision.newBuilder()
+                .setRevision(Long.MAX_VALUE)
+                .setReleasedRegion("west")
+                .build();
         script.commandFilter = commands -> commands.toBuilder()
                 .clearReserves()
-                .setIsReleased(isReleaseFirst ? isFirstMessage.getAndSet(false) : commands.getIsReleased())
+                .clearDecisions()
+                .addAllDecisions(
+                        messageIndex.getAndIncrement() == (isReleaseFirst ? 0 : 1) ? List.of(release) : List.of())
                 .build();
         fixture.simulation
                 .cluster()

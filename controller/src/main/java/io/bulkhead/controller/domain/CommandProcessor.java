@@ -83,6 +83,7 @@ final class CommandProcessor {
     }
 
     private void applyChanges(Commands commands, long nowNs) {
+        context.drains.applyDecisions(commands.getDecisionsList());
         commands.getAssignmentsList().forEach(flows::assignFlow);
         context.conditions.applyCommands(commands);
         if (commands.hasDrainedSrlgs()) {

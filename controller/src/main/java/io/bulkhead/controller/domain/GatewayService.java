@@ -8,16 +8,12 @@ import io.bulkhead.protocol.Element;
 import io.bulkhead.protocol.InteriorReply;
 import io.bulkhead.protocol.InteriorRequest;
 import io.bulkhead.protocol.LegDescription;
-import io.bulkhead.protocol.SetDrain;
 import io.bulkhead.routing.Leg;
 import java.util.List;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Answers the gateways' requests about this domain's interior, which must not pass through the parent. */
 final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply> {
-    private static final Logger LOGGER = LoggerFactory.getLogger(GatewayService.class);
 
     private final DomainContext context;
     private final RiskCatalog risks;
@@ -37,8 +33,13 @@ final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply
         InteriorReply.Builder reply = InteriorReply.newBuilder().setRequestId(request.getRequestId());
         // The commit makes a drain durable, and proves that this replica still leads.
         Runnable sendReply = () -> context.environment.getLog().append(List.of(), () -> connection.send(reply.build()));
+        if (context.drains.getRevision() < request.getMinDrainRevision()) {
+            reply.setCode(InteriorReply.Code.STALE);
+            sendReply.run();
+            return;
+        }
         switch (request.getBodyCase()) {
-            case SET_DRAIN -> reply.setCode(setDrain(request.getSetDrain()));
+            case ENCRYPT_DRAIN -> context.drains.encryptDrain(request.getEncryptDrain(), reply);
             case LIST_DRAINS ->
                 reply.addAllDrains(context.drains.getDrains().createList().getDrainsList());
             case GET_FOOTPRINT -> addFootprint(request.getGetFootprint(), reply);
@@ -60,21 +61,6 @@ final class GatewayService implements PeerHandler<InteriorRequest, InteriorReply
     @Override
     public void onDisconnected(Connection<InteriorReply> connection) {
         // A connection has no state.
-    }
-
-    /** The parent's audit log cannot name the element, so this log does. */
-    private InteriorReply.Code setDrain(SetDrain change) {
-        InteriorReply.Code code = context.drains.setDrain(change);
-        Drain drain = change.getDrain();
-        LOGGER.info(
-                "{} of {} {} by {} with reason '{}': {}",
-                change.getDrained() ? "Drain" : "Undrain",
-                drain.getElement().getKind(),
-                drain.getElement().getId(),
-                drain.getActor(),
-                drain.getReason(),
-                code);
-        return code;
     }
 
     private InteriorSelection addFootprint(Element element, InteriorReply.Builder reply) {

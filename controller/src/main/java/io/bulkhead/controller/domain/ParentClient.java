@@ -149,6 +149,7 @@ final class ParentClient implements Uplink.Child {
     public void describeState(Hello.Builder hello, long nowNs) {
         reportedCosts = null;
         hops.addHops(hello);
+        hello.addAllDecisions(context.drains.getDecisions());
         flows.getFlows().stream()
                 .filter(IngressFlow::hasProvisionalKey)
                 .forEach(flow -> hello.addAdoptedFlows(flow.request));

@@ -6,6 +6,7 @@ import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.DecisionLog;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.Session;
 import io.bulkhead.controller.parent.child.TrustRegistry;
@@ -77,6 +78,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
     private final ReportHandler reports;
     private final PathInspector inspector;
     private final Contingencies contingencies;
+    private final DecisionLog decisions;
 
     /** What has arrived during the activation of a plan, in order. */
     private final ArrayDeque<Runnable> deferredInputs = new ArrayDeque<>();
@@ -96,7 +98,9 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
             ReportHandler reports,
             PathInspector inspector,
             Contingencies contingencies,
+            DecisionLog decisions,
             long electedNs) {
+        this.decisions = decisions;
         this.contingencies = contingencies;
         environment = context.environment();
         topology = context.topology();
@@ -326,6 +330,7 @@ final class ChildSessions implements PeerHandler<ChildMessage, ParentMessage> {
                         .count(),
                 nowNs);
         LOG.info("Session with domain {} opened in its term {}", child.id, hello.getChildTerm());
+        decisions.onSessionOpened(child, hello.getDecisionsList());
         engine.onSessionOpened(child, session, hello, nowNs);
         inspector.onSessionOpened(child);
         reports.handleReport(child, session, hello.getReport(), nowNs);

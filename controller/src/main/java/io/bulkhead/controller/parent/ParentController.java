@@ -11,6 +11,7 @@ import io.bulkhead.controller.parent.api.RequestHandler;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Children;
 import io.bulkhead.controller.parent.child.Deadlines;
+import io.bulkhead.controller.parent.child.DecisionLog;
 import io.bulkhead.controller.parent.child.OutsideCostSender;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
@@ -78,7 +79,6 @@ public final class ParentController implements Controller {
     private final Operations operations;
     private final ReportHandler reports;
     private final ChildSessions childSessions;
-    private final Quarantines quarantines;
     private final OverviewBuilder overviews;
     private final GatewaySessions gatewaySessions;
 
@@ -112,7 +112,8 @@ public final class ParentController implements Controller {
         auditor = new LatencyAuditor(environment, routes, children, engine.failures, trust);
         RequestHandler requests = new RequestHandler(context, engine);
         contingencies = new Contingencies(context, engine);
-        operations = new Operations(context, store, engine, requests, contingencies.reports);
+        DecisionLog decisions = new DecisionLog(context, store);
+        operations = new Operations(context, store, engine, requests, contingencies.reports, decisions);
         findings = new FindingTracker(context, engine);
         reports = new ReportHandler(context, engine, monitor, operations, findings, auditor);
         inspector = new PathInspector(context, engine);
@@ -121,9 +122,9 @@ public final class ParentController implements Controller {
         outsideCosts = new OutsideCostSender(context);
 
         reports.addListener((child, report) -> contingencies.handleReport(child, report, context.getTimeNs()));
-        childSessions = new ChildSessions(context, store, engine, reports, inspector, contingencies, nowNs);
-        quarantines = new Quarantines(topology, store, batch, counters, children, trust, childSessions, inspector);
-        overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger);
+        childSessions = new ChildSessions(context, store, engine, reports, inspector, contingencies, decisions, nowNs);
+        Quarantines quarantines = new Quarantines(context, store, decisions, childSessions, inspector);
+        overviews = new OverviewBuilder(environment, topology, children, trust, network, ledger, decisions);
 
         gatewaySessions = new GatewaySessions(
                 environment,
@@ -159,6 +160,7 @@ public final class ParentController implements Controller {
                         overviews,
                         operations,
                         quarantines,
+                        decisions,
                         inspector,
                         reports)
                 : null;
@@ -265,7 +267,6 @@ public final class ParentController implements Controller {
         contingencies.checkTimeouts(nowNs);
         findings.applyFindings(nowNs);
         operations.runTick(nowNs);
-        quarantines.sendRequests();
         inspector.runTick(nowNs);
         if (!childSessions.isWarmingUp(nowNs)) {
             outsideCosts.sendChanges(nowNs);

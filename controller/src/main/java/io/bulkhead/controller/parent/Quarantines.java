@@ -1,133 +1,118 @@
 package io.bulkhead.controller.parent;
 
+import io.bulkhead.controller.Decisions;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
-import io.bulkhead.controller.parent.child.Session;
+import io.bulkhead.controller.parent.child.DecisionLog;
+import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.inspection.PathInspector;
-import io.bulkhead.controller.parent.state.Counters;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.model.DomainEntry;
+import io.bulkhead.protocol.Decision;
+import io.bulkhead.protocol.Evidence;
 import io.bulkhead.protocol.SetQuarantine;
 import io.bulkhead.replication.StoreContents;
 import io.bulkhead.routing.BoundaryTopology;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
-/** Applies operators' quarantines and releases. One that concerns a region is logged until the region has it. */
+/** Applies operators' quarantines and releases. One that concerns a region goes to it as a decision. */
 public final class Quarantines {
-    private static final class Delivery {
-        final SetQuarantine request;
-
-        @Nullable
-        Session session;
-
-        Delivery(SetQuarantine request) {
-            this.request = request;
-        }
-    }
-
     private final BoundaryTopology topology;
-    private final LogBatch batch;
-    private final Counters counters;
     private final Children children;
     private final TrustRegistry trust;
+    private final DecisionLog decisions;
     private final ChildSessions sessions;
     private final PathInspector inspector;
 
-    /** By key, which is in the order of the requests. */
-    private final Map<Long, Delivery> deliveries = new TreeMap<>();
-
     Quarantines(
-            BoundaryTopology topology,
+            ParentContext context,
             StoreContents store,
-            LogBatch batch,
-            Counters counters,
-            Children children,
-            TrustRegistry trust,
+            DecisionLog decisions,
             ChildSessions sessions,
             PathInspector inspector) {
-        this.inspector = inspector;
-        this.topology = topology;
-        this.batch = batch;
-        this.counters = counters;
-        this.children = children;
-        this.trust = trust;
+        topology = context.topology();
+        children = context.children();
+        trust = context.trust();
+        this.decisions = decisions;
         this.sessions = sessions;
-        store.getTable(LogBatch.QUARANTINE_TABLE)
-                .forEach((key, value) ->
-                        deliveries.put(key, new Delivery(LogBatch.parseValue(SetQuarantine.parser(), value))));
-    }
-
-    /** Ignores a request that names no child and no domain in one. */
-    public void applyRequest(SetQuarantine request) {
-        DomainEntry child = topology.findDomain(request.getDomain());
-        if (child == null) {
-            addDelivery(request);
-        } else if (request.getQuarantined()) {
-            trust.quarantine(child.getNumber(), TrustRegistry.OPERATOR_EVIDENCE, request.getReason());
-        } else {
-            trust.release(child.getNumber());
-            resynchronizeChild(children.getChild(child.getNumber()));
+        this.inspector = inspector;
+        migrateDeliveries(store, context.batch());
+        if (topology.getInventory().hasOutsideDomain()) {
+            children.getAll().forEach(this::migrateQuarantine);
         }
     }
 
-    /** For a region that has been released: it may have told its children lies, ignored them, or blamed them for its faults. */
-    public void resynchronizeChildren() {
-        for (Child child : children.getAll()) {
-            trust.discardEvidence(child.number);
-            resynchronizeChild(child);
+    private void migrateDeliveries(StoreContents store, LogBatch batch) {
+        new TreeMap<>(store.getTable(LogBatch.QUARANTINE_TABLE)).forEach((key, value) -> {
+            SetQuarantine request = LogBatch.parseValue(SetQuarantine.parser(), value);
+            Decision.Builder decision = Decision.newBuilder().setRevision(Decisions.UNDELIVERED_LEGACY_REVISION);
+            if (topology.findDomain(request.getDomain()) == null) {
+                decision.setQuarantine(request);
+            } else {
+                decision.setReleasedRegion(request.getDomain());
+            }
+            decisions.acceptDecision(decision.build());
+            batch.delete(LogBatch.QUARANTINE_TABLE, key);
+        });
+    }
+
+    private void migrateQuarantine(Child child) {
+        for (Evidence evidence : trust.getStatus(child).getEvidenceList()) {
+            if (evidence.getKind().equals(TrustRegistry.OPERATOR_EVIDENCE)) {
+                decisions.acceptDecision(Decision.newBuilder()
+                        .setRevision(Decisions.APPLIED_LEGACY_REVISION)
+                        .setQuarantine(SetQuarantine.newBuilder()
+                                .setDomain(child.id)
+                                .setQuarantined(true)
+                                .setReason(evidence.getDetail()))
+                        .build());
+            }
+        }
+    }
+
+    /** Only in the top group. {@code request} must name a child, or a domain in one. */
+    public void applyRequest(SetQuarantine request) {
+        DomainEntry child = topology.findDomain(request.getDomain());
+        if (child == null) {
+            decisions.issueDecision(Decision.newBuilder().setQuarantine(request));
+        } else {
+            applyQuarantine(children.getChild(child.getNumber()), request, decisions::issueDecision);
+        }
+    }
+
+    /** Only in a region. Ignores a decision that is no quarantine or release of this region or of a child. */
+    public void applyDecision(Decision decision) {
+        Consumer<Decision.Builder> releaseSender = release -> decisions.acceptDecision(
+                release.setRevision(decision.getRevision()).build());
+        DomainEntry entry = topology.findDomain(decision.getQuarantine().getDomain());
+        if (decision.hasQuarantine() && entry != null) {
+            applyQuarantine(children.getChild(entry.getNumber()), decision.getQuarantine(), releaseSender);
+        } else if (decision.hasReleasedRegion()) {
+            // This region may have told its children lies, ignored them, or blamed them for its faults.
+            for (Child child : children.getAll()) {
+                trust.discardEvidence(child.number);
+                resynchronizeChild(child, releaseSender);
+            }
+        }
+    }
+
+    private void applyQuarantine(Child child, SetQuarantine request, Consumer<Decision.Builder> releaseSender) {
+        if (request.getQuarantined()) {
+            trust.quarantine(child.number, TrustRegistry.OPERATOR_EVIDENCE, request.getReason());
+        } else {
+            trust.release(child.number);
+            resynchronizeChild(child, releaseSender);
         }
     }
 
     /** What the child has claimed may be false or damped. A new session replaces all of it. */
-    private void resynchronizeChild(Child child) {
+    private void resynchronizeChild(Child child, Consumer<Decision.Builder> releaseSender) {
         inspector.onChildReleased(child);
         sessions.endSession(child, "an operator released it or its region");
         if (child.isRegion) {
-            addDelivery(SetQuarantine.newBuilder().setDomain(child.id).build());
-        }
-    }
-
-    private void addDelivery(SetQuarantine request) {
-        deliveries.entrySet().stream()
-                .filter(entry -> entry.getValue().request.getDomain().equals(request.getDomain()))
-                .map(Map.Entry::getKey)
-                .toList()
-                .forEach(this::removeDelivery);
-        long key = counters.issueKey();
-        batch.put(LogBatch.QUARANTINE_TABLE, key, request);
-        deliveries.put(key, new Delivery(request));
-    }
-
-    private void removeDelivery(long key) {
-        deliveries.remove(key);
-        batch.delete(LogBatch.QUARANTINE_TABLE, key);
-    }
-
-    /** Sends each undelivered request once in each session of its region. */
-    void sendRequests() {
-        for (long key : List.copyOf(deliveries.keySet())) {
-            Delivery delivery = Objects.requireNonNull(deliveries.get(key));
-            DomainEntry region = topology.findDomain(delivery.request.getDomain());
-            int owner = region != null ? region.getNumber() : topology.findOwner(delivery.request.getDomain());
-            if (owner == BoundaryTopology.NO_DOMAIN) {
-                removeDelivery(key);
-                continue;
-            }
-            Session session = children.findSession(owner);
-            if (session != null && session != delivery.session) {
-                delivery.session = session;
-                if (region != null) {
-                    session.getOutbox().setIsReleased(true);
-                } else {
-                    session.getOutbox().addQuarantines(delivery.request);
-                }
-                session.runWhenApplied(() -> removeDelivery(key));
-            }
+            releaseSender.accept(Decision.newBuilder().setReleasedRegion(child.id));
         }
     }
 }

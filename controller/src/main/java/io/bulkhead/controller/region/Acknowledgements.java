@@ -52,7 +52,7 @@ final class Acknowledgements {
     void add(ParentSession session, Commands commands, List<Route> routes, long nowNs) {
         Pending pending = new Pending(session.addPending(commands), nowNs);
         queue.add(pending);
-        pending.isLogged = routes.isEmpty() && commands.getQuarantinesCount() == 0 && !commands.getIsReleased();
+        pending.isLogged = routes.isEmpty();
         if (!pending.isLogged) {
             context.batch().runAfterCommit(() -> pending.isLogged = true);
         }

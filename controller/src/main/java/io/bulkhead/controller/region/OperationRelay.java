@@ -1,11 +1,14 @@
 package io.bulkhead.controller.region;
 
 import io.bulkhead.controller.parent.Quarantines;
+import io.bulkhead.controller.parent.child.DecisionLog;
 import io.bulkhead.controller.parent.operations.Operations;
 import io.bulkhead.controller.parent.state.LogBatch;
 import io.bulkhead.controller.parent.state.Timing;
 import io.bulkhead.protocol.Commands;
+import io.bulkhead.protocol.Decision;
 import io.bulkhead.protocol.DrainedLegs;
+import io.bulkhead.protocol.Hello;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
@@ -21,6 +24,7 @@ final class OperationRelay {
 
     private final Operations operations;
     private final Quarantines quarantines;
+    private final DecisionLog decisions;
     private final LogBatch batch;
     private final RegionLegs legs;
     private final UpwardReport report;
@@ -28,20 +32,37 @@ final class OperationRelay {
     private long scannedNs;
 
     OperationRelay(
-            Operations operations, Quarantines quarantines, LogBatch batch, RegionLegs legs, UpwardReport report) {
+            Operations operations,
+            Quarantines quarantines,
+            DecisionLog decisions,
+            LogBatch batch,
+            RegionLegs legs,
+            UpwardReport report) {
         this.operations = operations;
         this.quarantines = quarantines;
+        this.decisions = decisions;
         this.batch = batch;
         this.legs = legs;
         this.report = report;
     }
 
+    void applyDecision(Decision decision) {
+        if (!decisions.acceptDecision(decision)) {
+            return;
+        }
+        if (decision.hasRegionDrain()) {
+            operations.applyRegionDrain(decision.getRegionDrain().getChange());
+        } else {
+            quarantines.applyDecision(decision);
+        }
+    }
+
+    void addDecisions(Hello.Builder hello) {
+        hello.addAllDecisions(decisions.listDecisions());
+    }
+
     /** {@code isSessionOpen} tells whether the session of {@code commands} still is, since request IDs are not unique across them. */
     void applyCommands(Commands commands, BooleanSupplier isSessionOpen) {
-        commands.getQuarantinesList().forEach(quarantines::applyRequest);
-        if (commands.getIsReleased()) {
-            quarantines.resynchronizeChildren();
-        }
         if (commands.hasDrainedSrlgs()) {
             operations.setInheritedSrlgs(commands.getDrainedSrlgs().getSrlgsList());
             reportedLegs = null;

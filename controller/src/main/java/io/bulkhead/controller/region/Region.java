@@ -6,6 +6,7 @@ import io.bulkhead.controller.parent.Quarantines;
 import io.bulkhead.controller.parent.ReportHandler;
 import io.bulkhead.controller.parent.api.OverviewBuilder;
 import io.bulkhead.controller.parent.child.Child;
+import io.bulkhead.controller.parent.child.DecisionLog;
 import io.bulkhead.controller.parent.detection.FindingTracker;
 import io.bulkhead.controller.parent.detection.LossAttribution;
 import io.bulkhead.controller.parent.detection.RouteMonitor;
@@ -78,6 +79,7 @@ public final class Region implements Uplink.Child {
             OverviewBuilder overviews,
             Operations operations,
             Quarantines quarantines,
+            DecisionLog decisions,
             PathInspector inspector,
             ReportHandler childReports) {
 
@@ -94,7 +96,7 @@ public final class Region implements Uplink.Child {
         interruptions = new InterruptionTracker(context, routes);
         advertiser = new RegionAdvertiser(context, overviews, report);
         findingRelay = new FindingRelay(context, findings, report);
-        operationRelay = new OperationRelay(operations, quarantines, context.batch(), legs, report);
+        operationRelay = new OperationRelay(operations, quarantines, decisions, context.batch(), legs, report);
         inspectionRelay = new InspectionRelay(inspector, legs, report);
         acknowledgements = new Acknowledgements(context, report);
         reportLimit = new TokenBucket(REPORT_BURST_COUNT, REPORT_INTERVAL_NS);
@@ -135,6 +137,7 @@ public final class Region implements Uplink.Child {
     }
 
     private void applyCommands(ParentSession session, Commands commands, long nowNs) {
+        commands.getDecisionsList().forEach(operationRelay::applyDecision);
         commands.getAssignmentsList().forEach(flows::assignFlow);
         if (commands.hasUnreadKbps()) {
             context.engine().recovery.setReadAwaited(commands.getUnreadKbps() > 0);
@@ -237,6 +240,7 @@ public final class Region implements Uplink.Child {
         flows.addStatuses(hello);
         relay.addPorts();
         advertiser.addAll(nowNs);
+        operationRelay.addDecisions(hello);
         operationRelay.addDrainedLegs(true, nowNs);
         findingRelay.addFindings(true, nowNs);
         hello.setReport(report.takeReport());

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Connects to a domain while requests need it, so that an idle gateway costs the domains nothing. */
 public final class DomainLinks {
@@ -25,6 +26,8 @@ public final class DomainLinks {
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(4);
 
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration STALE_RETRY_INTERVAL = Duration.ofMillis(25);
 
     private final Vertx vertx;
     private final Context context;
@@ -42,6 +45,25 @@ public final class DomainLinks {
 
     /** Fails with a {@link ProblemException} if the domain declines or does not answer. The reply is untrusted. */
     public Future<InteriorReply> sendRequest(String domain, InteriorRequest.Builder request) {
+        return sendUntilCurrent(domain, request, System.nanoTime() + REPLY_TIMEOUT.toNanos());
+    }
+
+    /** Repeats the request while the domain lacks its {@code min_drain_revision}. */
+    private Future<InteriorReply> sendUntilCurrent(String domain, InteriorRequest.Builder request, long deadlineNs) {
+        return sendOnce(domain, request).compose(reply -> {
+            if (reply.getCode() != InteriorReply.Code.STALE) {
+                return Future.succeededFuture(reply);
+            }
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw ProblemException.forField(
+                        503, "domain", domain, "has not received its latest drain or undrain from its parent");
+            }
+            return vertx.timer(STALE_RETRY_INTERVAL.toMillis())
+                    .compose(unused -> sendUntilCurrent(domain, request, deadlineNs));
+        });
+    }
+
+    private Future<InteriorReply> sendOnce(String domain, InteriorRequest.Builder request) {
         List<Address> addresses = addressesByDomain.get(domain);
         if (addresses == null) {
             return Future.failedFuture(ProblemException.forField(
@@ -67,13 +89,19 @@ public final class DomainLinks {
 
     /** Sends {@code request} to each of {@code domains}. Never fails: the result lacks a domain that gave no reply. */
     public Future<Map<String, InteriorReply>> broadcastRequest(List<String> domains, InteriorRequest.Builder request) {
+        return broadcastRequest(domains, unused -> request);
+    }
+
+    public Future<Map<String, InteriorReply>> broadcastRequest(
+            List<String> domains, Function<String, InteriorRequest.Builder> requestFactory) {
         Map<String, InteriorReply> replies = new TreeMap<>();
         return Future.join(domains.stream()
-                        .map(domain -> sendRequest(domain, request).andThen(reply -> {
-                            if (reply.succeeded()) {
-                                replies.put(domain, reply.result());
-                            }
-                        }))
+                        .map(domain -> sendRequest(domain, requestFactory.apply(domain))
+                                .andThen(reply -> {
+                                    if (reply.succeeded()) {
+                                        replies.put(domain, reply.result());
+                                    }
+                                }))
                         .toList())
                 .transform(unused -> Future.succeededFuture(replies));
     }

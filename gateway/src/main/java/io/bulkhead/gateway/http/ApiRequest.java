@@ -39,6 +39,13 @@ public final class ApiRequest {
         return token;
     }
 
+    /** Hashes {@code value} with the secret of the caller's token. */
+    long computeKeyedHash(long value) {
+        return computeHash(
+                Objects.requireNonNull(Authorizer.findSecret(context.request())),
+                Long.toString(value).getBytes(UTF_8));
+    }
+
     public String getPathId(String name) {
         return FlowSpecs.validateId(name, Objects.requireNonNull(context.pathParam(name)));
     }

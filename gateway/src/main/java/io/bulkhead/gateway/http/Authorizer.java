@@ -28,11 +28,10 @@ public final class Authorizer {
      * only after {@link #createRevocationCheck}.
      */
     Future<TokenRecord> authorizeRequest(HttpServerRequest request, String operationId, AccessRole requiredRole) {
-        Matcher bearer = BEARER.matcher(Objects.requireNonNullElse(request.getHeader("Authorization"), ""));
-        if (!bearer.matches()) {
+        String secret = findSecret(request);
+        if (secret == null) {
             throw rejectRequest(request, operationId, 401, "", "must be 'Bearer TOKEN'");
         }
-        String secret = bearer.group(1);
         TokenRecord token = tokens.findBySecret(secret);
         // Only the parent knows whether an unknown token is new, and whether one with too low a role is revoked.
         Future<Void> update = token == null || token.getRole().compareTo(requiredRole) < 0
@@ -48,6 +47,11 @@ public final class Authorizer {
     Supplier<Future<?>> createRevocationCheck(HttpServerRequest request, String operationId, TokenRecord token) {
         Supplier<Future<Void>> barrier = tokens.createReadBarrier();
         return () -> barrier.get().map(unused -> checkToken(request, operationId, token.getRole(), token));
+    }
+
+    static @Nullable String findSecret(HttpServerRequest request) {
+        Matcher bearer = BEARER.matcher(Objects.requireNonNullElse(request.getHeader("Authorization"), ""));
+        return bearer.matches() ? bearer.group(1) : null;
     }
 
     private TokenRecord checkToken(

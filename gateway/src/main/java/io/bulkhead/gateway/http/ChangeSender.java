@@ -5,7 +5,6 @@ import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.Caller;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.LeaderMessage;
-import io.bulkhead.protocol.OperationCommand;
 import io.bulkhead.protocol.OperationQuery;
 import io.bulkhead.protocol.OperationReply;
 import io.bulkhead.protocol.Outcome;
@@ -15,7 +14,6 @@ import io.vertx.core.Vertx;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.Supplier;
 
 /** Sends changes to the parent in the name of their caller, who appears in the audit log. */
 public final class ChangeSender {
@@ -52,30 +50,15 @@ public final class ChangeSender {
         return sendMessage(message.setCaller(createCaller(request).setAuditItem(auditItem)));
     }
 
-    /** As {@link #sendChange}, but ignores the client's key, for a change whose response cannot be repeated. */
-    public Future<LeaderMessage> sendUnrepeatableChange(
-            ApiRequest request, GatewayMessage.Builder message, AuditItem auditItem) {
-        return sendMessage(message.setCaller(request.createCaller(generateKey()).setAuditItem(auditItem)));
-    }
-
     /**
-     * Audits a change that a domain or region applies, runs {@code change}, and records its success, so that a later retry
-     * does not run it again. The request's hash is left out: it would reveal the element's ID.
+     * As {@link #sendChange}, for a request that names an interior element. The parent could recover that ID from the
+     * request's hash by guessing, so the hash is keyed with the caller's secret, which the parent lacks.
      */
-    public Future<?> sendInteriorChange(ApiRequest request, AuditItem auditItem, Supplier<Future<?>> change) {
-        String key = Objects.requireNonNullElseGet(request.findHeader("Idempotency-Key"), ChangeSender::generateKey);
-        Caller.Builder caller = request.createCaller(key);
-        Caller.Builder completion = request.createCaller(key + "\n" + caller.getRequestHash());
-        return sendEmptyCommand(caller.setAuditItem(auditItem).setCompletionKey(completion.getIdempotencyKey()))
-                .compose(reply -> reply.getIsCompleted()
-                        ? Future.succeededFuture()
-                        : change.get().compose(unused -> sendEmptyCommand(completion)));
-    }
-
-    private Future<LeaderMessage> sendEmptyCommand(Caller.Builder caller) {
-        return sendMessage(GatewayMessage.newBuilder()
-                .setCommand(OperationCommand.getDefaultInstance())
-                .setCaller(caller.clearRequestHash()));
+    public Future<LeaderMessage> sendInteriorChange(
+            ApiRequest request, GatewayMessage.Builder message, AuditItem auditItem) {
+        Caller.Builder caller = createCaller(request).setAuditItem(auditItem);
+        caller.setRequestHash(request.computeKeyedHash(caller.getRequestHash()));
+        return sendMessage(message.setCaller(caller));
     }
 
     /** Sends a query, which changes nothing and is not audited, and fails if the parent rejects it. */

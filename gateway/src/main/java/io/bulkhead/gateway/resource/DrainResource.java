@@ -13,7 +13,9 @@ import io.bulkhead.protocol.AuditItem;
 import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.DrainList;
 import io.bulkhead.protocol.DrainProgress;
+import io.bulkhead.protocol.DrainRevisions;
 import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.EncryptedDrain;
 import io.bulkhead.protocol.Footprint;
 import io.bulkhead.protocol.GatewayMessage;
 import io.bulkhead.protocol.InteriorReply;
@@ -32,7 +34,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Drains. One of an interior element goes to its domain; the parent audits only who changed which domain. */
+/** Drains. The parent logs one of an interior element as its domain has encrypted it, and audits only who changed which domain. */
 public final class DrainResource {
     private enum State {
         DRAINING,
@@ -113,12 +115,10 @@ public final class DrainResource {
                 change.getDrain().getReason());
         String region = target.region();
         if (region != null) {
-            return sender.sendInteriorChange(
+            return setRegionDrain(
                     request,
-                    auditItem,
-                    () -> sender.sendQuery(OperationQuery.newBuilder()
-                            .setSetRegionDrain(
-                                    RegionDrain.newBuilder().setRegion(region).setChange(change))));
+                    RegionDrain.newBuilder().setRegion(region).setChange(change).build(),
+                    auditItem);
         }
         return checkParentElement(target)
                 .compose(unused -> sender.sendChange(
@@ -126,6 +126,25 @@ public final class DrainResource {
                         GatewayMessage.newBuilder()
                                 .setCommand(OperationCommand.newBuilder().setSetDrain(change)),
                         auditItem));
+    }
+
+    /** The region answers the second check only after it has logged the change. */
+    private Future<?> setRegionDrain(ApiRequest request, RegionDrain drain, AuditItem auditItem) {
+        OperationQuery.Builder check = OperationQuery.newBuilder().setCheckRegionDrain(drain);
+        return sender.sendQuery(check)
+                .compose(unused -> sender.sendChange(
+                        request,
+                        GatewayMessage.newBuilder()
+                                .setCommand(OperationCommand.newBuilder().setSetRegionDrain(drain)),
+                        auditItem))
+                .compose(unused -> sender.sendQuery(check).recover(failure -> {
+                    // An undrain makes the region forget an element that has left the inventory.
+                    if (failure instanceof ProblemException problem
+                            && problem.getProblem().status() == 404) {
+                        return Future.succeededFuture();
+                    }
+                    throw ProblemException.forField(503, "domain", drain.getRegion(), "has not confirmed the change");
+                }));
     }
 
     /** A drained element may have left the inventory since. */
@@ -140,22 +159,33 @@ public final class DrainResource {
                         .orElseThrow(target::createNotFoundError));
     }
 
-    /** The audit record comes first, so no drain lacks one. It omits the reason, which may name the element. */
+    /** The audit record omits the reason, which may name the element. */
     private Future<?> setInteriorDrain(ApiRequest request, Target target, String domain, SetDrain change) {
         AuditItem auditItem = ChangeSender.createAuditItem("interior" + getActionSuffix(change), domain, "");
-        return fetchFootprint(target, domain)
-                .compose(unused ->
-                        sender.sendInteriorChange(request, auditItem, () -> sendDomainDrain(target, domain, change)));
+        return encryptDrain(target, domain, change)
+                .compose(drain -> sender.sendInteriorChange(
+                        request,
+                        GatewayMessage.newBuilder()
+                                .setCommand(OperationCommand.newBuilder().setSetInteriorDrain(drain)),
+                        auditItem))
+                .compose(reply -> domains.sendRequest(
+                        domain, createListRequest(reply.getOutcome().getRevision())));
     }
 
-    private Future<?> sendDomainDrain(Target target, String domain, SetDrain change) {
-        return domains.sendRequest(domain, InteriorRequest.newBuilder().setSetDrain(change))
+    private Future<EncryptedDrain> encryptDrain(Target target, String domain, SetDrain change) {
+        return domains.sendRequest(domain, InteriorRequest.newBuilder().setEncryptDrain(change))
                 .map(reply -> {
                     if (reply.getCode() == InteriorReply.Code.TOO_MANY_DRAINS) {
                         throw ProblemException.forField(400, "domain", domain, "has reached its limit of drains");
                     }
-                    return target.requireFound(reply);
+                    return target.requireFound(reply).getEncryptedDrain().toBuilder()
+                            .setDomain(domain)
+                            .build();
                 });
+    }
+
+    private static InteriorRequest.Builder createListRequest(long minDrainRevision) {
+        return InteriorRequest.newBuilder().setListDrains(true).setMinDrainRevision(minDrainRevision);
     }
 
     private static String getActionSuffix(SetDrain change) {
@@ -220,8 +250,9 @@ public final class DrainResource {
     private Future<?> listDrains(ApiRequest request) {
         return fetchParentDrains().compose(parentDrains -> {
             List<String> domainIds = parent.getInventory().listAllDomainIds();
-            return domains.broadcastRequest(
-                            domainIds, InteriorRequest.newBuilder().setListDrains(true))
+            return fetchDrainRevisions()
+                    .compose(revisions -> domains.broadcastRequest(
+                            domainIds, domain -> createListRequest(revisions.getRevisionsOrDefault(domain, 0))))
                     .compose(replies -> {
                         List<DrainView> drains = new ArrayList<>();
                         parentDrains.getDrainsList().forEach(drain -> drains.add(new DrainView(drain, null)));
@@ -241,8 +272,19 @@ public final class DrainResource {
     }
 
     private Future<InteriorReply> fetchFootprint(Target target, String domain) {
-        return domains.sendRequest(domain, InteriorRequest.newBuilder().setGetFootprint(target.element()))
+        return fetchDrainRevisions()
+                .compose(revisions -> domains.sendRequest(
+                        domain,
+                        InteriorRequest.newBuilder()
+                                .setGetFootprint(target.element())
+                                .setMinDrainRevision(revisions.getRevisionsOrDefault(domain, 0))))
                 .map(target::requireFound);
+    }
+
+    /** A domain that has lost its disks must not answer before it has these again. */
+    private Future<DrainRevisions> fetchDrainRevisions() {
+        return sender.sendQuery(OperationQuery.newBuilder().setGetDrainRevisions(true))
+                .map(OperationReply::getDrainRevisions);
     }
 
     private Future<DrainProgress> fetchProgress(Scope.Builder scope) {

@@ -18,6 +18,7 @@ import io.vertx.core.Future;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, lists and revokes tokens. A secret exists only in the response that creates it. */
@@ -69,7 +70,7 @@ public final class TokenResource {
                 : DEFAULT_LIFETIME_SECONDS;
         // The parent checks this too, but does not know the tokens of the configuration.
         if (tokens.findByName(name) != null) {
-            throw ProblemException.forField(409, "name", name, "is the name of an existing or revoked token");
+            throw createNameConflict(name);
         }
         String secret = ApiToken.generateSecret();
         long timeMs = clock.millis();
@@ -81,12 +82,21 @@ public final class TokenResource {
                 .setExpiresAtMs(timeMs + lifetimeSeconds * 1000)
                 .build();
         String detail = "role " + EnumNames.formatName(role) + ", lifetime " + lifetimeSeconds + " s";
-        return sender.sendUnrepeatableChange(
+        return sender.sendChange(
                         request,
                         GatewayMessage.newBuilder().setPutToken(token),
                         ChangeSender.createAuditItem("token.create", name, detail))
-                .compose(unused ->
-                        request.sendJson(201, new CreatedToken(describeToken(token, Tokens.State.ACTIVE), secret)));
+                .compose(unused -> {
+                    // The reply may be that of an earlier attempt with this Idempotency-Key, which had another secret.
+                    if (!Objects.equals(token, tokens.findByName(name))) {
+                        throw createNameConflict(name);
+                    }
+                    return request.sendJson(201, new CreatedToken(describeToken(token, Tokens.State.ACTIVE), secret));
+                });
+    }
+
+    private static ProblemException createNameConflict(String name) {
+        return ProblemException.forField(409, "name", name, "is the name of an existing or revoked token");
     }
 
     /** A token cannot revoke itself, so that an admin token always remains. */

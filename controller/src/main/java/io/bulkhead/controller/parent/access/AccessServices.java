@@ -126,15 +126,13 @@ public final class AccessServices {
             return dispatchRequest(request, routingHandler);
         }
         Caller caller = request.getCaller();
-        if (caller.hasCompletionKey() && replies.hasReply(caller.getCompletionKey())) {
-            return LeaderMessage.newBuilder().setIsCompleted(true).build();
+        // Before the stored reply, which a revoked token may not read either.
+        if (tokens.isRevoked(caller.getName())) {
+            return TOKEN_REVOKED;
         }
         LeaderMessage earlierReply = replies.findReply(caller);
         if (earlierReply != null) {
             return earlierReply;
-        }
-        if (tokens.isRevoked(caller.getName())) {
-            return TOKEN_REVOKED;
         }
         replies.evictExpiredReplies();
         if (!replies.hasCapacityFor(request)) {

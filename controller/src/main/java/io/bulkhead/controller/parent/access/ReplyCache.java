@@ -74,10 +74,6 @@ final class ReplyCache {
         return stored.getRequestHash() == caller.getRequestHash() ? ReplyCodec.decodeReply(stored) : KEY_REUSED;
     }
 
-    boolean hasReply(long idempotencyKey) {
-        return replies.containsKey(idempotencyKey);
-    }
-
     boolean hasCapacityFor(GatewayMessage request) {
         int changeCount = request.getSubmit().getChangesCount();
         return byteCount

@@ -4,11 +4,13 @@ import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.DecisionLog;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.state.BoundaryLedger;
 import io.bulkhead.model.BoundaryLink;
 import io.bulkhead.protocol.Alarm;
 import io.bulkhead.protocol.ChildAlarm;
+import io.bulkhead.protocol.Decision;
 import io.bulkhead.protocol.DomainStatus;
 import io.bulkhead.protocol.LinkStatus;
 import io.bulkhead.protocol.Overview;
@@ -29,6 +31,7 @@ public final class OverviewBuilder {
     private final TrustRegistry trust;
     private final AbstractNetwork network;
     private final BoundaryLedger ledger;
+    private final DecisionLog decisions;
     private Map<String, Alarm> alarmsByKey = Map.of();
 
     public OverviewBuilder(
@@ -37,7 +40,9 @@ public final class OverviewBuilder {
             Children children,
             TrustRegistry trust,
             AbstractNetwork network,
-            BoundaryLedger ledger) {
+            BoundaryLedger ledger,
+            DecisionLog decisions) {
+        this.decisions = decisions;
         this.environment = environment;
         this.topology = topology;
         this.children = children;
@@ -51,7 +56,8 @@ public final class OverviewBuilder {
         Map<String, Alarm> alarms = new LinkedHashMap<>();
         for (Child child : children.getAll()) {
             DomainStatus status = trust.getStatus(child);
-            overview.addDomains(status);
+            Decision decision = decisions.findQuarantine(child.id);
+            overview.addDomains(status.toBuilder().setDecisionRevision(decision == null ? 0 : decision.getRevision()));
             addDomainAlarms(alarms, child, status);
             addMembers(overview, child);
         }
@@ -93,7 +99,7 @@ public final class OverviewBuilder {
                     .getStatusBuilder()
                     .setState(TrustState.UNREACHABLE);
             if (status != null && status.getState() != TrustState.UNRECOGNIZED) {
-                checked.setState(status.getState());
+                checked.setState(status.getState()).setDecisionRevision(status.getDecisionRevision());
                 status.getEvidenceList().stream()
                         .limit(MAX_MEMBER_EVIDENCE_COUNT)
                         .forEach(evidence -> checked.addEvidenceBuilder()
@@ -101,6 +107,27 @@ public final class OverviewBuilder {
                                 .setDetail(truncate(evidence.getDetail()))
                                 .setObservedAtMs(evidence.getObservedAtMs()));
             }
+            Decision decision = decisions.findQuarantine(id);
+            if (decision != null && decision.getRevision() > checked.getDecisionRevision()) {
+                applyUnreportedDecision(checked, decision);
+            }
+        }
+    }
+
+    /** The region applies an acknowledged decision before any later command, and reports it only afterwards. */
+    private static void applyUnreportedDecision(DomainStatus.Builder status, Decision decision) {
+        status.setDecisionRevision(decision.getRevision());
+        if (decision.getQuarantine().getQuarantined()) {
+            status.setState(TrustState.QUARANTINED);
+            if (status.getEvidenceList().stream()
+                    .noneMatch(evidence -> evidence.getKind().equals(TrustRegistry.OPERATOR_EVIDENCE))) {
+                status.addEvidenceBuilder()
+                        .setKind(TrustRegistry.OPERATOR_EVIDENCE)
+                        .setDetail(truncate(decision.getQuarantine().getReason()))
+                        .setObservedAtMs(decision.getIssuedAtMs());
+            }
+        } else if (status.getState() != TrustState.UNREACHABLE) {
+            status.setState(TrustState.HEALTHY).clearEvidence();
         }
     }
 

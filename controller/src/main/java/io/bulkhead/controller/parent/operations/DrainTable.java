@@ -58,17 +58,18 @@ final class DrainTable {
         applyDrains();
     }
 
-    Outcome setDrain(SetDrain change) {
+    Outcome checkChange(SetDrain change) {
         Element element = change.getDrain().getElement();
         // An element that has left the inventory can still be undrained.
         if (drains.findDrain(element) == null && !new Selection(topology).addElement(element)) {
             return RequestHandler.buildError(Outcome.Code.NOT_FOUND, "id", element.getId(), "is not in the inventory");
         }
-        if (!drains.applyChange(change)) {
-            return createLimitError(element.getId());
-        }
+        return drains.exceedsLimit(change) ? createLimitError(element.getId()) : Outcome.getDefaultInstance();
+    }
+
+    void applyChange(SetDrain change) {
+        drains.applyChange(change);
         saveDrains();
-        return Outcome.getDefaultInstance();
     }
 
     static Outcome createLimitError(String elementId) {

@@ -1,10 +1,12 @@
 package io.bulkhead.controller.parent.operations;
 
+import io.bulkhead.controller.Decisions;
 import io.bulkhead.controller.Environment;
 import io.bulkhead.controller.parent.api.RequestHandler;
 import io.bulkhead.controller.parent.child.AbstractNetwork;
 import io.bulkhead.controller.parent.child.Child;
 import io.bulkhead.controller.parent.child.Children;
+import io.bulkhead.controller.parent.child.DecisionLog;
 import io.bulkhead.controller.parent.child.ParentContext;
 import io.bulkhead.controller.parent.child.TrustRegistry;
 import io.bulkhead.controller.parent.contingency.RiskReports;
@@ -16,8 +18,11 @@ import io.bulkhead.controller.parent.update.UpdateEngine;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.FlowSpecs;
 import io.bulkhead.model.FlowState;
+import io.bulkhead.protocol.Decision;
+import io.bulkhead.protocol.Drain;
 import io.bulkhead.protocol.DrainedLegs;
 import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.EncryptedDrain;
 import io.bulkhead.protocol.FlowChange;
 import io.bulkhead.protocol.LeaderMessage;
 import io.bulkhead.protocol.OperationCommand;
@@ -43,6 +48,9 @@ public final class Operations {
     /** Of dry runs and traces together. */
     private static final int MAX_QUERY_COUNT = 64;
 
+    /** Above that of a drain with the longest IDs and reason. A lying domain chooses the size. */
+    private static final int MAX_ENCRYPTED_DRAIN_BYTES = 4_096;
+
     private final Environment environment;
     private final BoundaryTopology topology;
 
@@ -63,13 +71,16 @@ public final class Operations {
     private final RegionDrains regionDrains;
     private final PathExpander expander;
     private final RiskReports risks;
+    private final DecisionLog decisions;
 
     public Operations(
             ParentContext context,
             StoreContents store,
             UpdateEngine engine,
             RequestHandler requests,
-            RiskReports risks) {
+            RiskReports risks,
+            DecisionLog decisions) {
+        this.decisions = decisions;
         this.risks = risks;
         environment = context.environment();
         topology = context.topology();
@@ -90,6 +101,19 @@ public final class Operations {
         regionQueries = new RegionQueries(environment, topology, children);
         regionDrains = new RegionDrains(regionQueries, evacuator);
         expander = new PathExpander(topology, children, regionQueries);
+        if (isRegion()) {
+            drains.getDrains().getDrainsList().forEach(this::migrateDrain);
+        }
+    }
+
+    private boolean isRegion() {
+        return topology.getInventory().hasOutsideDomain();
+    }
+
+    private void migrateDrain(Drain drain) {
+        Decision.Builder decision = Decision.newBuilder().setRevision(Decisions.APPLIED_LEGACY_REVISION);
+        decision.getRegionDrainBuilder().getChangeBuilder().setDrain(drain).setDrained(true);
+        decisions.acceptDecision(decision.build());
     }
 
     /** Runs every 25 ms, before the reconciler. Drains take precedence over reoptimization. */
@@ -118,13 +142,40 @@ public final class Operations {
         return switch (command.getBodyCase()) {
             case SET_DRAIN -> setDrain(command.getSetDrain());
             case REOPTIMIZE -> reoptimizer.addRequest(command.getReoptimize());
-            case BODY_NOT_SET -> Outcome.getDefaultInstance();
+            case SET_REGION_DRAIN -> issueDecision(Decision.newBuilder().setRegionDrain(command.getSetRegionDrain()));
+            case SET_INTERIOR_DRAIN -> setInteriorDrain(command.getSetInteriorDrain());
+            case BODY_NOT_SET -> RequestHandler.buildError(Outcome.Code.INVALID, "command", "", "is not supported");
         };
     }
 
+    private Outcome setInteriorDrain(EncryptedDrain drain) {
+        return drain.getSerializedSize() > MAX_ENCRYPTED_DRAIN_BYTES
+                ? RequestHandler.buildError(
+                        Outcome.Code.INVALID,
+                        "domain",
+                        drain.getDomain(),
+                        "encoded the drain in more than " + MAX_ENCRYPTED_DRAIN_BYTES + " bytes")
+                : issueDecision(Decision.newBuilder().setInteriorDrain(drain));
+    }
+
+    private Outcome issueDecision(Decision.Builder decision) {
+        return Outcome.newBuilder()
+                .setRevision(decisions.issueDecision(decision))
+                .build();
+    }
+
+    /** Only in a region. Ignores an element of an inner region. */
+    public void applyRegionDrain(SetDrain change) {
+        if (drains.checkChange(change).getCode() != Outcome.Code.NOT_FOUND) {
+            drains.applyChange(change);
+            onDrainsChanged();
+        }
+    }
+
     private Outcome setDrain(SetDrain change) {
-        Outcome outcome = drains.setDrain(change);
+        Outcome outcome = drains.checkChange(change);
         if (outcome.getCode() == Outcome.Code.ACCEPTED) {
+            drains.applyChange(change);
             onDrainsChanged();
         }
         return outcome;
@@ -135,7 +186,8 @@ public final class Operations {
         evacuator.onDrainsChanged(environment.getTimeNs());
     }
 
-    private void setRegionDrain(RegionDrain request, Consumer<LeaderMessage.Builder> onReply) {
+    /** A gateway also asks after the change, so a negotiation from before the region had it starts again. */
+    private void checkRegionDrain(RegionDrain request, Consumer<LeaderMessage.Builder> onReply) {
         Consumer<Outcome> onOutcome = outcome -> {
             if (outcome.getCode() == Outcome.Code.ACCEPTED) {
                 onDrainsChanged();
@@ -144,10 +196,9 @@ public final class Operations {
                 onReply.accept(LeaderMessage.newBuilder().setOutcome(outcome));
             }
         };
-        boolean isRegion = topology.getOutsideDomain() != BoundaryTopology.NO_DOMAIN;
-        Outcome own = isRegion ? drains.setDrain(request.getChange()) : null;
+        Outcome own = isRegion() ? drains.checkChange(request.getChange()) : null;
         if (own == null || own.getCode() == Outcome.Code.NOT_FOUND) {
-            regionDrains.setDrain(request, onOutcome);
+            regionDrains.checkDrain(request, onOutcome);
         } else {
             onOutcome.accept(own);
         }
@@ -183,7 +234,8 @@ public final class Operations {
             case GET_DRAIN_PROGRESS ->
                 regionDrains.getProgress(
                         query.getGetDrainProgress(), result -> onResult.accept(reply.setDrainProgress(result)));
-            case SET_REGION_DRAIN -> setRegionDrain(query.getSetRegionDrain(), onReply);
+            case CHECK_REGION_DRAIN -> checkRegionDrain(query.getCheckRegionDrain(), onReply);
+            case GET_DRAIN_REVISIONS -> onResult.accept(reply.setDrainRevisions(decisions.getDrainRevisions()));
             case GET_REOPTIMIZATION -> onResult.accept(reply.setReoptimization(reoptimizer.getProgress()));
             case PLACE_FLOW ->
                 outcome = placeFlow(query.getPlaceFlow(), result -> onResult.accept(reply.setPlacement(result)));

@@ -71,13 +71,13 @@ final class RegionDrains {
         });
     }
 
-    /** Has the named region, or any that has the element, apply the change. */
-    void setDrain(RegionDrain request, Consumer<Outcome> onOutcome) {
+    /** Asks the named region, or any that has the element, whether it can apply the change. */
+    void checkDrain(RegionDrain request, Consumer<Outcome> onOutcome) {
         List<Child> regions = queries.getRegions().stream()
                 .filter(region -> request.getRegion().isEmpty() || region.id.equals(request.getRegion()))
                 .toList();
         OperationQuery.Builder query = OperationQuery.newBuilder()
-                .setSetRegionDrain(request.toBuilder().clearRegion());
+                .setCheckRegionDrain(request.toBuilder().clearRegion());
         RegionQueries.collectResults(
                 regions,
                 (Child region, Consumer<LeaderMessage> onReply) -> queries.askRegion(region, query, onReply),

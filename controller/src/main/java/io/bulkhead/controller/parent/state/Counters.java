@@ -82,8 +82,13 @@ public final class Counters {
      * it serves requests. The values stay below 2^53, so JSON numbers hold them exactly.
      */
     void skipLostRevisionsAndSequences(long wallTimeMs) {
-        values.setRevision(Math.max(values.getRevision(), wallTimeMs * MAX_KEYS_PER_MS))
+        values.setRevision(Math.max(values.getRevision(), getMaxRevision(wallTimeMs)))
                 .setSequence(Math.max(values.getSequence() + 1, wallTimeMs * MAX_KEYS_PER_MS));
+    }
+
+    /** Returns a bound of the revisions that any log has issued by {@code wallTimeMs}. */
+    public static long getMaxRevision(long wallTimeMs) {
+        return wallTimeMs * MAX_KEYS_PER_MS;
     }
 
     int getLabelCount() {

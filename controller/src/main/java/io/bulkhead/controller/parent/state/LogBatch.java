@@ -16,7 +16,11 @@ public final class LogBatch {
     static final int COUNTER_TABLE = 1;
     public static final int TRUST_TABLE = 2;
     public static final int DRAIN_TABLE = 7;
+    public static final int DECISION_TABLE = 8;
+
+    /** The SetQuarantine requests that release 0.3.0 had not delivered yet. */
     public static final int QUARANTINE_TABLE = 11;
+
     public static final int INHERITED_ROUTE_TABLE = 12;
 
     /** A region's UplinkRecord, under key 0. */

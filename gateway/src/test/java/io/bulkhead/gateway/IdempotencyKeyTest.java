@@ -1,0 +1,101 @@
+package io.bulkhead.gateway;
+
+import static io.bulkhead.gateway.TestCluster.ADMIN_TOKEN;
+import static io.bulkhead.gateway.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.bulkhead.protocol.Connection;
+import io.bulkhead.protocol.InteriorReply;
+import io.bulkhead.protocol.InteriorRequest;
+import io.bulkhead.transport.ConnectionListener;
+import io.bulkhead.transport.Identity;
+import java.io.IOException;
+import java.time.Clock;
+import org.junit.jupiter.api.Test;
+
+/** The changes whose requests the parent does not see whole: interior drains and new tokens. */
+class IdempotencyKeyTest extends GatewayTestBase {
+    private static final String FIRST_PATH = "/v1/drains/switch/core-1?domain=core";
+    private static final String SECOND_PATH = "/v1/drains/switch/core-2?domain=core";
+
+    /** Has every element, and the decisions up to {@code drainRevision}. */
+    private static final class FakeDomain implements ConnectionListener<InteriorRequest, InteriorReply> {
+        volatile long drainRevision = Long.MAX_VALUE;
+
+        @Override
+        public void onConnected(Connection<InteriorReply> connection, Identity peer) {
+            connection.send(InteriorReply.newBuilder().setIsLeader(true).build());
+        }
+
+        @Override
+        public void onMessage(Connection<InteriorReply> connection, InteriorRequest request) {
+            connection.send(InteriorReply.newBuilder()
+                    .setRequestId(request.getRequestId())
+                    .setCode(
+                            request.getMinDrainRevision() > drainRevision
+                                    ? InteriorReply.Code.STALE
+                                    : InteriorReply.Code.OK)
+                    .build());
+        }
+
+        @Override
+        public void onDisconnected(Connection<InteriorReply> connection) {
+            // A connection has no state.
+        }
+    }
+
+    private final FakeDomain domain = new FakeDomain();
+    private int gatewayIndex;
+
+    @Test
+    void reusedKeyOfAnInteriorDrainIsRejected() throws Exception {
+        startDomain();
+
+        assertThat(sendWithKey("PUT", FIRST_PATH, "")).isEqualTo(204);
+        assertThat(sendWithKey("PUT", SECOND_PATH, "")).isEqualTo(422);
+        assertThat(sendWithKey("DELETE", FIRST_PATH, "")).isEqualTo(422);
+        assertThat(sendWithKey("PUT", FIRST_PATH, "")).isEqualTo(204);
+        assertThat(listValues("/v1/audit", "entries", "action")).containsExactly("interior.drain");
+    }
+
+    @Test
+    void interiorDrainIsNeitherAcknowledgedNorDeniedUntilItsDomainHasIt() throws Exception {
+        startDomain();
+        domain.drainRevision = 0;
+        assertThat(sendWithKey("PUT", FIRST_PATH, "")).isEqualTo(503);
+        assertThat(sendWithKey("GET", FIRST_PATH, "")).isEqualTo(503);
+
+        domain.drainRevision = 1;
+        assertThat(sendWithKey("PUT", FIRST_PATH, "")).isEqualTo(204);
+    }
+
+    @Test
+    void reusedKeyCreatesNoToken() throws Exception {
+        String body = "{\"name\": \"reader\", \"role\": \"viewer\"}";
+        assertThat(sendWithKey("PUT", "/v1/flows/f1", TestCluster.SPEC_JSON)).isEqualTo(202);
+
+        assertThat(sendWithKey("POST", "/v1/tokens", body)).isEqualTo(422);
+        assertThat(listValues("/v1/tokens", "tokens", "name")).containsExactly("admin");
+    }
+
+    @Test
+    void retryOnALaggingGatewayReturnsNoUnstoredSecret() throws Exception {
+        String body = "{\"name\": \"reader\", \"role\": \"viewer\"}";
+        int laggingIndex = cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+        cluster.replicas.delayOutputsUntilNextRequest(laggingIndex);
+        assertThat(sendWithKey("POST", "/v1/tokens", body)).isEqualTo(201);
+
+        gatewayIndex = laggingIndex;
+        assertThat(sendWithKey("POST", "/v1/tokens", body)).isEqualTo(409);
+    }
+
+    private void startDomain() throws IOException {
+        cluster.startDomain("core", domain);
+        gatewayIndex = cluster.startGateway(Clock.systemUTC(), TIMEOUT);
+    }
+
+    private int sendWithKey(String method, String path, String body) throws IOException, InterruptedException {
+        return cluster.sendRequest(gatewayIndex, ADMIN_TOKEN, method, path, body, "Idempotency-Key", "key-1")
+                .getStatus();
+    }
+}

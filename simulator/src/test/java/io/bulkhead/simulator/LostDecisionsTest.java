@@ -1,0 +1,145 @@
+package io.bulkhead.simulator;
+
+import static io.bulkhead.simulator.TestNetworks.WIDE_KBPS;
+import static io.bulkhead.simulator.runtime.Scheduler.SECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.bulkhead.model.FlowSpec;
+import io.bulkhead.model.network.Network;
+import io.bulkhead.protocol.Element;
+import io.bulkhead.protocol.GatewayMessage;
+import io.bulkhead.protocol.GetOverview;
+import io.bulkhead.protocol.LeaderMessage;
+import io.bulkhead.protocol.SetQuarantine;
+import io.bulkhead.protocol.TrustState;
+import io.bulkhead.simulator.OperationsClient.Target;
+import io.bulkhead.simulator.cluster.DomainWrapper;
+import io.bulkhead.simulator.cluster.Group;
+import io.bulkhead.simulator.cluster.ParentMode;
+import io.bulkhead.simulator.runtime.Scheduler;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Operators' decisions about domain b, the shortest way from a to e, outlast the disks of the groups that apply them. */
+class LostDecisionsTest {
+    private static final String REGION = "b=middle c=middle d=middle";
+    private static final Target SWITCH_IN_B = new Target(Element.Kind.SWITCH, "interior-b1", "b");
+    private static final Target DOMAIN_B = new Target(Element.Kind.DOMAIN, "b", null);
+
+    private final Scheduler scheduler = new Scheduler(1, null);
+    private int flowCount;
+
+    @ParameterizedTest
+    @CsvSource({
+        "switch, '', b, false",
+        "switch, '', b, true",
+        "switch, b=middle c=middle d=middle, b, false",
+        "switch, b=middle c=middle d=middle, b middle, false",
+        "switch, b=middle c=middle d=middle, b middle, true",
+        "domain, b=middle c=middle d=middle, middle, false",
+        "domain, b=middle c=middle d=middle, middle, true",
+        "domain, b=inner c=inner inner=outer d=outer, inner outer, true",
+        "quarantine, b=middle c=middle d=middle, middle, false",
+        "quarantine, b=middle c=middle d=middle, middle, true",
+        "quarantine, b=inner c=inner inner=outer d=outer, inner outer, true"
+    })
+    void decisionAndItsReversalSurviveLostDisks(String kind, String regions, String groupIds, boolean hasOldDisks) {
+        Simulation simulation = startSimulation(regions);
+        for (boolean isBarred : List.of(true, false)) {
+            simulation.cluster().getGroups().forEach(Group::saveBackup);
+            setBarred(simulation, kind, isBarred);
+            loseDisks(simulation, groupIds, hasOldDisks);
+
+            assertThat(isNewFlowRoutedThroughB(simulation)).isEqualTo(!isBarred);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"switch, b", "switch, b middle", "domain, middle", "quarantine, middle"})
+    void restoredParentKeepsAndAdoptsLaterDecisions(String kind, String groupIds) {
+        Simulation simulation = startSimulation(REGION);
+        Group parent = simulation.cluster().getGroup(Network.PARENT_GROUP);
+        setBarred(simulation, kind, false);
+        parent.saveBackup();
+        setBarred(simulation, kind, true);
+        parent.restoreBackup(SECOND_NS);
+        scheduler.runFor(10 * SECOND_NS);
+        loseDisks(simulation, groupIds, false);
+
+        assertThat(isNewFlowRoutedThroughB(simulation)).isFalse();
+    }
+
+    @Test
+    void overviewShowsEachAcknowledgedDecisionAboutADomainInARegion() {
+        Simulation simulation = startSimulation(REGION);
+        for (boolean isQuarantined : List.of(true, false, true)) {
+            sendQuarantine(simulation, isQuarantined);
+            assertThat(getStateOfB(simulation)).isEqualTo(isQuarantined ? TrustState.QUARANTINED : TrustState.HEALTHY);
+            scheduler.runFor(2 * SECOND_NS);
+        }
+        simulation.cluster().getGroup("middle").injectFault(Group.Fault.KILL, 5 * SECOND_NS, true);
+        scheduler.runFor(2 * SECOND_NS);
+
+        assertThat(getStateOfB(simulation)).isEqualTo(TrustState.QUARANTINED);
+    }
+
+    private Simulation startSimulation(String regions) {
+        return Simulation.start(
+                scheduler,
+                TestNetworks.createBranches(WIDE_KBPS, WIDE_KBPS),
+                Splitter.on(' ').omitEmptyStrings().withKeyValueSeparator('=').split(regions),
+                DomainWrapper.NONE,
+                ParentMode.MODEL);
+    }
+
+    private void setBarred(Simulation simulation, String kind, boolean isBarred) {
+        if (kind.equals("quarantine")) {
+            sendQuarantine(simulation, isBarred);
+        } else {
+            new OperationsClient(simulation).setDrain(kind.equals("switch") ? SWITCH_IN_B : DOMAIN_B, isBarred);
+        }
+        scheduler.runFor(2 * SECOND_NS);
+    }
+
+    private void sendQuarantine(Simulation simulation, boolean isQuarantined) {
+        sendRequest(
+                simulation,
+                GatewayMessage.newBuilder()
+                        .setSetQuarantine(
+                                SetQuarantine.newBuilder().setDomain("b").setQuarantined(isQuarantined)));
+    }
+
+    private TrustState getStateOfB(Simulation simulation) {
+        return sendRequest(simulation, GatewayMessage.newBuilder().setGetOverview(GetOverview.getDefaultInstance()))
+                .getOverview()
+                .getMembersList()
+                .stream()
+                .filter(member -> member.getId().equals("b"))
+                .findAny()
+                .orElseThrow()
+                .getStatus()
+                .getState();
+    }
+
+    private static LeaderMessage sendRequest(Simulation simulation, GatewayMessage.Builder request) {
+        return new OperationsClient(simulation).askParent(request);
+    }
+
+    private void loseDisks(Simulation simulation, String groupIds, boolean hasOldDisks) {
+        Splitter.on(' ')
+                .split(groupIds)
+                .forEach(id -> simulation.cluster().getGroup(id).loseDisks(hasOldDisks, SECOND_NS));
+        scheduler.runFor(10 * SECOND_NS);
+    }
+
+    private boolean isNewFlowRoutedThroughB(Simulation simulation) {
+        FlowSpec flow = TestNetworks.createFlow(++flowCount, 100);
+        simulation.getOperator().putFlow(flow);
+        scheduler.runFor(2 * SECOND_NS);
+        return TestNetworks.getActiveWires(simulation, flow).stream()
+                .anyMatch(wire -> wire.to().getDomain().equals("b"));
+    }
+}
