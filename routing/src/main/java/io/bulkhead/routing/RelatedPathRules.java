@@ -1,6 +1,7 @@
 package io.bulkhead.routing;
 
 import com.google.common.primitives.Ints;
+import io.bulkhead.protocol.LegCredit;
 import io.bulkhead.protocol.LegRequest;
 import io.bulkhead.protocol.PathRecord;
 import io.bulkhead.routing.RelatedPaths.GroupPath;
@@ -54,6 +55,13 @@ final class RelatedPathRules {
                     path,
                     domain,
                     legId -> request.addReverseCredits(RequestFactory.createCredit(path, legId)));
+        }
+        for (GroupPath path : related.replacedPaths()) {
+            RequestFactory.visitLegs(demand.topology(), path.sourceDomain(), path.record(), domain, legId -> {
+                LegCredit credit =
+                        RequestFactory.createCredit(path.record(), legId).build();
+                request.addCredits(credit).addReverseCredits(credit);
+            });
         }
         for (GroupPath path : related.groupPaths()) {
             RequestFactory.visitLegs(

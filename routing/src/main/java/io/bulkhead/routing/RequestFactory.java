@@ -22,13 +22,18 @@ record RequestFactory(Demand demand, List<PathRecord> heldPaths, RelatedPaths re
     /** Returns whether a directed link has the bandwidth. The negotiation holds {@code heldLinks} already. */
     IntPredicate createCapacityTest(long[] residualKbps, int[] heldLinks) {
         long bandwidthKbps = demand.bandwidthKbps();
+        List<PathRecord> creditedPaths = related.addReplacedPaths(heldPaths);
         if (demand.spec().getBidirectional()) {
             return RelatedPathRules.createBidirectionalCapacityTest(
-                    bandwidthKbps, residualKbps, heldLinks, heldPaths, related.reversePaths());
+                    bandwidthKbps,
+                    residualKbps,
+                    heldLinks,
+                    creditedPaths,
+                    related.addReplacedPaths(related.reversePaths()));
         }
         return link -> residualKbps[link] >= bandwidthKbps
                 || Ints.contains(heldLinks, link)
-                || residualKbps[link] + sumCreditsKbps(heldPaths, link) >= bandwidthKbps;
+                || residualKbps[link] + sumCreditsKbps(creditedPaths, link) >= bandwidthKbps;
     }
 
     static long sumCreditsKbps(List<PathRecord> paths, int directedLink) {

@@ -162,6 +162,11 @@ public final class AbstractNetwork {
         changes.onPolicyChanged();
     }
 
+    /** Includes the links of drained SRLGs. The caller must not change it. */
+    public BitSet getDrainedLinks() {
+        return drainedLinks;
+    }
+
     /** Returns the union of {@code domains} and the drained ones, and changes neither. */
     public BitSet addDrainedDomains(BitSet domains) {
         if (drainedDomains.isEmpty()) {

@@ -6,6 +6,7 @@ import io.bulkhead.controller.parent.state.Flow;
 import io.bulkhead.controller.parent.state.FlowRules;
 import io.bulkhead.controller.parent.update.Attempt;
 import io.bulkhead.controller.parent.update.Negotiator;
+import io.bulkhead.model.FlowOverlay;
 import io.bulkhead.model.FlowSpec;
 import io.bulkhead.model.Refusal;
 import io.bulkhead.model.RefusalReason;
@@ -14,6 +15,7 @@ import io.bulkhead.protocol.Placement;
 import io.bulkhead.routing.BoundaryTopology;
 import io.bulkhead.routing.Negotiation;
 import io.bulkhead.routing.RelatedPaths;
+import io.bulkhead.routing.RelatedPaths.GroupPath;
 import io.bulkhead.routing.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -77,13 +79,27 @@ final class DryRuns implements Negotiator.Listener<DryRuns.DryRun> {
     /** {@code spec} is valid. If it would replace {@code stored}, it may use that flow's reservations. */
     void startRun(FlowSpec spec, @Nullable Flow stored, @Nullable DiversityGroup group, Consumer<Placement> onResult) {
         List<PathRecord> heldPaths = new ArrayList<>();
-        if (stored != null && stored.getSpec().getSource().equals(spec.getSource())) {
+        RelatedPaths related = FlowRules.getRelatedPaths(stored, group);
+        if (stored != null && FlowOverlay.hasSameMatches(stored.getSpec(), spec)) {
             stored.getPaths().forEach(path -> heldPaths.add(path.getRecord()));
+        } else if (stored != null) {
+            related = new RelatedPaths(List.of(), related.groupPaths(), listPaths(stored));
         }
-        DryRun run = new DryRun(nextKey, spec, heldPaths, FlowRules.getRelatedPaths(stored, group), onResult);
+        DryRun run = new DryRun(nextKey, spec, heldPaths, related, onResult);
         nextKey += 2;
         runs.add(run);
         beginNegotiation(run);
+    }
+
+    private static List<GroupPath> listPaths(Flow flow) {
+        List<GroupPath> paths = new ArrayList<>();
+        for (Flow direction : flow.getDirections()) {
+            direction
+                    .getPaths()
+                    .forEach(path -> paths.add(new GroupPath(
+                            direction.source.getDomain(), direction.source.getNumber(), path.getRecord())));
+        }
+        return paths;
     }
 
     private void beginNegotiation(DryRun run) {
